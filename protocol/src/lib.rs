@@ -1,0 +1,2 @@
+//! The words that every part of batonfs shares.
+pub mod store;

@@ -1,0 +1,58 @@
+//! What a core may ask of the object store, as plain data.
+//!
+//! The store's conditional write is the only consensus in batonfs. It has three outcomes: won,
+//! lost ([`StoreError::Lost`]) and unknown ([`StoreError::Unavailable`]).
+
+use bytes::Bytes;
+
+/// Names one state of one object. Only the backend knows what is inside.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub String);
+
+/// When a put may take effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// For immutable objects under names that nobody else can choose. The version that such a put
+    /// returns means nothing.
+    Always,
+    Absent,
+    /// Lost if the object has another version, or is gone.
+    Matches(Version),
+}
+
+/// Keys are `/`-separated words of `[0-9a-z.-]`, at most 200 bytes. Keys that begin with `data/`
+/// are file blocks, which clients read and write; all others are metadata, for servers only.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreOp {
+    Get { key: String },
+    /// Returns fewer bytes where the object ends. The version it returns means nothing.
+    GetRange { key: String, offset: u64, len: u64 },
+    /// Atomic, and durable once it succeeds. No get sees it before it is durable.
+    Put { key: String, body: Bytes, when: Condition },
+    /// Deleting what is not there succeeds.
+    Delete { key: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreReply {
+    Found { body: Bytes, version: Version },
+    Missing,
+    Written(Version),
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The condition did not hold. If the same put was ever tried before, by the caller or by a
+    /// retry inside the backend, it may have lost to itself: read the object back.
+    #[error("another writer was first")]
+    Lost,
+    /// The write did not happen.
+    #[error("the store is full")]
+    Full,
+    /// A write may have happened, or may still happen later.
+    #[error("the store did not answer: {0}")]
+    Unavailable(String),
+}
+
+pub type StoreResult = Result<StoreReply, StoreError>;
