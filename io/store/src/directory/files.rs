@@ -1,0 +1,199 @@
+//! The store's operations as blocking calls on files.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::claim::{self, Claim, Staged};
+use super::{if_present, settle, unavailable};
+use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Version, key};
+
+/// Ends the name of every object's file.
+pub const SUFFIX: char = '+';
+/// No key can name this.
+const STAGING: &str = "_staging";
+/// Whatever has been staged for this long was left by a process that died.
+const ABANDONED: Duration = Duration::from_secs(600);
+
+pub struct Files {
+    pub root: PathBuf,
+    staging: PathBuf,
+}
+
+impl Files {
+    pub fn prepare(root: &Path) -> io::Result<()> {
+        fs::create_dir_all(root.join(STAGING))?;
+        root.ancestors()
+            .filter_map(|folder| File::open(folder).ok())
+            .take_while(|folder| !is_read_only(folder))
+            .try_for_each(|folder| folder.sync_all())
+    }
+
+    pub fn open(root: &Path) -> io::Result<Self> {
+        let staging = root.join(STAGING);
+        for entry in fs::read_dir(&staging)?.flatten() {
+            let written = entry.metadata().and_then(|metadata| metadata.modified());
+            if written.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED)) {
+                claim::discard(&entry.path());
+            }
+        }
+        Ok(Self { root: root.to_owned(), staging })
+    }
+
+    pub fn execute(&self, op: StoreOp) -> StoreResult {
+        let path = self.root.join(format!("{}{SUFFIX}", key::of(&op)));
+        match op {
+            StoreOp::Get { .. } => self.read(&path, 0, u64::MAX).map(|body| found(body, version)),
+            StoreOp::GetRange { offset, len, .. } => {
+                self.read(&path, offset, len).map(|body| found(body, |_| Version(String::new())))
+            }
+            StoreOp::Put { key, body, when } => return self.put(&key, &path, &body, &when),
+            StoreOp::Delete { key } => self.delete(&key, &path).map(|()| StoreReply::Deleted),
+        }
+        .map_err(unavailable)
+    }
+
+    /// Blocks are refused a little before the disk is full. Deleting a file takes a log append, so
+    /// without that reserve a full store could never be emptied.
+    pub fn usage(&self) -> io::Result<Usage> {
+        let disk = rustix::fs::statvfs(&self.staging)?;
+        let total = disk.f_blocks * disk.f_frsize;
+        let reserve = (total / 8).min(1 << 30);
+        let available = (disk.f_bavail * disk.f_frsize).saturating_sub(reserve);
+        Ok(Usage { total: total - reserve, available })
+    }
+
+    /// A store whose disk has been unmounted must not pass for an empty one.
+    pub fn check_present(&self) -> io::Result<()> {
+        match if_present(fs::metadata(&self.staging))? {
+            Some(_) => Ok(()),
+            None => Err(io::Error::other(format!("{} has disappeared", self.root.display()))),
+        }
+    }
+
+    fn read(&self, path: &Path, offset: u64, len: u64) -> io::Result<Option<Vec<u8>>> {
+        let Some(mut file) = if_present(File::open(path))? else {
+            return self.check_present().map(|()| None);
+        };
+        settle::settle(&self.root, path, &file)?;
+        let size = file.metadata()?.len();
+        let len = len.min(size.saturating_sub(offset));
+        let mut body = Vec::with_capacity(len as usize);
+        file.seek(SeekFrom::Start(offset.min(size)))?;
+        file.take(len).read_to_end(&mut body)?;
+        Ok(Some(body))
+    }
+
+    fn put(&self, key: &str, path: &Path, body: &[u8], when: &Condition) -> StoreResult {
+        let file = self.publish(key, path, body, when).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
+            _ => unavailable(error),
+        })?;
+        // From here on the object is visible, so that any failure leaves the outcome unknown.
+        settle::settle(&self.root, path, &file.ok_or(StoreError::Lost)?).map_err(unavailable)?;
+        Ok(StoreReply::Written(match when {
+            Condition::Always => Version(String::new()),
+            _ => version(body),
+        }))
+    }
+
+    /// Gives the object its name, or returns `None` if the condition does not hold.
+    fn publish(
+        &self,
+        key: &str,
+        path: &Path,
+        body: &[u8],
+        when: &Condition,
+    ) -> io::Result<Option<File>> {
+        if key::is_block(key) && self.usage()?.available < body.len() as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let draft = Staged::draft(&self.staging);
+        let mut file = settle::new_file(draft.path())?;
+        file.write_all(body)?;
+        file.sync_all()?;
+        let won = match when {
+            Condition::Always => self.rename(&draft, path, RenameFlags::empty())?,
+            Condition::Absent => self.rename(&draft, path, RenameFlags::NOREPLACE)?,
+            Condition::Matches(expected) => self.swap(key, &draft, path, expected)?,
+        };
+        Ok(won.then_some(file))
+    }
+
+    fn rename(&self, draft: &Staged, path: &Path, flags: RenameFlags) -> io::Result<bool> {
+        for _ in claim::attempts() {
+            match renameat_with(CWD, draft.path(), CWD, path, flags) {
+                Ok(()) => return Ok(true),
+                Err(rustix::io::Errno::EXIST) => return Ok(false),
+                Err(rustix::io::Errno::NOENT) => {
+                    settle::new_folders(&self.root, path.parent().unwrap_or(&self.root))?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Err(contended(path))
+    }
+
+    fn swap(&self, key: &str, draft: &Staged, path: &Path, expected: &Version) -> io::Result<bool> {
+        for _ in claim::attempts() {
+            let claim = Claim::to_replace(&self.staging, key, draft)?;
+            if self.read(path, 0, u64::MAX)?.is_none_or(|body| version(&body) != *expected) {
+                return Ok(false);
+            }
+            if claim.replace(path)? {
+                return Ok(true);
+            }
+        }
+        Err(contended(path))
+    }
+
+    fn delete(&self, key: &str, path: &Path) -> io::Result<()> {
+        if key::is_block(key) {
+            // Blocks are never swapped, and must go even when there is no room for a claim.
+            if_present(fs::remove_file(path))?;
+        } else {
+            self.delete_with_claim(key, path)?;
+        }
+        self.check_present()?;
+        for folder in path.ancestors().skip(1).take_while(|&folder| folder != self.root) {
+            if fs::remove_dir(folder).is_err() {
+                break;
+            }
+        }
+        settle::sync_folder_of(&self.root, path)
+    }
+
+    fn delete_with_claim(&self, key: &str, path: &Path) -> io::Result<()> {
+        for _ in claim::attempts() {
+            if !path.try_exists()? || Claim::to_delete(&self.staging, key)?.delete(path)? {
+                return Ok(());
+            }
+        }
+        Err(contended(path))
+    }
+}
+
+/// As in S3, a version is a hash of the body: whatever is swapped carries a rising counter.
+fn version(body: &[u8]) -> Version {
+    Version(format!("{:032x}", xxh3_128(body)))
+}
+
+fn found(body: Option<Vec<u8>>, version: impl Fn(&[u8]) -> Version) -> StoreReply {
+    body.map_or(StoreReply::Missing, |body| StoreReply::Found {
+        version: version(&body),
+        body: body.into(),
+    })
+}
+
+fn is_read_only(folder: &File) -> bool {
+    rustix::fs::fstatvfs(folder)
+        .is_ok_and(|disk| disk.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY))
+}
+
+fn contended(path: &Path) -> io::Error {
+    io::Error::other(format!("too many writers at {}", path.display()))
+}

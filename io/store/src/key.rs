@@ -1,0 +1,40 @@
+//! What every backend needs to know about keys.
+
+use crate::{StoreError, StoreOp};
+
+const LONGEST: usize = 200;
+const BLOCKS: &str = "data/";
+
+pub fn of(op: &StoreOp) -> &str {
+    match op {
+        StoreOp::Get { key }
+        | StoreOp::GetRange { key, .. }
+        | StoreOp::Put { key, .. }
+        | StoreOp::Delete { key } => key,
+    }
+}
+
+pub fn is_block(key: &str) -> bool {
+    key.starts_with(BLOCKS)
+}
+
+/// Block keys come from clients, so a key must never lead out of the store.
+pub fn check(key: &str) -> Result<(), StoreError> {
+    let is_word = |word: &str| {
+        !matches!(word, "" | "." | "..")
+            && word.bytes().all(|b| matches!(b, b'0'..=b'9' | b'a'..=b'z' | b'.' | b'-'))
+    };
+    if key.len() <= LONGEST && key.split('/').all(is_word) {
+        Ok(())
+    } else {
+        Err(StoreError::Unavailable(format!("{key:?} is not a valid key")))
+    }
+}
+
+/// The whole words of a prefix: `log/3` for `log/3/00`, and nothing for `lo`.
+pub fn folder_of(prefix: &str) -> Result<&str, StoreError> {
+    match prefix.rsplit_once('/') {
+        Some((folder, _)) => check(folder).map(|()| folder),
+        None => Ok(""),
+    }
+}

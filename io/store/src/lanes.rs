@@ -1,0 +1,33 @@
+//! Bounds on the operations in flight.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::key;
+
+/// One bound for each kind of traffic, so that a log append, for which every change waits, never
+/// queues behind uploads or a checkpoint.
+pub struct Lanes {
+    log: Arc<Semaphore>,
+    pages: Arc<Semaphore>,
+    blocks: Arc<Semaphore>,
+}
+
+impl Lanes {
+    pub fn new(width: usize) -> Self {
+        let lane = || Arc::new(Semaphore::new(width));
+        Self { log: lane(), pages: lane(), blocks: lane() }
+    }
+
+    pub async fn enter(&self, op: &crate::StoreOp) -> OwnedSemaphorePermit {
+        let key = key::of(op);
+        let trims = matches!(op, crate::StoreOp::Delete { .. });
+        let lane = match key {
+            _ if key::is_block(key) => &self.blocks,
+            _ if key.starts_with("log/") && !trims => &self.log,
+            _ => &self.pages,
+        };
+        lane.clone().acquire_owned().await.expect("lanes are never closed")
+    }
+}

@@ -1,0 +1,105 @@
+//! The object stores that hold all of batonfs's durable state, behind one trait.
+//!
+//! | URL | Store |
+//! |---|---|
+//! | `/a/directory` | A local directory, safe between the processes of one machine |
+//! | `METADATA,data=DATA` | Two of the above: file blocks in the second, all else in the first |
+//!
+//! ```
+//! # use baton_store::{Condition, StoreError, StoreOp};
+//! # tokio::runtime::Runtime::new().unwrap().block_on(async {
+//! # let directory = tempfile::tempdir().unwrap();
+//! # let url = directory.path().to_str().unwrap();
+//! let store = baton_store::create(url).await.unwrap();
+//! let append = StoreOp::Put { key: "log/0/7".into(), body: "x".into(), when: Condition::Absent };
+//! assert!(store.execute(append.clone()).await.is_ok());
+//! assert_eq!(store.execute(append).await, Err(StoreError::Lost));
+//! # });
+//! ```
+
+mod directory;
+mod key;
+mod lanes;
+mod split;
+mod url;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use futures::stream::BoxStream;
+
+use crate::url::{Place, StoreUrl};
+
+/// An object store. One handle serves any number of tasks, and bounds its own work in flight.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Dropping the future does not take a write back: its outcome is then unknown.
+    async fn execute(&self, op: StoreOp) -> StoreResult;
+
+    /// Every object whose key begins with `prefix`, in no particular order and in bounded memory.
+    /// Objects that are written or deleted meanwhile may or may not appear.
+    fn list(&self, prefix: &str) -> Listing;
+
+    /// The room for file blocks.
+    async fn usage(&self) -> Result<Usage, StoreError>;
+}
+
+/// The stream that [`Store::list`] returns. It ends after its first error.
+pub type Listing = BoxStream<'static, Result<Listed, StoreError>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Listed {
+    pub key: String,
+    pub size: u64,
+}
+
+/// In bytes that can be stored, so after replication.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    pub total: u64,
+    pub available: u64,
+}
+
+/// Why a store cannot be used: one line for a person, which says what to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct OpenError(String);
+
+/// Opens a store that [`create`] has prepared before.
+pub async fn open(url: &str) -> Result<Arc<dyn Store>, OpenError> {
+    let url = StoreUrl::parse(url)?;
+    let metadata = open_place(&url.metadata).await?;
+    Ok(match &url.data {
+        None => metadata,
+        Some(data) => Arc::new(split::Split { metadata, data: open_place(data).await? }),
+    })
+}
+
+/// Like [`open`], but first makes the directories that are missing. Touches no object.
+pub async fn create(url: &str) -> Result<Arc<dyn Store>, OpenError> {
+    let parsed = StoreUrl::parse(url)?;
+    for place in [Some(&parsed.metadata), parsed.data.as_ref()].into_iter().flatten() {
+        let Place::Directory(root) = place;
+        directory::Directory::prepare(root)?;
+    }
+    open(url).await
+}
+
+/// The URL at which a client finds the file blocks of the store at `url`, from any working
+/// directory. Where they are kept apart, it says nothing about the metadata.
+pub fn data_url(url: &str) -> Result<String, OpenError> {
+    let url = StoreUrl::parse(url)?;
+    Ok(url.data.unwrap_or(url.metadata).to_string())
+}
+
+/// The same store as `url`, spelled so that it can be opened from any working directory.
+pub fn absolute_url(url: &str) -> Result<String, OpenError> {
+    Ok(StoreUrl::parse(url)?.to_string())
+}
+
+async fn open_place(place: &Place) -> Result<Arc<dyn Store>, OpenError> {
+    Ok(match place {
+        Place::Directory(root) => Arc::new(directory::Directory::open(root)?),
+    })
+}

@@ -1,0 +1,37 @@
+//! File blocks in one store and metadata in another, so that clients hold no key to the metadata.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, future::ready};
+
+use crate::{Listing, Store, StoreError, StoreOp, StoreResult, Usage, key};
+
+pub struct Split {
+    pub metadata: Arc<dyn Store>,
+    pub data: Arc<dyn Store>,
+}
+
+#[async_trait]
+impl Store for Split {
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        let half = if key::is_block(key::of(&op)) { &self.data } else { &self.metadata };
+        half.execute(op).await
+    }
+
+    fn list(&self, prefix: &str) -> Listing {
+        if key::is_block(prefix) {
+            return self.data.list(prefix);
+        }
+        let metadata = self.metadata.list(prefix).try_filter(|o| ready(!key::is_block(&o.key)));
+        if "data/".starts_with(prefix) {
+            metadata.chain(self.data.list("data/")).boxed()
+        } else {
+            metadata.boxed()
+        }
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        self.data.usage().await
+    }
+}
