@@ -1,2 +1,29 @@
-//! The words that every part of batonfs shares.
+//! The words that every part of batonfs shares: ids, inodes, messages and stored formats.
+//!
+//! Start with [`message`], which states the contract between a client and a shard.
+
+pub mod block;
+pub mod codec;
+mod error;
+mod id;
+mod inode;
+mod layout;
+mod lock;
+pub mod message;
+mod name;
+mod op;
+mod region;
 pub mod store;
+mod time;
+
+pub use error::Error;
+pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
+pub use inode::{AttrChange, Entry, Inode, Kind, NewInode, XATTR_BYTES_MAX, XattrMode};
+pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
+pub use lock::{Lock, LockKind, LockMode};
+pub use name::{Name, NameHash};
+pub use op::{
+    FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Op, Outcome, Release, Rename,
+};
+pub use region::Region;
+pub use time::{Leases, Now, Tick, Timestamp, shorten_for_drift, stretch_for_drift};

@@ -24,13 +24,25 @@ pub enum Condition {
 /// are file blocks, which clients read and write; all others are metadata, for servers only.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreOp {
-    Get { key: String },
+    Get {
+        key: String,
+    },
     /// Returns fewer bytes where the object ends. The version it returns means nothing.
-    GetRange { key: String, offset: u64, len: u64 },
+    GetRange {
+        key: String,
+        offset: u64,
+        len: u64,
+    },
     /// Atomic, and durable once it succeeds. No get sees it before it is durable.
-    Put { key: String, body: Bytes, when: Condition },
+    Put {
+        key: String,
+        body: Bytes,
+        when: Condition,
+    },
     /// Deleting what is not there succeeds.
-    Delete { key: String },
+    Delete {
+        key: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,0 +1,201 @@
+//! All that a driver, real or simulated, knows of a shard.
+//!
+//! ```text
+//! let mut shard = Shard::new(config);          // begins by claiming, replaying and fencing the log
+//! loop {
+//!     for input in whatever_has_arrived { shard.step(now, input, &mut effects) }
+//!     let wake = shard.poll(now, &mut effects); // timers, and one append for all those inputs
+//!     carry out the effects in order, then sleep until `wake` or the next input
+//! }
+//! ```
+
+use std::time::Duration;
+
+use baton_protocol::message::{Rights, ToClient, ToShard};
+use baton_protocol::store::{StoreOp, StoreResult};
+use baton_protocol::{Id, Leases, SessionId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::PeerMessage;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: ShardId,
+    /// The name of the server that runs it, for its [`Claim`].
+    pub host: String,
+    /// Different for every start of every shard.
+    pub nonce: u64,
+    /// Stop with [`Stop::Deposed`] rather than displace a claim with a later term than this, so
+    /// that of several servers who saw the same failure only one takes over.
+    pub succeeds: Option<u64>,
+    pub leases: Leases,
+    pub limits: Limits,
+}
+
+/// Tests shrink these, so that a few operations split pages, evict them and trim the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Clean pages in memory.
+    pub cache_bytes: usize,
+    /// A directory page splits above this.
+    pub page_bytes: usize,
+    /// Changes not yet in pages. Write-back hurries at a quarter of it, and changes wait at all of it.
+    pub dirty_bytes: usize,
+    /// How long a directory stays dirty when there is no hurry.
+    pub dirty_age: Duration,
+    /// A checkpoint trims the log after this many records, or after `dirty_bytes` of them.
+    pub log_records: u64,
+    /// Read capabilities. Beyond it the shard recalls the coldest directories.
+    pub capabilities: usize,
+    /// Extents in one window that make it worth compacting.
+    pub fragments: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            cache_bytes: 1 << 30,
+            page_bytes: 256 << 10,
+            dirty_bytes: 32 << 20,
+            dirty_age: Duration::from_secs(10),
+            log_records: 1000,
+            capabilities: 8 << 20,
+            fragments: 128,
+        }
+    }
+}
+
+/// Chosen by the driver, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// Pairs a store result with the operation that caused it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A client connected. It may do so while the shard is still replaying.
+    Linked { link: LinkId, session: SessionId, name: String, rights: Rights },
+    Client { link: LinkId, message: ToShard },
+    /// Also when the driver broke the link itself, because its queue to the client was full.
+    Unlinked(LinkId),
+    Peer { from: ShardId, message: PeerMessage },
+    /// Exactly once for each [`Effect::Store`], if only to say that it timed out.
+    Stored { ticket: Ticket, result: StoreResult },
+    /// The balancer's wish. It is dropped if it cannot be met now.
+    Move { dir: Id, to: ShardId },
+    /// Ends the session's holds and its link.
+    Evict(SessionId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send { link: LinkId, message: ToClient },
+    Close(LinkId),
+    /// To whoever hosts that shard. It may be lost, repeated or overtaken, and may be 64 MB long.
+    Peer { to: ShardId, message: PeerMessage },
+    Store { ticket: Ticket, op: StoreOp },
+    Report(Event),
+    /// The shard is finished: close its links and drop it.
+    Stop(Stop),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    #[error("another server has taken the shard over")]
+    Deposed,
+    #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
+    Damaged { key: String, why: String },
+}
+
+/// For logs, metrics and the simulator's counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Serving { term: u64, replayed: u64, took: Duration },
+    MoveDropped { dir: Id, to: ShardId },
+    /// The export record is durable.
+    Exported { dir: Id, to: ShardId },
+    Imported { dir: Id, from: ShardId },
+    /// The importer has logged the bundle. The subtree was unserved for at most `pause`.
+    Moved { dir: Id, to: ShardId, pause: Duration, bytes: u64 },
+    Expired { session: SessionId, file: Id },
+    /// A revocation had to wait out this reader's lease.
+    SlowReader { session: SessionId, home: Id },
+    Checkpointed { position: u64, bytes: u64 },
+    Split { dir: Id, pages: u64 },
+    Compacted { file: Id, extents: u64 },
+    Reaped { id: Id },
+    Transacted { committed: bool },
+    Damaged { key: String, why: String },
+    StoreFailed { why: String },
+}
+
+/// Who runs a shard, as the store has it under [`Claim::key`], sealed. Its owner rewrites it with
+/// each checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Rises with every attempt to take the shard.
+    pub term: u64,
+    pub host: String,
+    pub(crate) nonce: u64,
+    /// Replay starts from this checkpoint: (the log position it covers up to, its writer's term).
+    pub(crate) checkpoint: Option<(u64, u64)>,
+    /// What the last checkpoint made useless, in case its writer did not live to delete it.
+    pub(crate) trimmed: crate::log::Trimmed,
+}
+
+impl Claim {
+    pub fn key(shard: ShardId) -> String {
+        format!("shard/{shard}")
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Zero until the claim is won.
+    pub term: u64,
+    /// Replay is over, and the last successful append began less than a read lease ago.
+    pub serving: bool,
+    /// How long the store has kept the current append, or a step of replay, waiting.
+    pub stalled_for: Duration,
+    pub log_position: u64,
+    pub subtrees: Vec<Id>,
+    pub moves_in_flight: u64,
+    pub clients: u64,
+    pub capabilities: u64,
+    pub holds: u64,
+    pub waiting: u64,
+    pub cache_bytes: u64,
+    pub dirty_bytes: u64,
+    pub counters: Counters,
+}
+
+/// Since this start of the shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub requests: u64,
+    pub changes: u64,
+    /// Changes answered from their completion records.
+    pub repeats: u64,
+    pub redirects: u64,
+    pub revocations: u64,
+    pub listings: u64,
+    /// To and from clients and other shards.
+    pub messages: u64,
+    pub appends: u64,
+    pub pages_loaded: u64,
+    pub pages_written: u64,
+    pub exports: u64,
+    pub imports: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientStatus {
+    pub session: SessionId,
+    pub name: String,
+    pub lease_left: Duration,
+    pub requests: u64,
+    /// Revocations that had to wait out its lease.
+    pub slow_revocations: u64,
+}

@@ -1,0 +1,88 @@
+//! One encoding for messages and stored records, and a seal for whatever goes to the store.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Raise with any change to a message. Both ends of a connection must agree on it.
+pub const WIRE_VERSION: u16 = 1;
+/// Raise with any change to a stored record.
+pub const STORE_VERSION: u16 = 1;
+
+const SEAL: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damaged {
+    #[error("it is cut short")]
+    Truncated,
+    #[error("its checksum does not match")]
+    Checksum,
+    #[error("it cannot be decoded")]
+    Malformed,
+    #[error("it is in store format {0}, and this program reads format {STORE_VERSION}")]
+    Version(u16),
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    encode_onto(value, Vec::with_capacity(96))
+}
+
+pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, buffer).expect("our own types always encode")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Damaged::Malformed),
+    }
+}
+
+/// The object to store under `key`: the value, the format version, and a checksum of all three.
+pub fn seal<T: Serialize + ?Sized>(key: &str, value: &T) -> Bytes {
+    seal_bytes(key, encode(value))
+}
+
+pub fn seal_bytes(key: &str, mut object: Vec<u8>) -> Bytes {
+    object.extend(STORE_VERSION.to_le_bytes());
+    object.extend(checksum(key, &object));
+    object.into()
+}
+
+pub fn unseal<T: DeserializeOwned>(key: &str, object: &[u8]) -> Result<T, Damaged> {
+    decode(unseal_bytes(key, object)?)
+}
+
+pub fn unseal_bytes<'a>(key: &str, object: &'a [u8]) -> Result<&'a [u8], Damaged> {
+    let len = object.len().checked_sub(SEAL).ok_or(Damaged::Truncated)?;
+    let (covered, sum) = object.split_at(len + 2);
+    if sum != checksum(key, covered) {
+        return Err(Damaged::Checksum);
+    }
+    match u16::from_le_bytes([object[len], object[len + 1]]) {
+        STORE_VERSION => Ok(&object[..len]),
+        other => Err(Damaged::Version(other)),
+    }
+}
+
+fn checksum(key: &str, bytes: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(bytes, xxh3_64(key.as_bytes())).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_a_wrong_key_breaks_the_seal() {
+        let object = seal("log/0/7", "a record");
+        assert_eq!(unseal("log/0/7", &object), Ok("a record".to_string()));
+        assert_eq!(unseal::<String>("log/0/8", &object), Err(Damaged::Checksum));
+        for bit in 0..object.len() * 8 {
+            let mut damaged = object.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(unseal::<String>("log/0/7", &damaged), Err(Damaged::Checksum));
+        }
+    }
+}

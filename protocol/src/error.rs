@@ -1,0 +1,46 @@
+use serde::{Deserialize, Serialize};
+
+/// Why a shard refused an operation. A refused change has changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the name or attribute exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the file no longer exists")]
+    Stale,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("the name is longer than 255 bytes")]
+    NameTooLong,
+    #[error("another name in the directory has the same hash; choose a different name")]
+    NameCollides,
+    #[error("no such attribute")]
+    NoAttribute,
+    #[error("too large")]
+    TooLarge,
+    #[error("the credential is read-only")]
+    ReadOnly,
+    #[error("the credential does not allow this")]
+    Denied,
+    #[error("another owner holds a conflicting lock")]
+    Locked,
+    #[error("a name is no longer what the request expected; look again and retry")]
+    Raced,
+    #[error("the write lease ran out, and unsynced writes and locks were lost")]
+    Expired,
+    #[error("the write passes the size that its writer was granted")]
+    PastGrant,
+    #[error("stored metadata is damaged; the server's log names the object")]
+    Corrupt,
+    #[error("the request is so old that its outcome is no longer known")]
+    Forgotten,
+    #[error("the other server is not ready to take the directory")]
+    MoveRefused,
+}

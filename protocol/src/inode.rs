@@ -1,0 +1,89 @@
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Ino, Timestamp};
+
+/// The most that the names and values of one inode's extended attributes may add up to.
+pub const XATTR_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    #[default]
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+/// What a name leads to. None of it ever changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: Id,
+    pub ino: Ino,
+    pub kind: Kind,
+}
+
+impl Entry {
+    pub const ROOT: Entry = Entry { id: Id::ROOT, ino: Ino::ROOT, kind: Kind::Directory };
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    pub ino: Ino,
+    pub kind: Kind,
+    /// Permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// Zero once unlinked. A directory counts two, and one for each subdirectory.
+    pub nlink: u32,
+    pub rdev: u32,
+    pub size: u64,
+    /// Bytes that are not holes.
+    pub stored: u64,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+    /// Rises by one with each flush and truncate, and with nothing else.
+    pub data_version: u64,
+    /// Where a directory other than the root is named now.
+    pub parent: Option<Id>,
+    /// Where a symlink points.
+    pub target: Bytes,
+    pub xattrs: Vec<(Bytes, Bytes)>,
+}
+
+/// The client works out what is inherited (setgid, default ACLs) from the parent that it caches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewInode {
+    pub kind: Kind,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub rdev: u32,
+    pub target: Bytes,
+    pub xattrs: Vec<(Bytes, Bytes)>,
+}
+
+/// `chmod`, `chown`, `truncate` and `utimensat`. A truncate that names no mtime raises it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttrChange {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<Timestamp>,
+    pub mtime: Option<Timestamp>,
+    /// Set, or with `None` removed, in the same step: an ACL must change together with the mode.
+    pub xattr: Option<(Bytes, Option<Bytes>, XattrMode)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    Any,
+    MustBeNew,
+    MustExist,
+}

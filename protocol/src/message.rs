@@ -1,0 +1,202 @@
+//! The contract between a client and a shard.
+//!
+//! A **link** is one connection from one session to one shard. It delivers in order, and loses
+//! nothing until it breaks. Replies, revocations and move notices share it, so a client that
+//! applies messages in order has applied every revocation that precedes a renewal. A writer
+//! therefore waits only for the lease that a reader held when the revocation was sent.
+//!
+//! # What a client must do
+//! Everything cached about one [home](Id::home) has one **sponsor**: the link that granted it.
+//!
+//! 1. Use a cached fact only while its sponsor's read lease lasts. Count a lease from when the
+//!    request or renewal was first **sent**, and [shorten it](crate::shorten_for_drift). After a
+//!    lapse the cache is kept, and one renewal makes it usable again.
+//! 2. When a link breaks, drop all that it sponsors. A successor is always a new link, and knows
+//!    nothing of its predecessor's readers. A grant from another link than a home's sponsor
+//!    replaces all that was cached of that home.
+//! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
+//!    same link, once every cache above (the kernel's) has dropped it too.
+//! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
+//!    until the lease already held runs out, and no renewal at the exporter extends that. If any
+//!    are, and that lease has not lapsed, link to the importer and renew there.
+//! 5. On [`ToClient::Adopted`], the homes in transit under **that very move** get this link as
+//!    their sponsor. If its `Moved` has not been seen, the exporter's last grants may still be on
+//!    their way: drop the whole region, and take no grant from the reply to any request that has
+//!    already been sent. In either case drop whatever else is cached of the region.
+//! 6. From sending a change until its reply, take no grant of a capability named in
+//!    [`Request::handled`] from any other reply, listings included.
+//! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
+//!    change up, even if its caller has gone. Follow redirects, with backoff after the first few.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Entry, Error, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq, ShardId,
+};
+
+/// The largest encoded message between a client and a shard.
+pub const MESSAGE_MAX: usize = 4 << 20;
+/// The most unanswered requests on one link. A shard drops the excess, to be sent again.
+pub const IN_FLIGHT_MAX: usize = 128;
+
+/// A right to cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cap {
+    /// One name in a directory, present or absent.
+    Name(Id, NameHash),
+    /// A file's attributes, layout and data; a directory's attributes other than its times.
+    /// Revoking it from a directory takes `Times` along.
+    Inode(Id),
+    /// A directory's mtime, ctime and link count. It is withheld while many clients are filling
+    /// the directory; its times may then be used for one read lease from when they were asked for.
+    Times(Id),
+    /// Only ever revoked: everything cached of one home.
+    Home(Id),
+}
+
+impl Cap {
+    pub fn home(&self) -> Id {
+        let (Cap::Name(id, _) | Cap::Inode(id) | Cap::Times(id) | Cap::Home(id)) = self;
+        id.home()
+    }
+}
+
+/// What the credential behind a link allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rights {
+    pub write: bool,
+    /// May give files to root, and make device nodes.
+    pub root: bool,
+    /// May move directories and look for garbage.
+    pub admin: bool,
+}
+
+impl Rights {
+    pub const ALL: Rights = Rights { write: true, root: true, admin: true };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToShard {
+    Request(Request),
+    /// Answered by `Renewed`, unless the shard can promise nothing just now.
+    Renew {
+        nonce: u64,
+    },
+    Revoked {
+        number: u64,
+    },
+    /// Every write that had returned when the `Prod` arrived is flushed and acknowledged.
+    /// Sent on the link that prodded, also by a client with nothing to flush.
+    Prodded {
+        id: Id,
+        nonce: u64,
+    },
+    /// The session is over and caches nothing, so nobody need wait for its read lease.
+    Goodbye,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub seq: Seq,
+    /// The watermark: every change of this session before it has been answered.
+    pub answered_below: Seq,
+    /// Seconds since the request was first sent.
+    pub age: u32,
+    /// Capabilities that this change ends, and that the client sees to itself, so that the shard
+    /// need not revoke them from it. It drops them before it sends, except that a buffering
+    /// writer keeps its `Cap::Inode` across a flush and applies the flush to its own copy.
+    pub handled: Vec<Cap>,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToClient {
+    Reply(Reply),
+    /// The request was not taken: `shard` probably owns `subtree`, which holds its target. This
+    /// overrides any longer prefix of the target in the client's map.
+    Redirect {
+        seq: Seq,
+        subtree: Id,
+        shard: ShardId,
+    },
+    /// The first message on a link: who probably owns what.
+    Map(Vec<(Id, ShardId)>),
+    Renewed {
+        nonce: u64,
+        lease: Duration,
+    },
+    Revoke {
+        number: u64,
+        cap: Cap,
+    },
+    /// Somebody wants to read a file that this client buffers: flush, answer, and keep buffering.
+    Prod {
+        id: Id,
+        nonce: u64,
+    },
+    /// Somebody wants to write it: flush, and release at least the buffer. Repeated until then.
+    Recall {
+        id: Id,
+    },
+    /// A lock that this client was refused may be free.
+    Unlocked {
+        id: Id,
+    },
+    Moved {
+        id: MoveId,
+        region: Region,
+        to: ShardId,
+    },
+    Adopted {
+        id: MoveId,
+        region: Region,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub seq: Seq,
+    pub outcome: Result<Outcome, Error>,
+    /// Each was true at some moment between the request and this reply. The answer to a change
+    /// that was sent twice, or that spanned shards, may have none.
+    pub facts: Vec<Fact>,
+    /// Every reply renews the read lease.
+    pub lease: Duration,
+}
+
+/// A fact may answer the call that asked for it. It may be cached only if it is `granted`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Name {
+        dir: Id,
+        name: Name,
+        entry: Option<Entry>,
+        granted: bool,
+    },
+    Inode {
+        id: Id,
+        inode: Inode,
+        layout: Option<Layout>,
+        granted: bool,
+        times_granted: bool,
+    },
+    /// An encoded [`Listing`], so that a shard can give the same bytes to a thousand clients.
+    Listing {
+        dir: Id,
+        listing: Bytes,
+        granted: bool,
+    },
+}
+
+/// One grant for a whole quiet directory: a `Cap::Name` for every name, present or absent, and a
+/// `Cap::Inode` for each file listed. They are still revoked one by one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// In order of hash.
+    pub names: Vec<(Name, Entry)>,
+    /// The quiet files that were born here, in order of id.
+    pub files: Vec<(Id, Inode, Option<Layout>)>,
+}

@@ -1,0 +1,285 @@
+//! What a client can ask for, and what it gets.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttrChange, BlockId, Entry, Extent, Id, Lock, Name, NameHash, NewInode, SessionId, ShardId,
+    Timestamp, Token,
+};
+
+pub const FLUSH_EXTENTS_MAX: usize = 4096;
+pub const FLUSH_INLINE_MAX: u64 = 1 << 20;
+
+/// Attributes, names and layouts come back as [`Fact`](crate::message::Fact)s beside the outcome.
+///
+/// # Holds
+/// A hold is a session's logged claim on one file. It keeps the file alive once unlinked, carries
+/// the session's locks, and may carry a [`Grant`] to write. It lasts one write lease from the last
+/// request that named its token; after that every such request gets `Error::Expired`.
+///
+/// An unlinked file with no hold is kept for one write lease and one read lease. So opening a file
+/// costs nothing: a client takes a hold only once an open file has been without a usable
+/// `Cap::Inode` for about half a read lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Facts: a `Listing` if `whole` is set and the directory is small and quiet, otherwise the
+    /// `Name`, and its `Inode` where that is at hand.
+    Lookup {
+        dir: Id,
+        name: Name,
+        whole: bool,
+    },
+    /// Facts: the `Inode`, with its layout if that is small; for a directory perhaps a `Listing`.
+    GetAttr {
+        id: Id,
+        whole: bool,
+    },
+    /// Facts: the `Inode`, with a layout that covers `offset` and as much of `len` as fits.
+    Layout {
+        id: Id,
+        offset: u64,
+        len: u64,
+    },
+    /// `Outcome::Listed` with a `Listing` (only from the start), or `Outcome::Names`, perhaps with
+    /// `Name` and `Inode` facts for the files that are finished.
+    ReadDir {
+        dir: Id,
+        after: NameHash,
+    },
+    /// Renews a hold. `Outcome::Held`, and the `Inode`.
+    Keep {
+        id: Id,
+        token: Token,
+    },
+    /// `Outcome::Conflict`.
+    TestLock {
+        id: Id,
+        lock: Lock,
+    },
+    /// `Outcome::Garbage`: those of the blocks that no extent uses or ever can. They may be deleted.
+    FindGarbage {
+        id: Id,
+        blocks: Vec<BlockId>,
+    },
+    /// `Outcome::Owner`.
+    Locate {
+        id: Id,
+    },
+    /// `Outcome::Holders`.
+    Holders {
+        id: Id,
+    },
+    /// Answered by `to`, once it serves the directory.
+    Move {
+        dir: Id,
+        to: ShardId,
+    },
+
+    /// `Outcome::Created`. Facts: the `Name` and both `Inode`s, and a new directory's `Listing`.
+    /// With `write`, it also takes a hold that may buffer.
+    Create {
+        dir: Id,
+        name: Name,
+        new: NewInode,
+        write: bool,
+    },
+    Link {
+        dir: Id,
+        name: Name,
+        entry: Entry,
+    },
+    /// `unlink` or `rmdir`. `Error::Raced` unless the name leads to `entry`.
+    Unlink {
+        dir: Id,
+        name: Name,
+        entry: Entry,
+    },
+    Rename(Box<Rename>),
+    /// A change of size or mtime first recalls another session's buffer; the sender flushes its
+    /// own beforehand. Facts: the `Inode`, unless another session buffers.
+    SetAttr {
+        id: Id,
+        change: AttrChange,
+    },
+    /// Takes a hold, or with `token` adds to one. With `write_to` it asks for a grant at least
+    /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
+    /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
+    Acquire {
+        id: Id,
+        token: Option<Token>,
+        write_to: Option<u64>,
+    },
+    Release {
+        id: Id,
+        token: Token,
+        release: Release,
+    },
+    /// `Outcome::Flushed`. Facts: the `Inode`, without a layout unless the flush releases something.
+    Flush(Flush),
+    /// Never waits: after `Error::Locked`, try again on `ToClient::Unlocked` and on a timer.
+    Lock {
+        id: Id,
+        token: Token,
+        lock: Lock,
+    },
+}
+
+/// `Error::Raced` unless both names and the ancestry are as stated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rename {
+    pub from_dir: Id,
+    pub from_name: Name,
+    pub entry: Entry,
+    pub to_dir: Id,
+    pub to_name: Name,
+    /// Never the same inode as `entry`.
+    pub replaced: Option<Entry>,
+    pub exchange: bool,
+    /// When a directory gets a new parent: (directory, its parent) for each step from `from_dir`
+    /// and from `to_dir` up to their lowest common ancestor. The shards hold these steps still
+    /// while the rename commits, which is what rules out a cycle.
+    pub ancestry: Vec<(Id, Id)>,
+}
+
+/// The only way that bytes become visible. A client has one change in flight per inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flush {
+    pub id: Id,
+    pub token: Token,
+    /// Applied in order. All but holes extend the file as needed.
+    pub extents: Vec<Extent>,
+    /// The extents are inline, and their offsets count from the end of the file.
+    pub append: bool,
+    /// Extends the file to this size, as `fallocate` does.
+    pub size_at_least: u64,
+    /// The file's mtime becomes `old.raised_to(mtime)`.
+    pub mtime: Timestamp,
+    pub then: Option<Release>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Release {
+    /// From now on, every write is flushed before it returns.
+    Buffer,
+    /// The grant goes, and the hold and its locks stay.
+    Write,
+    Hold,
+}
+
+/// The right to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// No flush may extend the file past this.
+    pub size: u64,
+    /// Writes may return before they are flushed, while the client also has a usable `Cap::Inode`.
+    /// Whenever it loses that, `Op::Keep` gets it back, or tells it that the hold has expired.
+    pub buffer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// A hold taken by the create has the request's `Seq` as its token.
+    Created {
+        entry: Entry,
+        grant: Option<Grant>,
+    },
+    Held {
+        token: Token,
+        grant: Option<Grant>,
+    },
+    /// `offset` is where an append landed.
+    Flushed {
+        offset: u64,
+        size: u64,
+        mtime: Timestamp,
+        data_version: u64,
+    },
+    Listed,
+    /// In order of hash.
+    Names {
+        names: Vec<(Name, Entry)>,
+        more: bool,
+    },
+    Conflict(Option<Lock>),
+    Garbage(Vec<BlockId>),
+    Owner {
+        shard: ShardId,
+        subtree: Id,
+    },
+    Holders(Vec<Holder>),
+}
+
+/// One client's part in a file, for whoever wonders why a render is stuck.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub session: SessionId,
+    pub name: String,
+    /// What is left of its read lease, if it may cache the file.
+    pub caches_for: Option<Duration>,
+    /// How much longer a revocation may have to wait for it.
+    pub revoking_for: Option<Duration>,
+    /// What is left of its write lease, if it has a hold.
+    pub holds_for: Option<Duration>,
+    pub grant: Option<Grant>,
+    pub locks: Vec<Lock>,
+    /// How long a request of its own has waited on the file.
+    pub waited: Option<Duration>,
+}
+
+impl Op {
+    /// The id whose owner answers.
+    pub fn target(&self) -> Id {
+        match self {
+            Op::Lookup { dir, .. }
+            | Op::ReadDir { dir, .. }
+            | Op::Move { dir, .. }
+            | Op::Create { dir, .. }
+            | Op::Link { dir, .. }
+            | Op::Unlink { dir, .. } => *dir,
+            Op::GetAttr { id, .. }
+            | Op::Layout { id, .. }
+            | Op::Keep { id, .. }
+            | Op::TestLock { id, .. }
+            | Op::FindGarbage { id, .. }
+            | Op::Locate { id }
+            | Op::Holders { id }
+            | Op::SetAttr { id, .. }
+            | Op::Acquire { id, .. }
+            | Op::Release { id, .. }
+            | Op::Lock { id, .. } => *id,
+            Op::Rename(rename) => rename.from_dir,
+            Op::Flush(flush) => flush.id,
+        }
+    }
+
+    /// A change is logged with its outcome, even a refusal, and so happens exactly once.
+    pub fn is_change(&self) -> bool {
+        matches!(
+            self,
+            Op::Create { .. }
+                | Op::Link { .. }
+                | Op::Unlink { .. }
+                | Op::Rename(_)
+                | Op::SetAttr { .. }
+                | Op::Acquire { .. }
+                | Op::Release { .. }
+                | Op::Flush(_)
+                | Op::Lock { .. }
+        )
+    }
+
+    /// The hold that this request renews.
+    pub fn token(&self) -> Option<Token> {
+        match self {
+            Op::Keep { token, .. } | Op::Release { token, .. } | Op::Lock { token, .. } => {
+                Some(*token)
+            }
+            Op::Acquire { token, .. } => *token,
+            Op::Flush(flush) => Some(flush.token),
+            _ => None,
+        }
+    }
+}

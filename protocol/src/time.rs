@@ -1,0 +1,68 @@
+//! Two kinds of time. Leases use [`Tick`], of which only the rate matters. Files use [`Timestamp`].
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds on one node's steady clock, which must count suspend. Never sent to another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tick(pub u64);
+
+impl Add<Duration> for Tick {
+    type Output = Tick;
+
+    fn add(self, duration: Duration) -> Tick {
+        Tick(self.0.saturating_add(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// Zero where the right side is later.
+impl Sub for Tick {
+    type Output = Duration;
+
+    fn sub(self, earlier: Tick) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Nanoseconds since 1970 on somebody's wall clock, which may be wrong and may jump.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp(pub i64);
+
+impl Timestamp {
+    /// `now`, unless that would fail to raise this time.
+    pub fn raised_to(self, now: Timestamp) -> Timestamp {
+        now.max(Timestamp(self.0.saturating_add(1)))
+    }
+}
+
+/// Both clocks, read after the input that they accompany had arrived.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub tick: Tick,
+    pub wall: Timestamp,
+}
+
+/// Fixed when the file system is formatted, because a successor must know how long to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leases {
+    pub read: Duration,
+    pub write: Duration,
+}
+
+impl Default for Leases {
+    fn default() -> Leases {
+        Leases { read: Duration::from_secs(2), write: Duration::from_secs(20) }
+    }
+}
+
+/// For whoever relies on a lease. Any two clocks' rates may differ by up to 2%.
+pub fn shorten_for_drift(lease: Duration) -> Duration {
+    lease - lease / 50
+}
+
+/// For whoever waits out a lease that another node gave.
+pub fn stretch_for_drift(lease: Duration) -> Duration {
+    lease.saturating_add(lease / 49)
+}
