@@ -1,0 +1,199 @@
+//! Mounting and unmounting.
+//!
+//! The kernel sends `sync` and `syncfs` only to a FUSE file system that sits on a block device,
+//! so we mount on a loop device that nothing ever reads. Where that is not allowed we make a plain
+//! FUSE mount, through `fusermount3` if we are not root, and tell the caller what is missing.
+
+use std::ffi::CString;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::io::Errno;
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, UnmountFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+
+use crate::sys;
+
+const READ_AHEAD_KIB: &str = "4096";
+
+#[derive(Clone, Debug, Default)]
+pub struct MountOptions {
+    /// Shown as the type's second half: `fuseblk.NAME`.
+    pub name: &'static str,
+    pub read_only: bool,
+    /// Honour setuid and setgid programs.
+    pub suid: bool,
+    /// Let device nodes be opened.
+    pub dev: bool,
+    pub no_exec: bool,
+    /// Make a plain FUSE mount even where a loop device is to be had.
+    pub plain: bool,
+}
+
+/// Whether `sync` and `syncfs` arrive as requests.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SyncDelivery {
+    Arrives,
+    /// They return success without us hearing of them, for this reason.
+    Missing(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum MountError {
+    #[error(
+        "/dev/fuse is missing: run `modprobe fuse`, or give the container `--device /dev/fuse`"
+    )]
+    NoDevice,
+    #[error("cannot mount on {0}: {1}; name an existing directory")]
+    Mountpoint(PathBuf, io::Error),
+    #[error("mounting is not allowed ({0}): run as root, or install the fuse3 package")]
+    Refused(String),
+    #[error("the kernel speaks FUSE {major}.{minor}, which is too old: use Linux 5.13 or later")]
+    OldKernel { major: u32, minor: u32 },
+    #[error("the kernel broke off the FUSE handshake ({0}): see `dmesg`")]
+    Handshake(Errno),
+}
+
+pub(crate) fn attach(
+    mountpoint: &Path,
+    options: &MountOptions,
+) -> Result<(OwnedFd, SyncDelivery), MountError> {
+    prepare_mountpoint(mountpoint)
+        .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
+    let device = match rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+    {
+        Ok(device) => device,
+        Err(Errno::NOENT | Errno::NODEV) => return Err(MountError::NoDevice),
+        Err(error) => return Err(MountError::Refused(format!("/dev/fuse: {error}"))),
+    };
+    let why_plain = if options.plain {
+        "a plain FUSE mount was asked for".into()
+    } else {
+        match mount_on_loop_device(&device, mountpoint, options) {
+            Ok(()) => return Ok((device, SyncDelivery::Arrives)),
+            Err(error) => format!("cannot mount on a loop device: {error}"),
+        }
+    };
+    let device = match mount(&device, "fuse", Path::new(options.name), mountpoint, options) {
+        Ok(()) => device,
+        Err(Errno::PERM) => mount_through_fusermount(mountpoint, options)
+            .map_err(|error| MountError::Refused(format!("fusermount3: {error}")))?,
+        Err(error) => return Err(MountError::Refused(error.to_string())),
+    };
+    Ok((device, SyncDelivery::Missing(why_plain)))
+}
+
+/// Clears away a mount whose daemon has died, so that starting again simply works.
+fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
+    // `statfs`, because the kernel would answer `stat` from its cache.
+    if rustix::fs::statfs(mountpoint).is_err_and(|error| error == Errno::NOTCONN) {
+        unmount(mountpoint)?;
+    }
+    if mountpoint.metadata()?.is_dir() { Ok(()) } else { Err(Errno::NOTDIR.into()) }
+}
+
+fn mount_on_loop_device(device: &OwnedFd, at: &Path, options: &MountOptions) -> io::Result<()> {
+    // The loop device clears itself when its last user, by then the mount, lets go.
+    let (source, _held) = sys::loop_device()?;
+    Ok(mount(device, "fuseblk", &source, at, options)?)
+}
+
+fn mount(
+    device: &OwnedFd,
+    kind: &str,
+    source: &Path,
+    mountpoint: &Path,
+    options: &MountOptions,
+) -> Result<(), Errno> {
+    let mut flags = MountFlags::NOATIME;
+    flags.set(MountFlags::RDONLY, options.read_only);
+    flags.set(MountFlags::NOSUID, !options.suid);
+    flags.set(MountFlags::NODEV, !options.dev);
+    flags.set(MountFlags::NOEXEC, options.no_exec);
+    let data = format!(
+        "fd={},rootmode=40000,user_id={},group_id={},allow_other,default_permissions{}",
+        device.as_raw_fd(),
+        rustix::process::getuid().as_raw(),
+        rustix::process::getgid().as_raw(),
+        if kind == "fuseblk" { ",blksize=4096" } else { "" },
+    );
+    let data = CString::new(data).map_err(|_| Errno::INVAL)?;
+    rustix::mount::mount(source, mountpoint, format!("{kind}.{}", options.name), flags, &*data)
+}
+
+/// The setuid helper mounts, and passes the device back over a socket.
+fn mount_through_fusermount(mountpoint: &Path, options: &MountOptions) -> io::Result<OwnedFd> {
+    let mut list = format!("default_permissions,noatime,fsname={0},subtype={0}", options.name);
+    list += if options.read_only { ",ro" } else { "" };
+    list += if options.no_exec { ",noexec" } else { "" };
+    let (ours, theirs) = UnixStream::pair()?;
+    run(Command::new("fusermount3")
+        .args(["-o", &list, "--"])
+        .arg(mountpoint)
+        .env("_FUSE_COMMFD", "0")
+        .stdin(Stdio::from(OwnedFd::from(theirs))))?;
+
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let (byte, flags) = (&mut [0], RecvFlags::CMSG_CLOEXEC);
+    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(byte)], &mut control, flags)?;
+    let device = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    device.ok_or_else(|| io::Error::other("it passed no descriptor back"))
+}
+
+fn run(command: &mut Command) -> io::Result<()> {
+    let output = command.output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    if output.status.success() { Ok(()) } else { Err(io::Error::other(complaint.trim())) }
+}
+
+/// Takes the mount out of the namespace at once. It ends when its last open file is closed.
+pub fn unmount(mountpoint: &Path) -> io::Result<()> {
+    match rustix::mount::unmount(mountpoint, UnmountFlags::DETACH) {
+        Err(Errno::PERM) => run(Command::new("fusermount3").args(["-uz", "--"]).arg(mountpoint)),
+        result => Ok(result?),
+    }
+}
+
+/// Sets what the handshake cannot. The mount works without either setting.
+pub(crate) fn tune(mountpoint: &Path) {
+    // Asking for no field keeps the kernel from sending a request that nobody reads yet.
+    let flags = AtFlags::STATX_DONT_SYNC;
+    let Ok(stat) = rustix::fs::statx(CWD, mountpoint, flags, StatxFlags::empty()) else { return };
+    let (major, minor) = (stat.stx_dev_major, stat.stx_dev_minor);
+
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    let read_ahead = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
+    if let Err(error) = std::fs::write(read_ahead, READ_AHEAD_KIB) {
+        tracing::debug!(%error, "read-ahead stays at the kernel's default");
+    }
+    match open_abort_switch(major << 20 | minor) {
+        Ok(switch) => sys::abort_when_we_die(switch),
+        Err(error) => tracing::debug!(%error, "nothing aborts this mount if we are killed"),
+    }
+}
+
+fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {
+    let (name, flags) = (format!("{connection}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
+    rustix::fs::open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()).or_else(
+        |_| {
+            // Containers seldom mount the control file system. Ours is attached nowhere.
+            let context = rustix::mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+            rustix::mount::fsconfig_create(&context)?;
+            let root = rustix::mount::fsmount(
+                &context,
+                FsMountFlags::FSMOUNT_CLOEXEC,
+                MountAttrFlags::empty(),
+            )?;
+            rustix::fs::openat(root, name, flags, Mode::empty())
+        },
+    )
+}

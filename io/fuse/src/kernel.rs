@@ -1,0 +1,72 @@
+//! Our end of the connection, and the notices that make the kernel forget.
+
+use std::io::IoSlice;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+
+use crate::NodeId;
+use crate::wire::Record;
+
+#[derive(Clone)]
+pub struct Kernel {
+    pub(crate) device: Arc<OwnedFd>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Notice<'a> {
+    /// Forget the attributes and ACLs, and ignore those in any reply now under way. Never blocks.
+    Attributes(NodeId),
+    /// As `Attributes`, and drop the pages. Blocks while a read or write holds one of them, and
+    /// writes back those dirtied through a mapping.
+    Pages(NodeId),
+    /// The file has this byte at this offset, and so is at least that long, whatever replies are
+    /// ignored. Blocks while a read or write holds that page.
+    LastByte(NodeId, u64, u8),
+    /// Look this name up again before using it. Blocks while any request holds the directory.
+    ///
+    /// The name is only marked as expired, so working directories and mount points below it
+    /// survive. Kernels before 6.2 drop it outright.
+    Name(NodeId, &'a [u8]),
+}
+
+impl Kernel {
+    /// Returns whether the kernel knew the inode or name.
+    pub fn notify(&self, notice: Notice) -> bool {
+        const INVAL_INODE: i32 = 2;
+        const INVAL_ENTRY: i32 = 3;
+        const STORE: i32 = 4;
+        const EXPIRE_ONLY: u32 = 1 << 0;
+        const NO_PAGES: u64 = -1i64 as u64;
+
+        let mut out = Record::new();
+        let (code, out) = match notice {
+            Notice::Attributes(node) => (INVAL_INODE, out.u64(node.0).u64(NO_PAGES).zeros(8)),
+            Notice::Pages(node) => (INVAL_INODE, out.u64(node.0).zeros(16)),
+            Notice::LastByte(node, offset, byte) => {
+                (STORE, out.u64(node.0).u64(offset).u32(1).zeros(4).bytes(&[byte]))
+            }
+            Notice::Name(dir, name) => {
+                out.u64(dir.0).u32(name.len() as u32).u32(EXPIRE_ONLY);
+                (INVAL_ENTRY, out.bytes(name).zeros(1))
+            }
+        };
+        match self.send(code, 0, &out.0) {
+            Ok(()) => true,
+            Err(Errno::NOENT | Errno::NODEV) => false,
+            Err(error) => {
+                tracing::debug!(%error, ?notice, "the kernel refused a notice");
+                false
+            }
+        }
+    }
+
+    pub(crate) fn send(&self, code: i32, id: u64, body: &[u8]) -> Result<(), Errno> {
+        let mut header = [0; 16];
+        header[..4].copy_from_slice(&(16 + body.len() as u32).to_ne_bytes());
+        header[4..8].copy_from_slice(&code.to_ne_bytes());
+        header[8..].copy_from_slice(&id.to_ne_bytes());
+        rustix::io::writev(&self.device, &[IoSlice::new(&header), IoSlice::new(body)]).map(drop)
+    }
+}

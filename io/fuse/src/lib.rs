@@ -1,0 +1,45 @@
+//! The kernel edge: a thin layer over `/dev/fuse`, written from `<linux/fuse.h>`.
+//!
+//! It knows nothing of batonfs and has no runtime. [`Session::mount`] attaches a file system,
+//! threads call [`Session::serve`] to receive typed [`Request`]s, and each [`Reply`] may be sent
+//! later from any thread. [`Kernel`] tells the kernel to forget what it has cached.
+//!
+//! `journal/fuse.md` says why this is not a library off the shelf.
+
+mod attach;
+mod kernel;
+mod reply;
+mod request;
+mod session;
+mod sys;
+mod wire;
+
+pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
+pub use kernel::{Kernel, Notice};
+pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
+pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
+pub use rustix::io::Errno;
+pub use session::Session;
+
+/// The number by which the kernel names an inode. Not its `st_ino`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct NodeId(pub u64);
+
+impl NodeId {
+    pub const ROOT: NodeId = NodeId(1);
+}
+
+/// The number by which the kernel names an open file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HandleId(pub u64);
+
+/// The number by which the kernel names a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RequestId(pub u64);
+
+/// A time as `stat` reports it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timespec {
+    pub seconds: i64,
+    pub nanos: u32,
+}

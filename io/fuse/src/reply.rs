@@ -1,0 +1,220 @@
+//! What we answer, encoded.
+
+use std::time::Duration;
+
+use rustix::io::Errno;
+
+use crate::wire::Record;
+use crate::{HandleId, Kernel, Lock, NodeId, RequestId, Timespec};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Attr {
+    pub ino: u64,
+    pub size: u64,
+    /// In units of 512 bytes.
+    pub blocks: u64,
+    pub atime: Timespec,
+    pub mtime: Timespec,
+    pub ctime: Timespec,
+    /// Type and permissions.
+    pub mode: u32,
+    pub nlink: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub rdev: u32,
+    pub block_size: u32,
+}
+
+/// What a name leads to. Each one that the kernel receives is later taken back by a `Forget`.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub node: NodeId,
+    pub attr: Attr,
+    /// How long the kernel may use the name, and the attributes, without asking again.
+    pub name_timeout: Duration,
+    pub attr_timeout: Duration,
+}
+
+impl Entry {
+    /// Says that a name does not exist, in a way that the kernel can cache.
+    pub fn absent(name_timeout: Duration) -> Entry {
+        Entry { node: NodeId(0), attr: Attr::default(), name_timeout, attr_timeout: Duration::ZERO }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Opened {
+    pub handle: HandleId,
+    /// Reads and writes bypass the page cache.
+    pub direct: bool,
+    /// Pages cached before this open stay.
+    pub keep_pages: bool,
+    /// `close` sends a `Flush` and waits for it.
+    pub flush_on_close: bool,
+}
+
+/// The answer to `statfs`.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub bytes: u64,
+    pub free_bytes: u64,
+    pub files: u64,
+    pub free_files: u64,
+    pub longest_name: u32,
+}
+
+/// The right and the duty to answer one request. Dropped unsent, it answers `EIO`, so that no
+/// application waits for ever.
+pub struct Reply {
+    kernel: Kernel,
+    id: RequestId,
+    owed: bool,
+}
+
+impl Reply {
+    pub(crate) fn new(kernel: Kernel, id: RequestId, owed: bool) -> Reply {
+        Reply { kernel, id, owed }
+    }
+
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
+    fn send(&mut self, error: i32, body: &[u8]) {
+        self.owed = false;
+        match self.kernel.send(error, self.id.0, body) {
+            // The connection has ended, and every request with it.
+            Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
+            Err(error) => tracing::error!(%error, id = self.id.0, "the kernel refused a reply"),
+        }
+    }
+
+    fn record(self, fill: impl FnOnce(&mut Record) -> &mut Record) {
+        self.data(&fill(&mut Record::new()).0);
+    }
+
+    pub fn error(mut self, error: Errno) {
+        self.send(-error.raw_os_error(), &[]);
+    }
+
+    pub fn done(self) {
+        self.data(&[]);
+    }
+
+    pub fn data(mut self, data: &[u8]) {
+        self.send(0, data);
+    }
+
+    pub fn entry(self, entry: &Entry) {
+        self.record(|out| out.entry(entry));
+    }
+
+    pub fn attr(self, attr: &Attr, timeout: Duration) {
+        self.record(|out| {
+            out.u64(timeout.as_secs()).u32(timeout.subsec_nanos()).zeros(4).attr(attr)
+        });
+    }
+
+    pub fn opened(self, opened: &Opened) {
+        self.record(|out| out.opened(opened));
+    }
+
+    pub fn created(self, entry: &Entry, opened: &Opened) {
+        self.record(|out| out.entry(entry).opened(opened));
+    }
+
+    /// How many bytes were written or copied, or how long an extended attribute is.
+    pub fn count(self, bytes: u32) {
+        self.record(|out| out.u32(bytes).zeros(4));
+    }
+
+    pub fn offset(self, offset: u64) {
+        self.record(|out| out.u64(offset));
+    }
+
+    pub fn lock(self, lock: &Lock) {
+        self.record(|out| out.u64(lock.first).u64(lock.last).u32(lock.kind as u32).u32(lock.pid));
+    }
+
+    pub fn listing(self, listing: &Listing) {
+        self.data(&listing.out.0);
+    }
+
+    pub fn space(self, space: &Space) {
+        const BLOCK: u32 = 4096;
+        let (all, free) = (space.bytes / BLOCK as u64, space.free_bytes / BLOCK as u64);
+        self.record(|out| {
+            out.u64(all).u64(free).u64(free).u64(space.files).u64(space.free_files);
+            out.u32(BLOCK).u32(space.longest_name).u32(BLOCK).zeros(28)
+        });
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        if self.owed {
+            self.send(-libc::EIO, &[]);
+        }
+    }
+}
+
+/// The answer to one `ReadDir`, filled name by name.
+pub struct Listing {
+    out: Record,
+    size: usize,
+    with_entries: bool,
+}
+
+impl Listing {
+    const DIRENT: usize = 24;
+    const ENTRY: usize = 128;
+
+    pub fn new(size: u32, with_entries: bool) -> Listing {
+        Listing { out: Record::default(), size: size as usize, with_entries }
+    }
+
+    pub fn has_room_for(&self, name: &[u8]) -> bool {
+        let entry = if self.with_entries { Self::ENTRY } else { 0 };
+        self.out.0.len() + entry + Self::DIRENT + name.len().next_multiple_of(8) <= self.size
+    }
+
+    /// `cookie` resumes the listing after this name. `entry` is sent only if entries were asked
+    /// for, and may be left out even then.
+    pub fn push(&mut self, name: &[u8], ino: u64, mode: u32, cookie: u64, entry: Option<&Entry>) {
+        assert!(self.has_room_for(name), "a listing outgrew the kernel's buffer");
+        if self.with_entries {
+            self.out.entry(entry.unwrap_or(&Entry::absent(Duration::ZERO)));
+        }
+        self.out.u64(ino).u64(cookie).u32(name.len() as u32).u32((mode & libc::S_IFMT) >> 12);
+        self.out.bytes(name).zeros(name.len().next_multiple_of(8) - name.len());
+    }
+}
+
+impl Record {
+    fn attr(&mut self, attr: &Attr) -> &mut Self {
+        let Attr { atime, mtime, ctime, .. } = attr;
+        self.u64(attr.ino).u64(attr.size).u64(attr.blocks);
+        self.u64(atime.seconds as u64).u64(mtime.seconds as u64).u64(ctime.seconds as u64);
+        self.u32(atime.nanos).u32(mtime.nanos).u32(ctime.nanos);
+        self.u32(attr.mode).u32(attr.nlink).u32(attr.uid).u32(attr.gid).u32(attr.rdev);
+        self.u32(attr.block_size).zeros(4)
+    }
+
+    fn entry(&mut self, entry: &Entry) -> &mut Self {
+        let (name, attr) = (entry.name_timeout, entry.attr_timeout);
+        // The generation stays zero: node ids are never used twice.
+        self.u64(entry.node.0).zeros(8).u64(name.as_secs()).u64(attr.as_secs());
+        self.u32(name.subsec_nanos()).u32(attr.subsec_nanos()).attr(&entry.attr)
+    }
+
+    fn opened(&mut self, opened: &Opened) -> &mut Self {
+        const DIRECT_IO: u32 = 1 << 0;
+        const KEEP_CACHE: u32 = 1 << 1;
+        const NOFLUSH: u32 = 1 << 5;
+        let flag = |set: bool, bit: u32| if set { bit } else { 0 };
+        let flags = flag(opened.direct, DIRECT_IO)
+            | flag(opened.keep_pages, KEEP_CACHE)
+            | flag(!opened.flush_on_close, NOFLUSH);
+        self.u64(opened.handle.0).u32(flags).zeros(4)
+    }
+}

@@ -1,0 +1,459 @@
+//! What the kernel asks, decoded.
+
+use bytes::Bytes;
+use rustix::io::Errno;
+
+use crate::wire::Fields;
+use crate::{HandleId, NodeId, RequestId, Timespec};
+
+#[derive(Debug)]
+pub struct Request {
+    /// The inode acted on or, for an operation on a name, its directory.
+    pub node: NodeId,
+    pub caller: Caller,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub uid: u32,
+    pub gid: u32,
+    /// Zero if the kernel asks on its own account, or for a thread outside our pid namespace.
+    pub thread: u32,
+}
+
+/// `flags` and `mode` are those of the system call of the same name. Modes arrive with the umask
+/// not yet applied, because a default ACL overrides it.
+#[derive(Debug, PartialEq)]
+pub enum Operation {
+    Lookup {
+        name: Bytes,
+    },
+    /// Takes no reply. The kernel has dropped this many of the entries that named each node.
+    Forget(Vec<(NodeId, u64)>),
+    /// Takes no reply. A signal has reached the thread that waits for this request.
+    Interrupt(RequestId),
+    /// With a handle, the kernel asks so as to read or seek.
+    GetAttr {
+        handle: Option<HandleId>,
+    },
+    SetAttr(SetAttr),
+    ReadLink,
+    Symlink {
+        name: Bytes,
+        target: Bytes,
+    },
+    /// `mknod` or `mkdir`; `mode` includes the type.
+    Make {
+        name: Bytes,
+        mode: u32,
+        umask: u32,
+        rdev: u32,
+    },
+    Create {
+        name: Bytes,
+        mode: u32,
+        umask: u32,
+        flags: i32,
+    },
+    Unlink {
+        name: Bytes,
+    },
+    RemoveDir {
+        name: Bytes,
+    },
+    Rename {
+        name: Bytes,
+        to_dir: NodeId,
+        to_name: Bytes,
+        flags: u32,
+    },
+    Link {
+        name: Bytes,
+        target: NodeId,
+    },
+    Open {
+        flags: i32,
+    },
+    Read {
+        handle: HandleId,
+        offset: u64,
+        size: u32,
+    },
+    Write {
+        handle: HandleId,
+        offset: u64,
+        data: Bytes,
+        /// The descriptor's flags now, which `fcntl` may have changed. Zero for mapped pages.
+        flags: i32,
+        drop_setid: bool,
+    },
+    /// One descriptor was closed.
+    Flush {
+        handle: HandleId,
+        lock_owner: u64,
+    },
+    /// The last descriptor or mapping of an open file is gone.
+    Release {
+        handle: HandleId,
+    },
+    Fsync {
+        handle: HandleId,
+    },
+    Fallocate {
+        handle: HandleId,
+        offset: u64,
+        length: u64,
+        mode: i32,
+    },
+    /// `SEEK_DATA` or `SEEK_HOLE`.
+    Seek {
+        handle: HandleId,
+        offset: u64,
+        whence: i32,
+    },
+    CopyRange {
+        from: HandleId,
+        from_offset: u64,
+        to: HandleId,
+        to_offset: u64,
+        length: u64,
+    },
+    OpenDir,
+    ReadDir {
+        handle: HandleId,
+        cookie: u64,
+        size: u32,
+        with_entries: bool,
+    },
+    ReleaseDir {
+        handle: HandleId,
+    },
+    FsyncDir,
+    /// A `size` of zero asks only how long the answer is.
+    GetXattr {
+        name: Bytes,
+        size: u32,
+    },
+    ListXattr {
+        size: u32,
+    },
+    SetXattr {
+        name: Bytes,
+        value: Bytes,
+        flags: i32,
+        drop_setgid: bool,
+    },
+    RemoveXattr {
+        name: Bytes,
+    },
+    TestLock(LockRequest),
+    SetLock {
+        request: LockRequest,
+        wait: bool,
+    },
+    StatFs,
+    /// `sync`, `syncfs` or the end of an unmount.
+    SyncFs,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct SetAttr {
+    pub mode: Option<u32>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+    pub handle: Option<HandleId>,
+    /// The change costs the file its setuid bit, and its setgid bit if the group may execute it.
+    pub drop_setid: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SetTime {
+    Now,
+    To(Timespec),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LockRequest {
+    pub handle: HandleId,
+    pub owner: u64,
+    /// From `flock`, not `fcntl`.
+    pub is_flock: bool,
+    pub lock: Lock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lock {
+    pub kind: LockKind,
+    pub first: u64,
+    /// Inclusive; `i64::MAX` stands for the end of the file, however it grows.
+    pub last: u64,
+    pub pid: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LockKind {
+    Shared = libc::F_RDLCK as isize,
+    Exclusive = libc::F_WRLCK as isize,
+    Unlocked = libc::F_UNLCK as isize,
+}
+
+pub(crate) struct Header {
+    pub opcode: u32,
+    pub id: RequestId,
+    pub node: NodeId,
+    pub caller: Caller,
+}
+
+impl Header {
+    pub fn decode(fields: &mut Fields) -> Result<Header, Errno> {
+        let header = Header {
+            opcode: fields.skip(4)?.u32()?,
+            id: RequestId(fields.u64()?),
+            node: NodeId(fields.u64()?),
+            caller: Caller { uid: fields.u32()?, gid: fields.u32()?, thread: fields.u32()? },
+        };
+        fields.skip(4)?;
+        Ok(header)
+    }
+}
+
+pub(crate) mod opcode {
+    pub const LOOKUP: u32 = 1;
+    pub const FORGET: u32 = 2;
+    pub const GETATTR: u32 = 3;
+    pub const SETATTR: u32 = 4;
+    pub const READLINK: u32 = 5;
+    pub const SYMLINK: u32 = 6;
+    pub const MKNOD: u32 = 8;
+    pub const MKDIR: u32 = 9;
+    pub const UNLINK: u32 = 10;
+    pub const RMDIR: u32 = 11;
+    pub const RENAME: u32 = 12;
+    pub const LINK: u32 = 13;
+    pub const OPEN: u32 = 14;
+    pub const READ: u32 = 15;
+    pub const WRITE: u32 = 16;
+    pub const STATFS: u32 = 17;
+    pub const RELEASE: u32 = 18;
+    pub const FSYNC: u32 = 20;
+    pub const SETXATTR: u32 = 21;
+    pub const GETXATTR: u32 = 22;
+    pub const LISTXATTR: u32 = 23;
+    pub const REMOVEXATTR: u32 = 24;
+    pub const FLUSH: u32 = 25;
+    pub const INIT: u32 = 26;
+    pub const OPENDIR: u32 = 27;
+    pub const READDIR: u32 = 28;
+    pub const RELEASEDIR: u32 = 29;
+    pub const FSYNCDIR: u32 = 30;
+    pub const GETLK: u32 = 31;
+    pub const SETLK: u32 = 32;
+    pub const SETLKW: u32 = 33;
+    pub const CREATE: u32 = 35;
+    pub const INTERRUPT: u32 = 36;
+    pub const DESTROY: u32 = 38;
+    pub const BATCH_FORGET: u32 = 42;
+    pub const FALLOCATE: u32 = 43;
+    pub const READDIRPLUS: u32 = 44;
+    pub const RENAME2: u32 = 45;
+    pub const LSEEK: u32 = 46;
+    pub const COPY_FILE_RANGE: u32 = 47;
+    pub const SYNCFS: u32 = 50;
+}
+
+impl Operation {
+    /// Fails with `ENOSYS` for what we do not offer, after which the kernel stops asking.
+    pub(crate) fn decode(header: &Header, f: &mut Fields) -> Result<Operation, Errno> {
+        use Operation::*;
+        use opcode::*;
+        const GETATTR_FH: u32 = 1 << 0;
+        const WRITE_KILL_SUIDGID: u32 = 1 << 2;
+        const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
+
+        // Fields are evaluated in the order in which they are written, which is the kernel's.
+        Ok(match header.opcode {
+            LOOKUP => Lookup { name: f.name()? },
+            FORGET => Forget(vec![(header.node, f.u64()?)]),
+            BATCH_FORGET => {
+                let count = f.u32()?;
+                f.skip(4)?;
+                let forgotten = (0..count).map(|_| Ok((NodeId(f.u64()?), f.u64()?)));
+                Forget(forgotten.collect::<Result<_, Errno>>()?)
+            }
+            INTERRUPT => Interrupt(RequestId(f.u64()?)),
+            GETATTR => {
+                GetAttr { handle: (f.u32()? & GETATTR_FH != 0).then_some(handle(f.skip(4)?)?) }
+            }
+            SETATTR => SetAttr(self::SetAttr::decode(f)?),
+            READLINK => ReadLink,
+            SYMLINK => Symlink { name: f.name()?, target: f.name()? },
+            MKNOD => {
+                Make { mode: f.u32()?, rdev: f.u32()?, umask: f.u32()?, name: f.skip(4)?.name()? }
+            }
+            MKDIR => {
+                Make { mode: f.u32()? | libc::S_IFDIR, umask: f.u32()?, name: f.name()?, rdev: 0 }
+            }
+            CREATE => Create {
+                flags: f.u32()? as i32,
+                mode: f.u32()?,
+                umask: f.u32()?,
+                name: f.skip(4)?.name()?,
+            },
+            UNLINK => Unlink { name: f.name()? },
+            RMDIR => RemoveDir { name: f.name()? },
+            RENAME => {
+                Rename { to_dir: NodeId(f.u64()?), name: f.name()?, to_name: f.name()?, flags: 0 }
+            }
+            RENAME2 => Rename {
+                to_dir: NodeId(f.u64()?),
+                flags: f.u32()?,
+                name: f.skip(4)?.name()?,
+                to_name: f.name()?,
+            },
+            LINK => Link { target: NodeId(f.u64()?), name: f.name()? },
+            OPEN => Open { flags: f.u32()? as i32 },
+            READ => Read { handle: handle(f)?, offset: f.u64()?, size: f.u32()? },
+            WRITE => {
+                let (handle, offset, size) = (handle(f)?, f.u64()?, f.u32()?);
+                Write {
+                    handle,
+                    offset,
+                    drop_setid: f.u32()? & WRITE_KILL_SUIDGID != 0,
+                    flags: f.skip(8)?.u32()? as i32,
+                    data: f.skip(4)?.bytes(size)?,
+                }
+            }
+            FLUSH => Flush { handle: handle(f)?, lock_owner: f.skip(8)?.u64()? },
+            RELEASE => Release { handle: handle(f)? },
+            FSYNC => Fsync { handle: handle(f)? },
+            FALLOCATE => Fallocate {
+                handle: handle(f)?,
+                offset: f.u64()?,
+                length: f.u64()?,
+                mode: f.u32()? as i32,
+            },
+            LSEEK => Seek { handle: handle(f)?, offset: f.u64()?, whence: f.u32()? as i32 },
+            COPY_FILE_RANGE => CopyRange {
+                from: handle(f)?,
+                from_offset: f.u64()?,
+                to: handle(f.skip(8)?)?,
+                to_offset: f.u64()?,
+                length: f.u64()?,
+            },
+            OPENDIR => OpenDir,
+            READDIR | READDIRPLUS => ReadDir {
+                handle: handle(f)?,
+                cookie: f.u64()?,
+                size: f.u32()?,
+                with_entries: header.opcode == READDIRPLUS,
+            },
+            RELEASEDIR => ReleaseDir { handle: handle(f)? },
+            FSYNCDIR => FsyncDir,
+            GETXATTR => GetXattr { size: f.u32()?, name: f.skip(4)?.name()? },
+            LISTXATTR => ListXattr { size: f.u32()? },
+            SETXATTR => {
+                let size = f.u32()?;
+                SetXattr {
+                    flags: f.u32()? as i32,
+                    drop_setgid: f.u32()? & SETXATTR_ACL_KILL_SGID != 0,
+                    name: f.skip(4)?.name()?,
+                    value: f.bytes(size)?,
+                }
+            }
+            REMOVEXATTR => RemoveXattr { name: f.name()? },
+            GETLK => TestLock(LockRequest::decode(f)?),
+            SETLK | SETLKW => {
+                SetLock { request: LockRequest::decode(f)?, wait: header.opcode == SETLKW }
+            }
+            STATFS => StatFs,
+            SYNCFS | DESTROY => SyncFs,
+            _ => return Err(Errno::NOSYS),
+        })
+    }
+}
+
+fn handle(fields: &mut Fields) -> Result<HandleId, Errno> {
+    fields.u64().map(HandleId)
+}
+
+impl SetAttr {
+    fn decode(f: &mut Fields) -> Result<SetAttr, Errno> {
+        const MODE: u32 = 1 << 0;
+        const UID: u32 = 1 << 1;
+        const GID: u32 = 1 << 2;
+        const SIZE: u32 = 1 << 3;
+        const ATIME: u32 = 1 << 4;
+        const MTIME: u32 = 1 << 5;
+        const FH: u32 = 1 << 6;
+        const ATIME_NOW: u32 = 1 << 7;
+        const MTIME_NOW: u32 = 1 << 8;
+        const KILL_SUIDGID: u32 = 1 << 11;
+
+        let valid = f.u32()?;
+        let has = |bit: u32| valid & bit != 0;
+        let time = |given, now, seconds: u64, nanos| {
+            let to = SetTime::To(Timespec { seconds: seconds as i64, nanos });
+            has(given).then_some(if has(now) { SetTime::Now } else { to })
+        };
+        let handle = has(FH).then_some(handle(f.skip(4)?)?);
+        let size = has(SIZE).then_some(f.u64()?);
+        let (atime, mtime) = (f.skip(8)?.u64()?, f.u64()?);
+        Ok(SetAttr {
+            handle,
+            size,
+            atime: time(ATIME, ATIME_NOW, atime, f.skip(8)?.u32()?),
+            mtime: time(MTIME, MTIME_NOW, mtime, f.u32()?),
+            mode: has(MODE).then_some(f.skip(4)?.u32()?),
+            uid: has(UID).then_some(f.skip(4)?.u32()?),
+            gid: has(GID).then_some(f.u32()?),
+            drop_setid: has(KILL_SUIDGID),
+        })
+    }
+}
+
+impl LockRequest {
+    fn decode(f: &mut Fields) -> Result<LockRequest, Errno> {
+        const FLOCK: u32 = 1 << 0;
+        let (handle, owner, first, last) = (handle(f)?, f.u64()?, f.u64()?, f.u64()?);
+        let kind = match f.u32()? as i32 {
+            libc::F_RDLCK => LockKind::Shared,
+            libc::F_WRLCK => LockKind::Exclusive,
+            libc::F_UNLCK => LockKind::Unlocked,
+            _ => return Err(Errno::INVAL),
+        };
+        let lock = Lock { kind, first, last, pid: f.u32()? };
+        Ok(LockRequest { handle, owner, lock, is_flock: f.u32()? & FLOCK != 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode(opcode: u32, body: &[u8]) -> Result<Operation, Errno> {
+        let caller = Caller { uid: 0, gid: 0, thread: 0 };
+        let header = Header { opcode, id: RequestId(2), node: NodeId::ROOT, caller };
+        Operation::decode(&header, &mut Fields(body))
+    }
+
+    #[test]
+    fn a_request_cut_short_anywhere_is_refused() {
+        let mut rename = [7u64.to_ne_bytes(), 0u64.to_ne_bytes()].concat();
+        rename.extend(b"old\0new\0");
+        let (name, to_name) = (Bytes::from("old"), Bytes::from("new"));
+        let whole = Operation::Rename { name, to_dir: NodeId(7), to_name, flags: 0 };
+        assert_eq!(decode(opcode::RENAME2, &rename), Ok(whole));
+        for len in 0..rename.len() {
+            assert_eq!(decode(opcode::RENAME2, &rename[..len]), Err(Errno::INVAL));
+        }
+    }
+
+    #[test]
+    fn an_operation_from_a_newer_kernel_is_declined() {
+        assert_eq!(decode(999, &[]), Err(Errno::NOSYS));
+    }
+}

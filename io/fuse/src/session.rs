@@ -1,0 +1,134 @@
+//! One mount: the handshake, and the loop that reads requests.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+
+use crate::attach::{self, MountError, MountOptions, SyncDelivery};
+use crate::request::{Header, opcode};
+use crate::wire::{Fields, Record};
+use crate::{Kernel, Operation, Reply, Request};
+
+/// The largest read or write in one request, which is also the kernel's default limit.
+const MAX_TRANSFER: u32 = 1 << 20;
+const BUFFER: usize = MAX_TRANSFER as usize + 4096;
+const PROTOCOL: (u32, u32) = (7, 38);
+/// Read-ahead, write-back and `Release` requests that the kernel may have under way.
+const MAX_BACKGROUND: u16 = 256;
+
+mod feature {
+    const ASYNC_READ: u32 = 1 << 0;
+    const POSIX_LOCKS: u32 = 1 << 1;
+    const BIG_WRITES: u32 = 1 << 5;
+    const DONT_MASK: u32 = 1 << 6;
+    const FLOCK_LOCKS: u32 = 1 << 10;
+    /// Without it, `read` serves cached pages even after the attributes have timed out.
+    const AUTO_INVAL_DATA: u32 = 1 << 12;
+    const DO_READDIRPLUS: u32 = 1 << 13;
+    const READDIRPLUS_AUTO: u32 = 1 << 14;
+    const ASYNC_DIO: u32 = 1 << 15;
+    const PARALLEL_DIROPS: u32 = 1 << 18;
+    const POSIX_ACL: u32 = 1 << 20;
+    const MAX_PAGES: u32 = 1 << 22;
+    const CACHE_SYMLINKS: u32 = 1 << 23;
+    /// Without it, the kernel asks for `security.capability` before every write.
+    const HANDLE_KILLPRIV_V2: u32 = 1 << 28;
+    const SETXATTR_EXT: u32 = 1 << 29;
+
+    /// Linux has offered all of these since 5.13. The write-back cache is left out on purpose:
+    /// with it the kernel trusts its own idea of a file's size over ours.
+    pub const NEEDED: u32 = ASYNC_READ
+        | POSIX_LOCKS
+        | BIG_WRITES
+        | DONT_MASK
+        | FLOCK_LOCKS
+        | AUTO_INVAL_DATA
+        | DO_READDIRPLUS
+        | READDIRPLUS_AUTO
+        | ASYNC_DIO
+        | PARALLEL_DIROPS
+        | POSIX_ACL
+        | MAX_PAGES
+        | CACHE_SYMLINKS
+        | HANDLE_KILLPRIV_V2
+        | SETXATTR_EXT;
+}
+
+pub struct Session {
+    kernel: Kernel,
+    sync: SyncDelivery,
+}
+
+impl Session {
+    /// Mounts and shakes hands. Applications wait until some thread calls [`Session::serve`].
+    pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
+        let (device, mut sync) = attach::attach(mountpoint, options)?;
+        let kernel = Kernel { device: Arc::new(device) };
+        let minor = shake_hands(&kernel).inspect_err(|_| drop(attach::unmount(mountpoint)))?;
+        if minor < 34 {
+            sync = SyncDelivery::Missing("this kernel is older than Linux 5.14".into());
+        }
+        attach::tune(mountpoint);
+        Ok(Session { kernel, sync })
+    }
+
+    pub fn kernel(&self) -> Kernel {
+        self.kernel.clone()
+    }
+
+    pub fn sync_delivery(&self) -> &SyncDelivery {
+        &self.sync
+    }
+
+    /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
+    /// at once.
+    pub fn serve(&self, mut handler: impl FnMut(Request, Reply)) -> std::io::Result<()> {
+        let mut buffer = vec![0; BUFFER];
+        loop {
+            let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
+                Ok(len) => len,
+                // `ENOENT`: the request was withdrawn while we read it.
+                Err(Errno::INTR | Errno::NOENT) => continue,
+                Err(Errno::NODEV) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            };
+            let mut fields = Fields(&buffer[..len]);
+            let header = Header::decode(&mut fields)?;
+            let owed =
+                !matches!(header.opcode, opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT);
+            let reply = Reply::new(self.kernel(), header.id, owed);
+            match Operation::decode(&header, &mut fields) {
+                Ok(operation) => {
+                    handler(Request { node: header.node, caller: header.caller, operation }, reply)
+                }
+                Err(error) => reply.error(error),
+            }
+        }
+    }
+}
+
+/// Returns the kernel's minor protocol version.
+fn shake_hands(kernel: &Kernel) -> Result<u32, MountError> {
+    let mut buffer = vec![0; BUFFER];
+    let len = rustix::io::read(&kernel.device, &mut buffer).map_err(MountError::Handshake)?;
+    let mut fields = Fields(&buffer[..len]);
+    let mut offer = || {
+        let header = Header::decode(&mut fields)?;
+        Ok((header, fields.u32()?, fields.u32()?, fields.skip(4)?.u32()?))
+    };
+    let (header, major, minor, offered) = offer().map_err(MountError::Handshake)?;
+    if header.opcode != opcode::INIT
+        || major != PROTOCOL.0
+        || offered & feature::NEEDED != feature::NEEDED
+    {
+        return Err(MountError::OldKernel { major, minor });
+    }
+    let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
+    let mut out = Record::new();
+    out.u32(PROTOCOL.0).u32(PROTOCOL.1).u32(read_ahead).u32(feature::NEEDED);
+    out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
+    out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(34);
+    kernel.send(0, header.id.0, &out.0).map_err(MountError::Handshake)?;
+    Ok(minor)
+}

@@ -1,0 +1,100 @@
+//! The two things that no safe wrapper offers: loop devices, and a process that outlives us.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+
+use rustix::fs::MemfdFlags;
+use rustix::process::{Pid, WaitOptions};
+
+/// `struct loop_config` of `<linux/loop.h>`, with the fields that stay zero run together.
+#[repr(C)]
+struct LoopConfig {
+    backing: u32,
+    block_size: u32,
+    before_flags: [u32; 13],
+    flags: u32,
+    after_flags: [u32; 60],
+}
+
+/// Makes a loop device on a few empty pages of memory. It lasts until its last user closes it.
+pub fn loop_device() -> io::Result<(PathBuf, File)> {
+    const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
+    const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
+    const AUTOCLEAR: u32 = 4;
+    const ATTEMPTS: usize = 100;
+    const { assert!(size_of::<LoopConfig>() == 304) };
+
+    let backing = File::from(rustix::fs::memfd_create("fuseblk", MemfdFlags::CLOEXEC)?);
+    backing.set_len(64 << 10)?;
+    let config = LoopConfig {
+        backing: backing.as_raw_fd() as u32,
+        block_size: 0,
+        before_flags: [0; 13],
+        flags: AUTOCLEAR,
+        after_flags: [0; 60],
+    };
+    let control = File::open("/dev/loop-control")?;
+    for _ in 0..ATTEMPTS {
+        // SAFETY: this request takes no argument.
+        let number = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) };
+        if number < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let path = PathBuf::from(format!("/dev/loop{number}"));
+        let configured = File::options().read(true).write(true).open(&path).and_then(|device| {
+            // SAFETY: the kernel reads one `loop_config`, which outlives the call.
+            let status = unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &config) };
+            if status == 0 { Ok(device) } else { Err(io::Error::last_os_error()) }
+        });
+        match configured {
+            // Someone else was quicker to the free device, or it is still being cleared.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            result => return result.map(|device| (path, device)),
+        }
+    }
+    Err(io::ErrorKind::ResourceBusy.into())
+}
+
+/// Leaves a tiny process behind that aborts the connection when this one dies.
+///
+/// The kernel does that itself once our descriptor is closed. But a thread that is sending a
+/// notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
+/// now never answer. It would keep the descriptor open for ever, and with it hang the mount's
+/// users and every `sync` on the machine.
+pub fn abort_when_we_die(switch: OwnedFd) {
+    // The child is told when the thread that forked it ends, so that thread does nothing else.
+    std::thread::spawn(move || {
+        let (parent, switch_fd) = (std::process::id() as libc::pid_t, switch.as_raw_fd());
+        // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
+        let child = unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                let mut signals = std::mem::zeroed();
+                libc::sigfillset(&mut signals);
+                libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+                libc::setsid();
+                libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
+                libc::dup2(switch_fd, 0);
+                libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGUSR1);
+                libc::sigemptyset(&mut signals);
+                libc::sigaddset(&mut signals, libc::SIGUSR1);
+                while libc::getppid() == parent
+                    && libc::sigwaitinfo(&signals, std::ptr::null_mut()) < 0
+                {}
+                libc::write(0, c"1".as_ptr().cast(), 1);
+                libc::_exit(0);
+            }
+            child
+        };
+        if let Some(child) = Pid::from_raw(child.max(0)) {
+            let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
+            let _ = rustix::io::retry_on_intr(wait);
+        }
+    });
+}

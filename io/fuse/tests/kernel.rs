@@ -1,0 +1,143 @@
+//! What the design assumes of the kernel, tried on a real mount of a file system with one file.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use baton_fuse::*;
+
+const FILE: NodeId = NodeId(2);
+const LONG: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+struct State {
+    content: Option<&'static str>,
+    requests: usize,
+    syncs: usize,
+}
+
+struct OneFile {
+    dir: tempfile::TempDir,
+    state: Arc<Mutex<State>>,
+    kernel: Kernel,
+    sync: SyncDelivery,
+}
+
+impl OneFile {
+    fn mount(plain: bool, content: Option<&'static str>) -> OneFile {
+        let dir = tempfile::tempdir().unwrap();
+        let options = MountOptions { name: "test", plain, ..MountOptions::default() };
+        let session = Session::mount(dir.path(), &options).unwrap();
+        let state = Arc::new(Mutex::new(State { content, ..State::default() }));
+        let (kernel, sync) = (session.kernel(), session.sync_delivery().clone());
+        let shared = state.clone();
+        std::thread::spawn(move || {
+            session.serve(|request, reply| answer(&mut shared.lock().unwrap(), request, reply))
+        });
+        OneFile { dir, state, kernel, sync }
+    }
+
+    fn file(&self) -> PathBuf {
+        self.dir.path().join("file")
+    }
+
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+}
+
+impl Drop for OneFile {
+    fn drop(&mut self) {
+        unmount(self.dir.path()).unwrap();
+    }
+}
+
+fn answer(state: &mut State, request: Request, reply: Reply) {
+    let content = state.content.unwrap_or("");
+    let attr = |node: NodeId| {
+        let mode = if node == FILE { libc::S_IFREG } else { libc::S_IFDIR } | 0o755;
+        Attr { ino: node.0, mode, nlink: 1, size: content.len() as u64, ..Attr::default() }
+    };
+    let opened =
+        Opened { handle: HandleId(0), direct: false, keep_pages: true, flush_on_close: false };
+    state.requests += 1;
+    match request.operation {
+        Operation::Lookup { .. } if state.content.is_none() => reply.entry(&Entry::absent(LONG)),
+        Operation::Lookup { .. } => {
+            reply.entry(&Entry { node: FILE, attr: attr(FILE), ..Entry::absent(LONG) })
+        }
+        Operation::GetAttr { .. } => reply.attr(&attr(request.node), LONG),
+        Operation::Open { .. } | Operation::OpenDir => reply.opened(&opened),
+        Operation::Read { .. } => reply.data(content.as_bytes()),
+        Operation::SyncFs => {
+            state.syncs += 1;
+            reply.done()
+        }
+        Operation::Forget(_) | Operation::Interrupt(_) => {}
+        _ => reply.error(Errno::NOSYS),
+    }
+}
+
+fn text(file: &File) -> String {
+    let mut buffer = [0; 64];
+    let len = file.read_at(&mut buffer, 0).unwrap();
+    String::from_utf8_lossy(&buffer[..len]).into()
+}
+
+#[test]
+fn syncfs_arrives_exactly_when_the_session_says_that_it_does() {
+    for plain in [false, true] {
+        let mount = OneFile::mount(plain, None);
+        rustix::fs::syncfs(File::open(mount.dir.path()).unwrap()).unwrap();
+        let arrived = mount.state().syncs > 0;
+        assert!(arrived || mount.sync != SyncDelivery::Arrives);
+        assert_eq!(arrived, !plain, "{:?}", mount.sync);
+    }
+}
+
+#[test]
+fn an_absent_name_is_cached_until_the_kernel_is_told() {
+    let mount = OneFile::mount(true, None);
+    assert!(!mount.file().exists());
+    mount.state().content = Some("here now");
+    assert!(!mount.file().exists());
+
+    assert!(mount.kernel.notify(Notice::Name(NodeId::ROOT, b"file")));
+    assert_eq!(fs::read_to_string(mount.file()).unwrap(), "here now");
+    assert!(!mount.kernel.notify(Notice::Name(NodeId::ROOT, b"never asked for")));
+}
+
+#[test]
+fn pages_outlive_new_attributes_of_the_same_size_and_time() {
+    let mount = OneFile::mount(true, Some("old"));
+    let file = File::open(mount.file()).unwrap();
+    assert_eq!(text(&file), "old");
+
+    mount.state().content = Some("new");
+    mount.kernel.notify(Notice::Attributes(FILE));
+    assert_eq!(text(&file), "old");
+    mount.kernel.notify(Notice::Pages(FILE));
+    assert_eq!(text(&file), "new");
+
+    let before = mount.state().requests;
+    assert_eq!(text(&file), "new");
+    assert_eq!(mount.state().requests, before);
+}
+
+#[test]
+fn a_last_byte_lengthens_the_file() {
+    let mount = OneFile::mount(true, Some("short"));
+    let file = File::open(mount.file()).unwrap();
+    assert!(mount.kernel.notify(Notice::LastByte(FILE, 8999, b'!')));
+    let cached = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+    let stat = rustix::fs::statx(&file, "", cached, rustix::fs::StatxFlags::SIZE).unwrap();
+    assert_eq!(stat.stx_size, 9000);
+}
+
+#[test]
+fn a_missing_mountpoint_is_named() {
+    let refusal = Session::mount("/no/such/place".as_ref(), &MountOptions::default());
+    assert!(refusal.err().unwrap().to_string().contains("cannot mount on /no/such/place"));
+}
