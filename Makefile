@@ -1,0 +1,28 @@
+# Mounting takes root, so run these as root.
+
+BATON := target/release/baton
+# Where `make run` keeps its cluster.
+DIR ?= run
+
+.PHONY: run stop build test lint
+
+run: ## Build, and start three servers and two mounts under ./run
+	scripts/setup run
+	$(MAKE) build
+	$(BATON) up $(DIR)
+
+stop: ## Stop that cluster, and keep its data
+	$(BATON) down $(DIR)
+
+build:
+	cargo build --locked --release --bin baton
+
+lint:
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+test: ## Install what is missing, and run every check
+	scripts/setup
+	$(MAKE) lint build
+	cargo test --locked --workspace --no-run
+	timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast
