@@ -1,0 +1,230 @@
+//! What operators ask of servers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Id, SessionId, ShardId, Timestamp};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::greeting::Purpose;
+use crate::{Dialer, Error, Server};
+
+/// A server that takes longer than this to tell of itself is shown as down.
+const REPORT: Duration = Duration::from_secs(2);
+/// An order waits for the store.
+const ORDER: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Status,
+    Clients,
+    /// At every shard of the server that is asked.
+    Evict(SessionId),
+    Order(Order),
+}
+
+/// Any server takes it for all, and it lasts across restarts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Replaces any pin of the same directory.
+    Pin(Pin),
+    Unpin(Id),
+    Drain {
+        server: ShardId,
+        drain: bool,
+    },
+    Balancer(bool),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Status(Box<ServerStatus>),
+    Clients(Vec<ClientReport>),
+    Done,
+    Failed(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// As it was called when it was pinned.
+    pub path: String,
+    /// The directory, then those that had been renamed in under it.
+    pub dirs: Vec<Id>,
+    pub to: ShardId,
+}
+
+/// The operators' standing orders.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    pub balancer_off: bool,
+    pub pins: Vec<Pin>,
+    pub drained: Vec<ShardId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub servers: Vec<ServerStatus>,
+    /// By the servers that are up, since each of them started.
+    pub moves_completed: u64,
+    /// The most recent, oldest first.
+    pub moves: Vec<MoveReport>,
+    pub orders: Orders,
+}
+
+/// Of a server that is down, only the name and address are known.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub name: String,
+    pub address: String,
+    pub up: bool,
+    pub pid: u32,
+    pub uptime_s: f64,
+    pub cpu_s: f64,
+    pub memory_bytes: u64,
+    /// Since the process started, by whatever shards it has run.
+    pub requests: u64,
+    pub requests_per_s: f64,
+    pub moves_completed: u64,
+    pub takeovers: u64,
+    pub shards: Vec<ShardReport>,
+    /// The most recent that it exported, oldest first.
+    pub moves: Vec<MoveReport>,
+    /// The revision of the roster that it has read, and the orders in it.
+    pub revision: u64,
+    pub orders: Orders,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub id: ShardId,
+    pub term: u64,
+    pub serving: bool,
+    /// How long the store has kept it waiting.
+    pub stalled_ms: f64,
+    /// The share of its thread's time that goes on work, from 0 to 1.
+    pub busy: f64,
+    pub subtrees: Vec<Id>,
+    /// As they are now: `clients`, `capabilities`, `holds`, `waiting`, `cache_bytes` and others.
+    pub gauges: BTreeMap<String, u64>,
+    /// Since this start of the shard: `requests`, `changes`, `messages`, `appends` and others.
+    pub counters: BTreeMap<String, u64>,
+    /// The busiest first. [`crate::Errand::path_of`] names them.
+    pub hot: Vec<HotDirectory>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotDirectory {
+    pub dir: Id,
+    pub requests_per_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MoveReport {
+    pub at: Timestamp,
+    pub dir: Id,
+    pub from: String,
+    pub to: String,
+    /// The subtree was unserved for at most this long.
+    pub pause_ms: f64,
+    pub bytes: u64,
+    pub reason: String,
+}
+
+/// One client, as one shard sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientReport {
+    pub session: SessionId,
+    pub name: String,
+    pub server: String,
+    pub lease_left_ms: f64,
+    pub requests: u64,
+    /// Revocations that had to wait out its lease.
+    pub slow_revocations: u64,
+}
+
+impl Status {
+    /// The sum of one of [`ShardReport::counters`] over the cluster.
+    pub fn total(&self, counter: &str) -> u64 {
+        let shards = self.servers.iter().flat_map(|server| &server.shards);
+        shards.filter_map(|shard| shard.counters.get(counter)).sum()
+    }
+}
+
+impl Dialer {
+    pub async fn ask(&self, server: &Server, request: &Request) -> Result<Reply, Error> {
+        let patience = if let Request::Order(_) = request { ORDER } else { REPORT };
+        let exchange = async {
+            let mut connection = self.call(server, Purpose::Admin).await?;
+            connection.send(request).await?;
+            match connection.recv().await? {
+                Reply::Failed(why) => Err(Error::Refused(why)),
+                reply => Ok(reply),
+            }
+        };
+        timeout(patience, exchange).await?
+    }
+
+    /// Fails only if a server refuses the question.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let mut status = Status::default();
+        for (Server { name, address, .. }, reply) in self.ask_all(&Request::Status).await? {
+            status.servers.push(match reply {
+                Some(Reply::Status(server)) => *server,
+                _ => ServerStatus { name, address, ..ServerStatus::default() },
+            });
+        }
+        for server in &mut status.servers {
+            status.moves_completed += server.moves_completed;
+            status.moves.append(&mut server.moves);
+        }
+        status.moves.sort_by_key(|report| report.at);
+        if let Some(latest) = status.servers.iter().max_by_key(|server| server.revision) {
+            status.orders = latest.orders.clone();
+        }
+        Ok(status)
+    }
+
+    pub async fn clients(&self) -> Result<Vec<ClientReport>, Error> {
+        let replies = self.ask_all(&Request::Clients).await?.into_iter();
+        let lists = replies.map(|(_, reply)| match reply {
+            Some(Reply::Clients(clients)) => clients,
+            _ => Vec::new(),
+        });
+        Ok(lists.flatten().collect())
+    }
+
+    /// Returns the names of the servers that did not answer.
+    pub async fn evict(&self, session: SessionId) -> Result<Vec<String>, Error> {
+        let replies = self.ask_all(&Request::Evict(session)).await?.into_iter();
+        Ok(replies.filter(|(_, reply)| reply.is_none()).map(|(server, _)| server.name).collect())
+    }
+
+    /// Returns once the order is in the store.
+    pub async fn order(&self, order: Order) -> Result<(), Error> {
+        let status = self.status().await?;
+        let cluster = self.cluster();
+        let serving = |server: &&ServerStatus| server.shards.iter().any(|shard| shard.serving);
+        let up = status.servers.iter().filter(serving);
+        let mut failure = Error::Silent;
+        for server in up.filter_map(|server| cluster.server_named(&server.name)) {
+            match self.ask(server, &Request::Order(order.clone())).await {
+                Ok(_) => return Ok(()),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn ask_all(&self, request: &Request) -> Result<Vec<(Server, Option<Reply>)>, Error> {
+        self.refresh().await;
+        let servers = self.cluster().servers.clone();
+        let replies = join_all(servers.iter().map(|server| self.ask(server, request))).await;
+        let sorted = servers.into_iter().zip(replies).map(|(server, reply)| match reply {
+            Err(error) if error.is_final() => Err(error),
+            reply => Ok((server, reply.ok())),
+        });
+        sorted.collect()
+    }
+}

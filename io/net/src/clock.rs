@@ -1,0 +1,27 @@
+//! The real clocks, for the drivers of the cores.
+
+use baton_protocol::{Now, Tick, Timestamp};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Counts suspend, unlike [`std::time::Instant`], so a laptop wakes with its leases lapsed.
+pub fn tick() -> Tick {
+    Tick(nanoseconds(ClockId::Boottime) as u64)
+}
+
+pub fn wall() -> Timestamp {
+    Timestamp(nanoseconds(ClockId::Realtime))
+}
+
+pub fn now() -> Now {
+    Now { tick: tick(), wall: wall() }
+}
+
+/// The processor time that this process has used.
+pub fn cpu_seconds() -> f64 {
+    nanoseconds(ClockId::ProcessCPUTime) as f64 / 1e9
+}
+
+fn nanoseconds(clock: ClockId) -> i64 {
+    let time = clock_gettime(clock);
+    time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)
+}

@@ -1,0 +1,67 @@
+//! What any server will tell of the cluster. Where shards run is only ever a hint.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::{Leases, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Drawn at random when the file system was formatted.
+    pub id: u64,
+    pub leases: Leases,
+    /// The store that holds file blocks.
+    pub data_url: String,
+    /// Rises with every change to `servers`.
+    pub revision: u64,
+    pub servers: Vec<Server>,
+    pub hosts: BTreeMap<ShardId, Host>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    pub name: String,
+    /// Its own shard, which another server fosters while it is away.
+    pub shard: ShardId,
+    pub address: String,
+}
+
+/// Where a shard runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// Rises with every takeover.
+    pub term: u64,
+    /// The server, known by its own shard.
+    pub server: ShardId,
+}
+
+impl Cluster {
+    pub fn server(&self, own_shard: ShardId) -> Option<&Server> {
+        self.servers.iter().find(|server| server.shard == own_shard)
+    }
+
+    pub fn server_named(&self, name: &str) -> Option<&Server> {
+        self.servers.iter().find(|server| server.name == name)
+    }
+
+    /// The server that runs `shard` now.
+    pub fn host_of(&self, shard: ShardId) -> Option<&Server> {
+        self.server(self.hosts.get(&shard).map_or(shard, |host| host.server))
+    }
+
+    pub fn term_of(&self, shard: ShardId) -> u64 {
+        self.hosts.get(&shard).map_or(0, |host| host.term)
+    }
+
+    /// Keeps the later of each fact, because `other` may come from a server that is cut off.
+    pub(crate) fn merge(&mut self, other: Cluster) {
+        if other.revision > self.revision {
+            (self.revision, self.servers) = (other.revision, other.servers);
+        }
+        for (shard, host) in other.hosts {
+            if host.term > self.term_of(shard) {
+                self.hosts.insert(shard, host);
+            }
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Messages over a byte stream: four bytes of length, then the encoding.
+//!
+//! A connection has no task of its own. Senders write from their own thread, and whoever waits to
+//! receive finishes what the socket would not take at once.
+
+use std::future::poll_fn;
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker, ready};
+
+use baton_protocol::codec;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::Error;
+use crate::dialer::Silence;
+use crate::transport::Transport;
+
+const LENGTH: usize = 4;
+/// What an idle buffer may keep. A process holds up to 20,000 connections.
+const IDLE_BYTES: usize = 1024;
+/// A stranger gets to send this much, until [`Connection::limit`] allows more.
+const GREETING_MAX: usize = 256 << 10;
+/// The other end has stopped reading if this many of the largest messages wait for it.
+const BACKLOG_MESSAGES: usize = 4;
+const BACKLOG_MIN: usize = 16 << 20;
+
+pub struct Connection {
+    /// `None` once closed.
+    transport: Option<Box<dyn Transport>>,
+    message_max: usize,
+    inbox: Buffer,
+    outbox: Buffer,
+    /// The receiver's.
+    waker: Waker,
+    pub(crate) silence: Option<Arc<Silence>>,
+}
+
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    consumed: usize,
+}
+
+impl Buffer {
+    fn unread(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.consumed += count;
+        if self.consumed >= self.unread().len() {
+            self.bytes.drain(..self.consumed);
+            self.consumed = 0;
+        }
+        if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BYTES {
+            self.bytes = Vec::new();
+        }
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(transport: Box<dyn Transport>) -> Connection {
+        Connection {
+            transport: Some(transport),
+            message_max: GREETING_MAX,
+            inbox: Buffer::default(),
+            outbox: Buffer::default(),
+            waker: Waker::noop().clone(),
+            silence: None,
+        }
+    }
+
+    /// Sets the length of the longest message that may arrive.
+    pub fn limit(mut self, message_max: usize) -> Connection {
+        self.message_max = message_max;
+        self
+    }
+
+    /// Hands the socket to the calling thread's runtime, so that its messages cross no thread.
+    pub fn adopt(&mut self) -> Result<(), Error> {
+        Ok(self.transport.as_mut().ok_or(Error::Closed)?.socket().adopt()?)
+    }
+
+    /// Returns once the socket has taken the message.
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
+        self.queue(message);
+        poll_fn(|cx| self.poll_flush(cx)).await
+    }
+
+    /// Safe to cancel.
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        poll_fn(|cx| self.poll_recv(cx)).await
+    }
+
+    pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
+        let shared = Arc::new(Mutex::new(self));
+        (Sender(shared.clone(), PhantomData), Receiver(shared, PhantomData))
+    }
+
+    fn queue<T: Serialize>(&mut self, message: &T) {
+        if self.outbox.unread().len() > BACKLOG_MIN.max(BACKLOG_MESSAGES * self.message_max) {
+            self.close();
+        }
+        if self.transport.is_none() {
+            return;
+        }
+        let mut bytes = std::mem::take(&mut self.outbox.bytes);
+        let start = bytes.len();
+        bytes.extend([0; LENGTH]);
+        bytes = codec::encode_onto(message, bytes);
+        let length = (bytes.len() - start - LENGTH) as u32;
+        bytes[start..start + LENGTH].copy_from_slice(&length.to_le_bytes());
+        self.outbox.bytes = bytes;
+        self.silence.iter().for_each(|silence| silence.sent());
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
+        let mut transport = Pin::new(self.transport.as_mut().ok_or(Error::Closed)?);
+        while !self.outbox.unread().is_empty() {
+            match ready!(transport.as_mut().poll_write(cx, self.outbox.unread()))? {
+                0 => return Poll::Ready(Err(Error::Closed)),
+                written => self.outbox.consume(written),
+            }
+        }
+        transport.poll_flush(cx).map_err(Error::Io)
+    }
+
+    fn poll_recv<T: DeserializeOwned>(&mut self, cx: &mut Context) -> Poll<Result<T, Error>> {
+        self.waker.clone_from(cx.waker());
+        loop {
+            if let Some(message) = self.take_buffered()? {
+                return Poll::Ready(Ok(message));
+            }
+            // What a dying peer sent last can still be read, so the read reports the failure.
+            let _ = self.poll_flush(cx);
+            let mut scratch = [MaybeUninit::uninit(); 32 << 10];
+            let mut read = ReadBuf::uninit(&mut scratch);
+            let transport = self.transport.as_mut().ok_or(Error::Closed)?;
+            ready!(Pin::new(transport).poll_read(cx, &mut read))?;
+            if read.filled().is_empty() {
+                return Poll::Ready(Err(Error::Closed));
+            }
+            self.inbox.bytes.extend_from_slice(read.filled());
+            self.silence.iter().for_each(|silence| silence.heard());
+        }
+    }
+
+    fn take_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
+        let Some((length, rest)) = self.inbox.unread().split_first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > self.message_max {
+            return Err(Error::TooLong(length));
+        }
+        let Some(body) = rest.get(..length) else { return Ok(None) };
+        let message = codec::decode(body).map_err(|_| Error::Junk)?;
+        self.inbox.consume(LENGTH + length);
+        Ok(Some(message))
+    }
+
+    pub(crate) fn close(&mut self) {
+        (self.transport, self.inbox, self.outbox) = Default::default();
+        self.waker.wake_by_ref();
+    }
+}
+
+/// Never blocks and never fails: a broken connection shows at its [`Receiver`].
+pub struct Sender<T>(Arc<Mutex<Connection>>, PhantomData<fn(T)>);
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Sender(self.0.clone(), PhantomData)
+    }
+}
+
+impl<T: Serialize> Sender<T> {
+    pub fn send(&self, message: &T) {
+        self.queue(message);
+        self.flush();
+    }
+
+    /// Holds the message back until [`Sender::flush`], so that many share one system call. Breaks
+    /// the connection if the other end has fallen too far behind.
+    pub fn queue(&self, message: &T) {
+        self.0.lock().queue(message);
+    }
+
+    pub fn flush(&self) {
+        let mut connection = self.0.lock();
+        let waker = connection.waker.clone();
+        if let Poll::Ready(Err(_)) = connection.poll_flush(&mut Context::from_waker(&waker)) {
+            waker.wake();
+        }
+    }
+
+    /// Bytes that the socket has not taken yet.
+    pub fn backlog(&self) -> usize {
+        self.0.lock().outbox.unread().len()
+    }
+
+    /// Sends what the socket takes at once, and hangs up.
+    pub fn close(&self) {
+        self.flush();
+        self.0.lock().close();
+    }
+
+    pub(crate) fn downgrade(&self) -> Weak<Mutex<Connection>> {
+        Arc::downgrade(&self.0)
+    }
+}
+
+/// Keep a task waiting on it: that also sends what the socket would not take at once. Dropping it
+/// closes the connection.
+pub struct Receiver<T>(Arc<Mutex<Connection>>, PhantomData<fn() -> T>);
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// Safe to cancel. After an error the connection is of no more use.
+    pub async fn recv(&mut self) -> Result<T, Error> {
+        poll_fn(|cx| self.poll_recv(cx)).await
+    }
+
+    pub fn poll_recv(&mut self, cx: &mut Context) -> Poll<Result<T, Error>> {
+        self.0.lock().poll_recv(cx)
+    }
+
+    /// The next message if it has been read already, with no system call.
+    pub fn buffered(&mut self) -> Result<Option<T>, Error> {
+        self.0.lock().take_buffered()
+    }
+
+    /// Waits until the socket has taken all that was sent, reading nothing meanwhile.
+    pub async fn drained(&mut self) -> Result<(), Error> {
+        poll_fn(|cx| {
+            let mut connection = self.0.lock();
+            connection.waker.clone_from(cx.waker());
+            connection.poll_flush(cx)
+        })
+        .await
+    }
+}
+
+impl<T> Drop for Receiver<T> {
+    fn drop(&mut self) {
+        let mut connection = self.0.lock();
+        connection.waker = Waker::noop().clone();
+        connection.close();
+    }
+}

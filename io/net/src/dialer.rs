@@ -1,0 +1,257 @@
+//! Finds the server that runs a shard, and keeps finding it as servers come and go.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use baton_protocol::message::{MESSAGE_MAX, ToClient, ToShard};
+use baton_protocol::{SessionId, ShardId, Tick};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::greeting::{self, Hello, Purpose, Welcome};
+use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock};
+
+/// How long one dial goes on trying.
+const DIAL: Duration = Duration::from_secs(5);
+/// A kernel accepts a connection however busy its server is, so this can be short.
+const CONNECT: Duration = Duration::from_millis(500);
+/// However many clients are waiting, a process asks no more often than this.
+const SURVEY_GAP: Duration = Duration::from_millis(50);
+/// How long a server has to answer a survey before another is asked too.
+const HEDGE: Duration = Duration::from_millis(100);
+const SURVEY: Duration = Duration::from_secs(3);
+/// A shard that has said nothing for this long, though spoken to, may have a new host.
+const SUSPICIOUS: Duration = Duration::from_millis(300);
+/// Not every message is answered, so suspicion must end.
+const SUSPICION: Duration = Duration::from_secs(4);
+
+pub type Link = (Sender<ToShard>, Receiver<ToClient>);
+
+/// Cheap to clone. It breaks the links to a shard as soon as it learns of a takeover, and looks
+/// for one whenever a shard falls silent, so a caller never needs to give up on a quiet link.
+#[derive(Clone)]
+pub struct Dialer(Arc<Shared>);
+
+struct Shared {
+    seeds: Vec<String>,
+    cluster: Mutex<Arc<Cluster>>,
+    links: Mutex<BTreeMap<ShardId, Links>>,
+    /// When the last survey ended. Held while one is under way.
+    surveyed: tokio::sync::Mutex<Tick>,
+}
+
+#[derive(Default)]
+struct Links {
+    silence: Arc<Silence>,
+    by_term: Vec<(u64, Weak<Mutex<Connection>>)>,
+}
+
+/// When this process first and last spoke to a shard since it last heard from it.
+#[derive(Default)]
+pub(crate) struct Silence {
+    first: AtomicU64,
+    last: AtomicU64,
+}
+
+impl Silence {
+    pub fn sent(&self) {
+        let Tick(now) = clock::tick();
+        let _ = self.first.compare_exchange(0, now, Relaxed, Relaxed);
+        self.last.store(now, Relaxed);
+    }
+
+    pub fn heard(&self) {
+        self.first.store(0, Relaxed);
+    }
+
+    fn is_suspicious(&self, now: Tick) -> bool {
+        let (first, last) = (self.first.load(Relaxed), self.last.load(Relaxed));
+        first != 0 && now - Tick(first) > SUSPICIOUS && now - Tick(last) < SUSPICION
+    }
+}
+
+impl Dialer {
+    /// Fails unless one of the `seeds`, each `HOST:PORT`, answers.
+    pub async fn connect(seeds: &[String]) -> Result<Dialer, Error> {
+        Ok(Dialer::knowing(survey(seeds.to_vec(), None).await?, seeds))
+    }
+
+    /// For a server, which learns of the cluster from the store.
+    pub fn knowing(cluster: Cluster, seeds: &[String]) -> Dialer {
+        let shared = Arc::new(Shared {
+            seeds: seeds.to_vec(),
+            cluster: Mutex::new(Arc::new(cluster)),
+            links: Mutex::default(),
+            surveyed: tokio::sync::Mutex::default(),
+        });
+        tokio::spawn(watch_for_silence(Arc::downgrade(&shared)));
+        Dialer(shared)
+    }
+
+    /// The latest that is known.
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.0.cluster.lock().clone()
+    }
+
+    /// Returns once the shard's host has greeted. Fails after five seconds of trying, and unless
+    /// the error [is final](Error::is_final) the caller may dial again at once.
+    pub async fn dial(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        name: &str,
+    ) -> Result<Link, Error> {
+        self.dial_for(shard, Purpose::Link { shard, session, name: name.into() }).await
+    }
+
+    /// Like [`Dialer::dial`], for any conversation with a shard.
+    pub async fn dial_for<Out: serde::Serialize, In>(
+        &self,
+        shard: ShardId,
+        purpose: Purpose,
+    ) -> Result<(Sender<Out>, Receiver<In>), Error> {
+        let (mut connection, term) = timeout(DIAL, Box::pin(self.find(shard, &purpose))).await??;
+        let mut links = self.0.links.lock();
+        let links = links.entry(shard).or_default();
+        if let Purpose::Link { .. } = purpose {
+            connection.silence = Some(links.silence.clone());
+        }
+        let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
+        if links.by_term.len() == links.by_term.capacity() {
+            links.by_term.retain(|(_, link)| link.strong_count() > 0);
+        }
+        links.by_term.push((term, sender.downgrade()));
+        if term < self.cluster().term_of(shard) {
+            sender.close();
+        }
+        Ok((sender, receiver))
+    }
+
+    /// A connection straight to one server, whatever it runs.
+    pub async fn call(&self, server: &Server, purpose: Purpose) -> Result<Connection, Error> {
+        let stream = timeout(CONNECT, TcpStream::connect(&server.address)).await??;
+        let hello = Hello { cluster: Some(self.cluster().id), purpose };
+        match greeting::call(stream, None, &hello).await? {
+            (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
+            _ => Err(Error::Junk),
+        }
+    }
+
+    /// Takes in news of the cluster, and breaks the links to hosts that have been deposed.
+    pub fn learn(&self, news: Cluster) {
+        let mut links = self.0.links.lock();
+        let before = self.cluster();
+        let mut after = Cluster::clone(&before);
+        after.merge(news);
+        for (&shard, links) in links.iter_mut() {
+            let term = after.term_of(shard);
+            if term > before.term_of(shard) {
+                let deposed = links.by_term.extract_if(.., |(greeted, _)| *greeted < term);
+                deposed.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
+                links.silence.heard();
+            }
+        }
+        *self.0.cluster.lock() = Arc::new(after);
+    }
+
+    /// Asks some server for news. All who call at about the same time share one answer.
+    pub async fn refresh(&self) {
+        let asked = clock::tick();
+        let mut surveyed = self.0.surveyed.lock().await;
+        if *surveyed > asked {
+            return;
+        }
+        sleep((*surveyed + SURVEY_GAP) - clock::tick()).await;
+        let cluster = self.cluster();
+        let mut addresses: Vec<_> = cluster.servers.iter().map(|s| s.address.clone()).collect();
+        addresses.extend(self.0.seeds.iter().cloned());
+        addresses.sort();
+        addresses.dedup();
+        if let Ok(news) = survey(addresses, Some(cluster.id)).await {
+            self.learn(news);
+        }
+        *surveyed = clock::tick();
+    }
+
+    async fn find(&self, shard: ShardId, purpose: &Purpose) -> Result<(Connection, u64), Error> {
+        loop {
+            let cluster = self.cluster();
+            let overtaken = async {
+                sleep(SUSPICIOUS).await;
+                while self.cluster().host_of(shard) == cluster.host_of(shard) {
+                    self.refresh().await;
+                }
+            };
+            let greeted = tokio::select! {
+                greeted = greet_host(&cluster, shard, purpose) => greeted,
+                () = overtaken => continue,
+            };
+            match greeted {
+                Ok((connection, Welcome::Accepted { term })) => return Ok((connection, term)),
+                Ok((_, Welcome::Cluster(news))) if news.id == cluster.id => self.learn(news),
+                Err(error) if error.is_final() => return Err(error),
+                _ => {}
+            }
+            if self.cluster().host_of(shard) == cluster.host_of(shard) {
+                self.refresh().await;
+            }
+        }
+    }
+}
+
+/// Directly if possible, and otherwise through any other server.
+async fn greet_host(
+    cluster: &Cluster,
+    shard: ShardId,
+    purpose: &Purpose,
+) -> Result<(Connection, Welcome), Error> {
+    let host = cluster.host_of(shard).ok_or(Error::Silent)?;
+    let hello = Hello { cluster: Some(cluster.id), purpose: purpose.clone() };
+    if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
+        return greeting::call(stream, None, &hello).await;
+    }
+    let others: Vec<_> = cluster.servers.iter().filter(|server| *server != host).collect();
+    let relay = fastrand::choice(others).ok_or(Error::Silent)?;
+    let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;
+    timeout(2 * CONNECT, greeting::call(stream, Some(host.shard), &hello)).await?
+}
+
+/// Asks the servers in a random order, so that one with old news is not believed for long.
+async fn survey(mut addresses: Vec<String>, cluster: Option<u64>) -> Result<Cluster, Error> {
+    let mut failure = Error::Unreachable(addresses.join(", "));
+    fastrand::shuffle(&mut addresses);
+    let ask = async |address: String| {
+        let hello = Hello { cluster, purpose: Purpose::Survey };
+        match greeting::call(TcpStream::connect(address).await?, None, &hello).await? {
+            (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
+            _ => Err(Error::Junk),
+        }
+    };
+    let mut asking = FuturesUnordered::new();
+    loop {
+        asking.extend(addresses.pop().map(|address| timeout(SURVEY, ask(address))));
+        match timeout(HEDGE, asking.next()).await {
+            Ok(Some(Ok(Ok(news)))) => return Ok(news),
+            Ok(Some(Ok(Err(error)))) if Error::is_final(&error) => failure = error,
+            Ok(None) => return Err(failure),
+            _ => {}
+        }
+    }
+}
+
+/// A paused server's kernel keeps its connections open, so only another server can tell us.
+async fn watch_for_silence(dialer: Weak<Shared>) {
+    loop {
+        sleep(HEDGE).await;
+        let Some(shared) = dialer.upgrade() else { return };
+        let now = clock::tick();
+        if shared.links.lock().values().any(|links| links.silence.is_suspicious(now)) {
+            Dialer(shared).refresh().await;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A client that caches nothing and changes nothing: enough to find, inspect and move directories.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::message::{Fact, Listing, Reply, Request, ToClient, ToShard};
+use baton_protocol::{
+    Entry, Id, Inode, Kind, Name, NameHash, Op, Outcome, Seq, SessionId, ShardId, codec,
+};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::{Dialer, Error, Receiver, Sender};
+
+/// Long enough for a takeover or two.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RESEND: Duration = Duration::from_secs(1);
+/// Redirects that are followed at once, before the next waits for a move to settle.
+const EAGER_REDIRECTS: u32 = 4;
+const DEPTH_MAX: usize = 2048;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ErrandError {
+    #[error(transparent)]
+    Refused(#[from] baton_protocol::Error),
+    #[error(transparent)]
+    Net(#[from] Error),
+}
+
+pub struct Errand {
+    dialer: Dialer,
+    session: SessionId,
+    seq: Seq,
+    owners: BTreeMap<Id, ShardId>,
+    links: BTreeMap<ShardId, (Sender<ToShard>, mpsc::Receiver<ToClient>)>,
+}
+
+impl Errand {
+    pub fn new(dialer: &Dialer) -> Errand {
+        Errand {
+            dialer: dialer.clone(),
+            session: SessionId(fastrand::u64(1..)),
+            seq: Seq(0),
+            owners: BTreeMap::new(),
+            links: BTreeMap::new(),
+        }
+    }
+
+    /// Follows redirects and takeovers until the target's owner has answered.
+    pub async fn ask(&mut self, op: Op) -> Result<(Outcome, Vec<Fact>), ErrandError> {
+        assert!(!op.is_change(), "an errand may give up, which a change must never do");
+        self.seq.0 += 1;
+        let (seq, handled) = (self.seq, Vec::new());
+        let request = Request { seq, answered_below: seq, age: 0, handled, op };
+        let reply = timeout(PATIENCE, self.pursue(request)).await.map_err(Error::from)??;
+        Ok((reply.outcome?, reply.facts))
+    }
+
+    /// `path` starts at the root of the file system. Symlinks are not followed.
+    pub async fn resolve(&mut self, path: &str) -> Result<Entry, ErrandError> {
+        let mut steps = vec![Entry::ROOT];
+        for word in path.split('/').filter(|word| !matches!(*word, "" | ".")) {
+            let dir = steps[steps.len() - 1];
+            if dir.kind != Kind::Directory {
+                return Err(baton_protocol::Error::NotDirectory.into());
+            }
+            if word == ".." {
+                steps.truncate(1.max(steps.len() - 1));
+                continue;
+            }
+            let lookup = Op::Lookup { dir: dir.id, name: Name::new(word)?, whole: false };
+            let found = self.ask(lookup).await?.1.into_iter().find_map(|fact| match fact {
+                Fact::Name { entry, .. } => entry,
+                _ => None,
+            });
+            steps.push(found.ok_or(baton_protocol::Error::NotFound)?);
+        }
+        Ok(steps[steps.len() - 1])
+    }
+
+    /// The shard that serves `id`, and the root of the subtree that it is in.
+    pub async fn locate(&mut self, id: Id) -> Result<(ShardId, Id), ErrandError> {
+        match self.ask(Op::Locate { id }).await?.0 {
+            Outcome::Owner { shard, subtree } => Ok((shard, subtree)),
+            _ => Err(Error::Junk.into()),
+        }
+    }
+
+    pub async fn inode(&mut self, id: Id) -> Result<Inode, ErrandError> {
+        let (_, facts) = self.ask(Op::GetAttr { id, whole: false }).await?;
+        let inode = facts.into_iter().find_map(|fact| match fact {
+            Fact::Inode { id: of, inode, .. } if of == id => Some(inode),
+            _ => None,
+        });
+        Ok(inode.ok_or(Error::Junk)?)
+    }
+
+    /// Some of a directory's names, and where to go on from if there are more.
+    pub async fn read_dir(
+        &mut self,
+        dir: Id,
+        after: NameHash,
+    ) -> Result<(Vec<(Name, Entry)>, Option<NameHash>), ErrandError> {
+        let (outcome, facts) = self.ask(Op::ReadDir { dir, after }).await?;
+        if let Outcome::Names { names, more } = outcome {
+            let next = names.last().filter(|_| more).map(|(name, _)| name.hashed());
+            return Ok((names, next));
+        }
+        let listing = facts.iter().find_map(|fact| match fact {
+            Fact::Listing { listing, .. } => codec::decode::<Listing>(listing).ok(),
+            _ => None,
+        });
+        Ok((listing.ok_or(Error::Junk)?.names, None))
+    }
+
+    /// What a directory is called now. It reads each ancestor, so remember the answer.
+    pub async fn path_of(&mut self, mut dir: Id) -> Result<String, ErrandError> {
+        let mut path = String::new();
+        for _ in 0..DEPTH_MAX {
+            let Some(parent) = self.inode(dir).await?.parent else {
+                return Ok(if path.is_empty() { "/".into() } else { path });
+            };
+            let mut next = Some(NameHash::default());
+            let name = loop {
+                let names;
+                let after = next.ok_or(baton_protocol::Error::NotFound)?;
+                (names, next) = self.read_dir(parent, after).await?;
+                if let Some((name, _)) = names.into_iter().find(|(_, entry)| entry.id == dir) {
+                    break name;
+                }
+            };
+            (path, dir) = (format!("/{name}{path}"), parent);
+        }
+        Err(baton_protocol::Error::NameTooLong.into())
+    }
+
+    async fn pursue(&mut self, request: Request) -> Result<Reply, Error> {
+        let (target, mut redirects) = (request.op.target(), 0);
+        let message = ToShard::Request(request);
+        loop {
+            let owner = target.lineage().find_map(|prefix| self.owners.get(&prefix).copied());
+            let owner = owner.unwrap_or_default();
+            if !self.links.contains_key(&owner) {
+                let (sender, receiver) = match self.dialer.dial(owner, self.session, "baton").await
+                {
+                    Err(error) if !error.is_final() => continue,
+                    link => link?,
+                };
+                let (answers, inbox) = mpsc::channel(16);
+                tokio::spawn(listen(sender.clone(), receiver, answers));
+                self.links.insert(owner, (sender, inbox));
+            }
+            let (sender, inbox) = self.links.get_mut(&owner).expect("just linked");
+            sender.send(&message);
+            loop {
+                match timeout(RESEND, inbox.recv()).await {
+                    Ok(Some(ToClient::Reply(reply))) if reply.seq == self.seq => return Ok(reply),
+                    Ok(Some(ToClient::Redirect { seq, subtree, shard })) if seq == self.seq => {
+                        self.owners.retain(|prefix, _| {
+                            !(target.is_under(prefix) && prefix.is_under(&subtree))
+                        });
+                        self.owners.insert(subtree, shard);
+                        redirects += 1;
+                        if redirects > EAGER_REDIRECTS {
+                            sleep(RESEND / 20).await;
+                        }
+                    }
+                    Ok(Some(_)) => continue,
+                    Ok(None) => drop(self.links.remove(&owner)),
+                    Err(_) => {}
+                }
+                break;
+            }
+        }
+    }
+}
+
+impl Drop for Errand {
+    fn drop(&mut self) {
+        for (sender, _) in self.links.values() {
+            sender.send(&ToShard::Goodbye);
+            sender.close();
+        }
+    }
+}
+
+/// Gives back whatever is revoked, also while the errand is busy elsewhere.
+async fn listen(
+    sender: Sender<ToShard>,
+    mut receiver: Receiver<ToClient>,
+    answers: mpsc::Sender<ToClient>,
+) {
+    while let Ok(message) = receiver.recv().await {
+        match message {
+            ToClient::Revoke { number, .. } => sender.send(&ToShard::Revoked { number }),
+            // When there is no room the request is sent again.
+            ToClient::Reply(_) | ToClient::Redirect { .. } => drop(answers.try_send(message)),
+            _ => {}
+        }
+    }
+}

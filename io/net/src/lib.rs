@@ -1,0 +1,75 @@
+//! Connections between the clients, servers and operators of batonfs.
+//!
+//! A process makes one [`Dialer`] and shares it among all its clients:
+//!
+//! ```no_run
+//! # use baton_protocol::{SessionId, ShardId, message::ToShard};
+//! # async fn example() -> Result<(), baton_net::Error> {
+//! let dialer = baton_net::Dialer::connect(&["10.0.0.1:7420".into()]).await?;
+//! let (sender, mut receiver) = dialer.dial(ShardId(0), SessionId(7), "render-0042").await?;
+//! sender.send(&ToShard::Renew { nonce: 1 });
+//! while let Ok(message) = receiver.recv().await {
+//!     println!("{message:?}");
+//! }
+//! # Ok(()) }
+//! ```
+
+pub mod admin;
+pub mod clock;
+mod cluster;
+mod connection;
+mod dialer;
+mod errand;
+pub mod greeting;
+mod transport;
+
+use baton_protocol::codec::WIRE_VERSION;
+pub use cluster::{Cluster, Host, Server};
+pub use connection::{Connection, Receiver, Sender};
+pub use dialer::{Dialer, Link};
+pub use errand::{Errand, ErrandError};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use transport::listen;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Io(#[from] std::io::Error),
+    #[error("the connection was closed")]
+    Closed,
+    #[error("the other end did not answer in time")]
+    Silent,
+    #[error("the other end does not speak batonfs")]
+    Junk,
+    #[error("a message of {0} bytes is too long")]
+    TooLong(usize),
+    #[error(
+        "the other end speaks protocol {0} and this program speaks {WIRE_VERSION}; \
+         run the same release on both"
+    )]
+    Version(u16),
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("no server answers at {0}; check the address, and that a server is running there")]
+    Unreachable(String),
+}
+
+impl Error {
+    /// Trying again will not help until a person has changed something.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Error::Version(_) | Error::Refused(_))
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for Error {
+    fn from(_: tokio::time::error::Elapsed) -> Error {
+        Error::Silent
+    }
+}
+
+/// Every link is a socket, and the usual soft limit is 1,024 of them. Returns the new limit.
+pub fn raise_open_file_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
+    if raised { maximum } else { current }.unwrap_or(u64::MAX)
+}

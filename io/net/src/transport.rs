@@ -1,0 +1,89 @@
+//! The byte stream under a connection. Everything above it is the same with or without encryption.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// A dialled connection breaks when its bytes go unacknowledged for this long, so that a client
+/// that is cut off from one server turns to a relay instead of waiting out TCP's quarter hour.
+const DIALLER_PATIENCE: Duration = Duration::from_secs(2);
+/// A server is in no such hurry: a silent client costs it a socket and nothing else.
+const LISTENER_PATIENCE: Duration = Duration::from_secs(60);
+
+pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
+    fn socket(&mut self) -> &mut Socket;
+}
+
+/// A TCP stream that can change runtimes from under whatever wraps it.
+pub struct Socket(Option<TcpStream>);
+
+impl Socket {
+    pub fn dialled(stream: TcpStream) -> io::Result<Socket> {
+        Socket::tuned(stream, DIALLER_PATIENCE)
+    }
+
+    pub fn accepted(stream: TcpStream) -> io::Result<Socket> {
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, LISTENER_PATIENCE / 2)?;
+        Socket::tuned(stream, LISTENER_PATIENCE)
+    }
+
+    fn tuned(stream: TcpStream, patience: Duration) -> io::Result<Socket> {
+        stream.set_nodelay(true)?;
+        sockopt::set_tcp_user_timeout(&stream, patience.as_millis() as u32)?;
+        Ok(Socket(Some(stream)))
+    }
+
+    /// From now on the calling thread's runtime watches it.
+    pub fn adopt(&mut self) -> io::Result<()> {
+        let stream = self.0.take().ok_or(io::ErrorKind::NotConnected)?;
+        self.0 = Some(TcpStream::from_std(stream.into_std()?)?);
+        Ok(())
+    }
+
+    fn stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut TcpStream>> {
+        Ok(Pin::new(self.get_mut().0.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+    }
+}
+
+impl Transport for Socket {
+    fn socket(&mut self) -> &mut Socket {
+        self
+    }
+}
+
+type Ready<T> = Poll<io::Result<T>>;
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Ready<()> {
+        self.stream()?.poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Ready<usize> {
+        self.stream()?.poll_write(cx, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Ready<()> {
+        self.stream()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Ready<()> {
+        self.stream()?.poll_shutdown(cx)
+    }
+}
+
+/// A listener with room for a whole farm that turns to it at once after a takeover.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(16_384)
+}

@@ -1,0 +1,145 @@
+//! A dialer against servers that only greet and answer renewals.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::greeting::{self, Arrival, Purpose, Welcome};
+use baton_net::{Cluster, Dialer, Error, Host, Link, Server};
+use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::{SessionId, ShardId};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+/// Two servers. The first runs shard 0, and never answers a renewal numbered zero.
+#[derive(Clone)]
+struct Farm {
+    told: Arc<Mutex<Cluster>>,
+    addresses: Vec<String>,
+}
+
+impl Farm {
+    async fn start() -> Farm {
+        let listeners = [baton_net::listen("127.0.0.1:0"), baton_net::listen("127.0.0.1:0")];
+        let listeners = futures::future::try_join_all(listeners).await.unwrap();
+        let addresses: Vec<_> =
+            listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
+        let server = |(n, address)| Server { name: format!("s{n}"), shard: ShardId(n), address };
+        let servers = (0..).zip(addresses.clone()).map(server).collect();
+        let farm = Farm {
+            told: Arc::new(Mutex::new(Cluster { servers, ..Cluster::default() })),
+            addresses,
+        };
+        farm.host_on(0, 1);
+        for (me, listener) in (0..).zip(listeners) {
+            let farm = farm.clone();
+            tokio::spawn(async move {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(farm.clone().serve(ShardId(me), stream));
+                }
+            });
+        }
+        farm
+    }
+
+    fn host_on(&self, server: u16, term: u64) {
+        self.told.lock().hosts.insert(ShardId(0), Host { term, server: ShardId(server) });
+    }
+
+    async fn serve(self, me: ShardId, stream: TcpStream) -> Result<(), Error> {
+        let (mut connection, hello) = match greeting::accept(stream).await? {
+            Arrival::Relay(relay) => {
+                let address = &self.addresses[usize::from(relay.server.0)];
+                return relay.run(address).await;
+            }
+            Arrival::Caller { connection, hello, .. } => (connection, hello),
+        };
+        let cluster = self.told.lock().clone();
+        let Host { term, server } = cluster.hosts[&ShardId(0)];
+        if hello.purpose == Purpose::Survey || server != me {
+            return connection.send(&Welcome::Cluster(cluster)).await;
+        }
+        connection.send(&Welcome::Accepted { term }).await?;
+        loop {
+            if let ToShard::Renew { nonce: nonce @ 1.. } = connection.recv().await? {
+                let lease = Duration::from_secs(term);
+                connection.send(&ToClient::Renewed { nonce, lease }).await?;
+            }
+        }
+    }
+
+    async fn dialer(&self) -> Dialer {
+        Dialer::connect(&self.addresses[1..]).await.unwrap()
+    }
+}
+
+async fn dial(dialer: &Dialer) -> Link {
+    let dialer = dialer.clone();
+    let dialling = tokio::spawn(async move { dialer.dial(ShardId(0), SessionId(1), "test").await });
+    dialling.await.unwrap().unwrap()
+}
+
+async fn term_behind((sender, receiver): &mut Link) -> u64 {
+    sender.send(&ToShard::Renew { nonce: 1 });
+    let Ok(ToClient::Renewed { lease, .. }) = receiver.recv().await else { panic!("no renewal") };
+    lease.as_secs()
+}
+
+#[tokio::test]
+async fn a_link_to_a_silent_host_breaks_once_its_shard_is_taken_over() {
+    let farm = Farm::start().await;
+    let dialer = farm.dialer().await;
+    let mut link = dial(&dialer).await;
+    assert_eq!(term_behind(&mut link).await, 1);
+
+    farm.host_on(1, 2);
+    link.0.send(&ToShard::Renew { nonce: 0 });
+    assert!(link.1.recv().await.is_err());
+    assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
+}
+
+#[tokio::test]
+async fn a_host_that_cannot_be_reached_is_reached_through_another_server() {
+    let farm = Farm::start().await;
+    farm.told.lock().servers[0].address = "127.0.0.1:1".into();
+    assert_eq!(term_behind(&mut dial(&farm.dialer().await).await).await, 1);
+}
+
+#[tokio::test]
+async fn a_burst_larger_than_the_socket_arrives_whole_and_in_order() {
+    let farm = Farm::start().await;
+    let (sender, mut receiver) = dial(&farm.dialer().await).await;
+    (1..=50_000).for_each(|nonce| sender.queue(&ToShard::Renew { nonce }));
+    for nonce in 1..=50_000 {
+        let lease = Duration::from_secs(1);
+        assert_eq!(receiver.recv().await.unwrap(), ToClient::Renewed { nonce, lease });
+    }
+}
+
+#[tokio::test]
+async fn junk_closes_its_own_connection_and_no_other() {
+    let farm = Farm::start().await;
+    let mut link = dial(&farm.dialer().await).await;
+    let version = baton_protocol::codec::WIRE_VERSION.to_le_bytes();
+    let greeted = |rest: &[u8]| [b"BATN", &version[..], &[0xff; 2], rest].concat();
+    let (too_long, malformed) = (greeted(&[0xff; 4]), greeted(&[2, 0, 0, 0, 9, 9]));
+    for junk in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"BATN\x00\x00\xff\xff", &too_long, &malformed] {
+        let mut stream = TcpStream::connect(&farm.addresses[0]).await.unwrap();
+        stream.write_all(junk).await.unwrap();
+        let _ = stream.read_to_end(&mut Vec::new()).await;
+    }
+    assert_eq!(term_behind(&mut link).await, 1);
+}
+
+#[tokio::test]
+async fn another_release_is_refused_in_plain_words() {
+    let listener = baton_net::listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await?;
+        stream.write_all(b"BATN\x63\x00\xff\xff").await?;
+        stream.read_to_end(&mut Vec::new()).await
+    });
+    let refusal = Dialer::connect(&[address]).await.err().unwrap().to_string();
+    assert!(refusal.contains("speaks protocol 99"), "{refusal}");
+}
