@@ -1,0 +1,137 @@
+//! All that a driver, real or simulated, knows of a warden.
+//!
+//! A server is known by the id of its own shard, so one type names both.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use baton_protocol::{Leases, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub me: ShardId,
+    /// Different for every start of the server.
+    pub nonce: u64,
+    pub leases: Leases,
+}
+
+/// Where a shard runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// Rises with every takeover. Zero for a shard that has never run.
+    pub term: u64,
+    pub server: ShardId,
+}
+
+/// How a shard is doing, from its own status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Zero until its claim is won.
+    pub term: u64,
+    pub serving: bool,
+    pub stalled_for: Duration,
+}
+
+/// What a server tells every other, ten times a second.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub(crate) hears: BTreeSet<ShardId>,
+    /// Those that it hears and that hear it, and itself.
+    pub(crate) camp: BTreeSet<ShardId>,
+    /// For how long it has tried in vain to write its pulse.
+    pub(crate) store_outage: Duration,
+    pub(crate) runs: BTreeMap<ShardId, Run>,
+    pub(crate) hosts: Vec<(ShardId, Host)>,
+}
+
+/// What a server keeps rewriting in the store. While it changes, that server is alive and can
+/// work, whether or not it can be heard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub(crate) nonce: u64,
+    pub(crate) count: u64,
+    pub(crate) camp: BTreeSet<ShardId>,
+}
+
+impl Pulse {
+    pub fn key(server: ShardId) -> String {
+        format!("pulse/{server}")
+    }
+}
+
+/// The store failed, or did not answer in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoAnswer;
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Every server in the roster, this one too. Give it first, and again when it grows.
+    Servers(Vec<ShardId>),
+    Heartbeat {
+        from: ShardId,
+        heartbeat: Heartbeat,
+    },
+    /// Nothing listens at that server's address. Only hastens what silence would do.
+    Refused(ShardId),
+    /// As soon as a shard's term changes, and otherwise about ten times a second.
+    Running {
+        shard: ShardId,
+        run: Run,
+    },
+    /// A shard has stopped by itself. Not needed after an [`Effect::Stop`].
+    Stopped {
+        shard: ShardId,
+        damaged: bool,
+    },
+    /// The term and host in the shard's claim, or `None` if it has none.
+    Claim {
+        shard: ShardId,
+        claim: Result<Option<Host>, NoAnswer>,
+    },
+    PulseWritten(Result<(), NoAnswer>),
+    PulseRead {
+        server: ShardId,
+        pulse: Result<Option<Pulse>, NoAnswer>,
+    },
+}
+
+/// Each effect on the store must be answered exactly once, if only with [`NoAnswer`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// To every other server. It may be lost.
+    Broadcast(Heartbeat),
+    /// Answered by [`Input::Claim`].
+    ReadClaim(ShardId),
+    /// Unconditionally, under this server's [`Pulse::key`]. Answered by [`Input::PulseWritten`].
+    WritePulse(Pulse),
+    /// Answered by [`Input::PulseRead`].
+    ReadPulse(ShardId),
+    /// Run the shard here, unless its claim has passed the term `succeeds`.
+    Start { shard: ShardId, succeeds: u64, reason: Reason },
+    /// Another server has it: close its links and drop it.
+    Stop(ShardId),
+}
+
+/// Why a server tries to take a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Own,
+    Abandoned,
+    HostSilent,
+    HostWithoutStore,
+    HostCrowded,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Reason::Own => "it is this server's own",
+            Reason::Abandoned => "its host no longer runs it",
+            Reason::HostSilent => "its host is dead, paused or cut off",
+            Reason::HostWithoutStore => "its host cannot reach the store",
+            Reason::HostCrowded => "its host fosters more than its share",
+        })
+    }
+}

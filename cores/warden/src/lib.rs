@@ -1,0 +1,324 @@
+//! Decides which server runs which shard. It does no I/O and reads no clock.
+//!
+//! Safety never depends on it: a successor fences the shard's log, whatever made it try. A wrong
+//! decision here costs the shard's writers one read lease, and a late one keeps them waiting.
+//!
+//! | What happened to a shard's host | How the others know | Who takes the shard |
+//! |---|---|---|
+//! | Killed | Its port refuses them | The least loaded of the majority |
+//! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
+//! | Cut off from the store | It says so, while their own writes succeed | The same |
+//! | Gone with most of the cluster | Its pulse in the store stands still | The largest camp left |
+//! | The store stalls for all | Their own writes stall too | Nobody |
+//!
+//! ```text
+//! let mut warden = Warden::new(config);
+//! warden.step(now, Input::Servers(roster), &mut effects);
+//! loop {
+//!     for input in whatever_has_arrived { warden.step(now, input, &mut effects) }
+//!     let wake = warden.poll(now, &mut effects);
+//!     carry out the effects, then sleep until `wake` or the next input
+//! }
+//! ```
+
+mod interface;
+mod peers;
+mod pulses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::{ShardId, Tick};
+pub use interface::*;
+
+use crate::peers::Peers;
+use crate::pulses::{OUTAGE, Pulses};
+
+const HEARTBEAT: Duration = Duration::from_millis(100);
+const SILENCE: Duration = Duration::from_millis(800);
+/// How long each candidate leaves a shard to the one before it.
+const TURN: Duration = Duration::from_millis(300);
+/// How long a server must have been fit before it takes a shard from a host that is fit too.
+const SETTLE: Duration = Duration::from_secs(1);
+/// If the store keeps a successor waiting as well, the trouble may be with the shard's objects,
+/// and passing it round would only slow its return.
+const SUCCESSOR_OUTAGE: Duration = Duration::from_secs(5);
+/// Someone must restore a damaged object, and trying sooner would only fill the log.
+const DAMAGED_RETRY: Duration = Duration::from_secs(10);
+
+pub struct Warden {
+    config: Config,
+    /// The time during which this warden has been running. It stands still while the process is
+    /// paused or starved, so that a server does not blame others for its own deafness.
+    now: Tick,
+    driver_now: Tick,
+    next_round: Tick,
+    /// Something has happened that should not wait for the next round.
+    hurried: bool,
+    peers: Peers,
+    pulses: Pulses,
+    fit_since: Option<Tick>,
+    shards: BTreeMap<ShardId, Ward>,
+    runs: BTreeMap<ShardId, Run>,
+}
+
+/// What is known of one shard, wherever it runs.
+struct Ward {
+    host: Host,
+    /// When `host` was learnt.
+    since: Tick,
+    has_served: bool,
+    wanting_since: Option<Tick>,
+    reading_claim: bool,
+    not_before: Tick,
+}
+
+impl Warden {
+    pub fn new(config: Config) -> Warden {
+        Warden {
+            config,
+            now: Tick(0),
+            driver_now: Tick(0),
+            next_round: Tick(0),
+            hurried: false,
+            peers: Peers::new(config.me),
+            pulses: Pulses::default(),
+            fit_since: None,
+            shards: BTreeMap::new(),
+            runs: BTreeMap::new(),
+        }
+    }
+
+    /// Where each shard probably runs, for clients and for other shards.
+    pub fn hosts(&self) -> impl Iterator<Item = (ShardId, Host)> {
+        self.shards.iter().map(|(&shard, ward)| (shard, ward.host))
+    }
+
+    /// This server, and those that it hears and that hear it.
+    pub fn camp(&self) -> BTreeSet<ShardId> {
+        self.peers.camp(self.now)
+    }
+
+    pub fn step(&mut self, now: Tick, input: Input, out: &mut Vec<Effect>) {
+        let now = self.advance(now);
+        match input {
+            Input::Servers(servers) => servers.into_iter().for_each(|server| self.enrol(server)),
+            Input::Heartbeat { from, heartbeat } => {
+                heartbeat.hosts.iter().for_each(|&(shard, host)| self.learn(shard, host, out));
+                heartbeat.runs.iter().for_each(|(&shard, run)| self.note(shard, run));
+                let before = self.peers.ally(now, from).map_or(0, |before| before.camp.len());
+                self.hurried |= heartbeat.camp.len() < before;
+                self.peers.hear(now, from, heartbeat);
+            }
+            Input::Refused(server) => {
+                if self.peers.ally(now, server).is_some() {
+                    self.next_round = now;
+                }
+                self.peers.refused_by(now, server);
+            }
+            Input::Running { shard, run } => {
+                let Some(known) = self.runs.get_mut(&shard) else { return };
+                if std::mem::replace(known, run).term != run.term {
+                    self.next_round = now;
+                }
+                self.learn(shard, Host { term: run.term, server: self.config.me }, out);
+                self.note(shard, &run);
+            }
+            Input::Stopped { shard, damaged } => {
+                self.runs.remove(&shard);
+                if let Some(ward) = self.shards.get_mut(&shard) {
+                    ward.not_before = now + if damaged { DAMAGED_RETRY } else { TURN };
+                }
+            }
+            Input::Claim { shard, claim } => self.consider(shard, claim, out),
+            Input::PulseWritten(result) => self.pulses.written(now, result),
+            Input::PulseRead { server, pulse } => self.pulses.read(now, server, pulse),
+        }
+    }
+
+    /// Returns when to call it again, if no input comes first.
+    pub fn poll(&mut self, driver_now: Tick, out: &mut Vec<Effect>) -> Tick {
+        let now = self.advance(driver_now);
+        let round = now >= self.next_round;
+        if round {
+            self.next_round = now + HEARTBEAT;
+            out.extend(self.pulses.write(now, self.config.nonce, &self.camp()));
+            out.push(Effect::Broadcast(self.heartbeat()));
+        }
+        if std::mem::take(&mut self.hurried) || round {
+            self.decide(out);
+        }
+        driver_now + (self.next_round - now)
+    }
+
+    fn advance(&mut self, driver_now: Tick) -> Tick {
+        self.now = self.now + (driver_now - self.driver_now).min(2 * HEARTBEAT);
+        self.driver_now = driver_now;
+        self.now
+    }
+
+    fn enrol(&mut self, server: ShardId) {
+        self.peers.add(self.now, server);
+        self.shards.entry(server).or_insert(Ward {
+            host: Host { term: 0, server },
+            since: self.now,
+            has_served: false,
+            wanting_since: None,
+            reading_claim: false,
+            not_before: self.now,
+        });
+    }
+
+    fn heartbeat(&self) -> Heartbeat {
+        Heartbeat {
+            hears: self.peers.heard(self.now),
+            camp: self.camp(),
+            store_outage: self.pulses.outage(self.now),
+            runs: self.runs.clone(),
+            hosts: self.hosts().collect(),
+        }
+    }
+
+    fn learn(&mut self, shard: ShardId, host: Host, out: &mut Vec<Effect>) {
+        let Some(ward) = self.shards.get_mut(&shard) else { return };
+        if host.term > ward.host.term {
+            (ward.host, ward.since) = (host, self.now);
+            (ward.has_served, ward.wanting_since) = (false, None);
+            if host.server != self.config.me && self.runs.remove(&shard).is_some() {
+                out.push(Effect::Stop(shard));
+            }
+        }
+    }
+
+    fn note(&mut self, shard: ShardId, run: &Run) {
+        if let Some(ward) = self.shards.get_mut(&shard) {
+            ward.has_served |= run.serving && run.term == ward.host.term;
+        }
+    }
+
+    /// Reads the claim of each shard that it is this server's turn to take.
+    fn decide(&mut self, out: &mut Vec<Effect>) {
+        let now = self.now;
+        let strangers =
+            if self.peers.is_majority(now) { Vec::new() } else { self.peers.strangers(now) };
+        self.pulses.watch(now, &strangers, out);
+        let fit = self.prevails() && self.pulses.outage(now) < OUTAGE;
+        self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
+
+        let mut loads = self.loads();
+        let wanted: Vec<_> = self.shards.keys().map(|&shard| (shard, self.reason(shard))).collect();
+        for (shard, reason) in wanted {
+            let ward = self.shards.get_mut(&shard).expect("just listed");
+            ward.wanting_since = reason.map(|_| ward.wanting_since.unwrap_or(now));
+            let (Some(reason), Some(since)) = (reason, ward.wanting_since) else { continue };
+            let place = match reason {
+                Reason::Own | Reason::HostCrowded => 0,
+                _ => queue_for(shard, self.config.me, &mut loads),
+            };
+            if now >= since + TURN * place && now >= ward.not_before && !ward.reading_claim {
+                ward.reading_claim = true;
+                out.push(Effect::ReadClaim(shard));
+            }
+        }
+    }
+
+    /// Goes ahead only if the store agrees with the rumours that the decision was based on.
+    fn consider(
+        &mut self,
+        shard: ShardId,
+        claim: Result<Option<Host>, NoAnswer>,
+        out: &mut Vec<Effect>,
+    ) {
+        let Some(ward) = self.shards.get_mut(&shard) else { return };
+        ward.reading_claim = false;
+        let Ok(claim) = claim else { return };
+        claim.into_iter().for_each(|host| self.learn(shard, host, out));
+        if let Some(reason) = self.reason(shard) {
+            self.runs.insert(shard, Run::default());
+            self.next_round = self.now;
+            out.push(Effect::Start { shard, succeeds: self.shards[&shard].host.term, reason });
+        }
+    }
+
+    fn prevails(&self) -> bool {
+        self.peers.is_majority(self.now) || self.pulses.prevails(&self.camp())
+    }
+
+    /// Why this server should run a shard that it does not.
+    fn reason(&self, shard: ShardId) -> Option<Reason> {
+        let (now, me, ward) = (self.now, self.config.me, &self.shards[&shard]);
+        if self.runs.contains_key(&shard) {
+            return None;
+        }
+        if shard == me && ward.host.server == me {
+            return Some(Reason::Own);
+        }
+        // A new host gets the time to be heard from.
+        if now - ward.since < SILENCE || self.is_being_claimed(shard) {
+            return None;
+        }
+        let trouble = match self.peers.ally(now, ward.host.server) {
+            None if ward.host.server == me => Some(Reason::Abandoned),
+            None => self.peers.is_lost(now, ward.host.server).then_some(Reason::HostSilent),
+            Some(host) => match host.runs.get(&shard) {
+                None => Some(Reason::Abandoned),
+                Some(run) => self.lacks_store(ward, host, run).then_some(Reason::HostWithoutStore),
+            },
+        };
+        if trouble.is_some() {
+            return trouble.filter(|_| self.prevails());
+        }
+        // Writers that have waited out one takeover get their turn before the next.
+        let settled = self.fit_since.is_some_and(|since| now - since >= SETTLE)
+            && now - ward.since >= self.config.leases.read + SETTLE;
+        match shard {
+            _ if !settled => None,
+            _ if shard == me => Some(Reason::Own),
+            _ => self.should_relieve(shard, ward.host.server).then_some(Reason::HostCrowded),
+        }
+    }
+
+    fn is_being_claimed(&self, shard: ShardId) -> bool {
+        self.peers.allies(self.now).any(|(_, ally)| {
+            ally.store_outage < OUTAGE && ally.runs.get(&shard).is_some_and(|run| run.term == 0)
+        })
+    }
+
+    /// Both the shard and its host's pulse must be stuck: one slow object is not an outage.
+    fn lacks_store(&self, ward: &Ward, host: &Heartbeat, run: &Run) -> bool {
+        let outage = host.store_outage.max(run.stalled_for);
+        outage >= if ward.has_served { OUTAGE } else { SUCCESSOR_OUTAGE }
+            && host.store_outage >= OUTAGE / 2
+            && (run.stalled_for >= OUTAGE / 4 || !run.serving)
+            && self.pulses.has_worked_for(self.now, outage)
+    }
+
+    /// The idlest server takes one fostered shard at a time from a host with two more than itself.
+    fn should_relieve(&self, shard: ShardId, host: ShardId) -> bool {
+        let (now, me) = (self.now, self.config.me);
+        let Some(crowded) = self.peers.ally(now, host) else { return false };
+        let is_orphan = |&&id: &&ShardId| id != me && self.peers.is_lost(now, id);
+        crowded.runs.len() >= self.runs.len() + 2
+            && self.runs.get(&me).is_some_and(|_| self.runs.values().all(|run| run.serving))
+            && crowded.runs.keys().find(is_orphan) == Some(&shard)
+            && self.loads().into_iter().min_by_key(|&(_, load)| load).map(|(id, _)| id) == Some(me)
+    }
+
+    /// How many shards each server of this camp runs. One without the store counts as full.
+    fn loads(&self) -> BTreeMap<ShardId, usize> {
+        let load = |runs: usize, outage| if outage < OUTAGE { runs } else { usize::MAX / 2 };
+        let allies = self.peers.allies(self.now);
+        let allies = allies.map(|(id, ally)| (id, load(ally.runs.len(), ally.store_outage)));
+        let mine = load(self.runs.len(), self.pulses.outage(self.now));
+        allies.chain([(self.config.me, mine)]).collect()
+    }
+}
+
+/// This server's place in the queue for a shard: its own server first, then the least loaded.
+/// Every server works out the same queue, and counts the shard against whoever heads it.
+fn queue_for(shard: ShardId, me: ShardId, loads: &mut BTreeMap<ShardId, usize>) -> u32 {
+    let mut queue: Vec<_> = loads.keys().copied().collect();
+    queue.sort_by_key(|id| (loads[id] + usize::from(*id != shard), id.0.wrapping_sub(shard.0)));
+    loads.entry(queue[0]).and_modify(|load| *load += 1);
+    queue.iter().take_while(|&&id| id != me).count() as u32
+}

@@ -1,0 +1,95 @@
+//! What this server hears of the others over the network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::{ShardId, Tick};
+
+use crate::{Heartbeat, SILENCE};
+
+/// The servers of a cluster that starts do not all start at once.
+const FIRST_CONTACT: Duration = Duration::from_secs(3);
+
+pub struct Peers {
+    me: ShardId,
+    peers: BTreeMap<ShardId, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Until then it is not held against it that it has never been in touch.
+    expected_until: Tick,
+    heard_until: Tick,
+    /// It is heard, and says that it hears us.
+    in_touch_until: Tick,
+    heartbeat: Heartbeat,
+}
+
+impl Peers {
+    pub fn new(me: ShardId) -> Peers {
+        Peers { me, peers: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, now: Tick, server: ShardId) {
+        if server != self.me {
+            let expected = || Peer { expected_until: now + FIRST_CONTACT, ..Peer::default() };
+            self.peers.entry(server).or_insert_with(expected);
+        }
+    }
+
+    pub fn hear(&mut self, now: Tick, from: ShardId, heartbeat: Heartbeat) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        peer.heard_until = now + SILENCE;
+        if heartbeat.hears.contains(&self.me) {
+            (peer.in_touch_until, peer.expected_until) = (now + SILENCE, now);
+        }
+        peer.heartbeat = heartbeat;
+    }
+
+    pub fn refused_by(&mut self, now: Tick, server: ShardId) {
+        if let Some(peer) = self.peers.get_mut(&server) {
+            (peer.heard_until, peer.in_touch_until) = (now, now);
+        }
+    }
+
+    pub fn heard(&self, now: Tick) -> BTreeSet<ShardId> {
+        self.peers.iter().filter(|(_, peer)| now < peer.heard_until).map(|(&id, _)| id).collect()
+    }
+
+    /// The servers that are in touch with this one, and their latest heartbeats.
+    pub fn allies(&self, now: Tick) -> impl Iterator<Item = (ShardId, &Heartbeat)> {
+        let in_touch = self.peers.iter().filter(move |(_, peer)| now < peer.in_touch_until);
+        in_touch.map(|(&id, peer)| (id, &peer.heartbeat))
+    }
+
+    pub fn ally(&self, now: Tick, server: ShardId) -> Option<&Heartbeat> {
+        self.peers.get(&server).filter(|peer| now < peer.in_touch_until).map(|peer| &peer.heartbeat)
+    }
+
+    /// This server and its allies.
+    pub fn camp(&self, now: Tick) -> BTreeSet<ShardId> {
+        self.allies(now).map(|(id, _)| id).chain([self.me]).collect()
+    }
+
+    pub fn is_majority(&self, now: Tick) -> bool {
+        2 * (self.allies(now).count() + 1) > self.peers.len() + 1
+    }
+
+    /// Whether most of this camp has lost touch with it. One broken cable deposes nobody.
+    pub fn is_lost(&self, now: Tick, server: ShardId) -> bool {
+        let Some(peer) = self.peers.get(&server) else { return false };
+        if now < peer.in_touch_until.max(peer.expected_until) {
+            return false;
+        }
+        let witnesses = self.allies(now).filter(|(_, ally)| ally.camp.contains(&server));
+        2 * witnesses.count() < self.allies(now).count() + 1
+    }
+
+    /// Those that are not in touch, and that this camp cannot vouch for either.
+    pub fn strangers(&self, now: Tick) -> Vec<ShardId> {
+        let is_stranger = |(id, peer): &(&ShardId, &Peer)| {
+            now >= peer.in_touch_until && (now < peer.expected_until || self.is_lost(now, **id))
+        };
+        self.peers.iter().filter(is_stranger).map(|(&id, _)| id).collect()
+    }
+}

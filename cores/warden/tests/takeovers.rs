@@ -1,0 +1,263 @@
+//! Wardens on a pretend network and store, with shards that only claim and stall.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::{Leases, ShardId, Tick};
+use baton_warden::{Config, Effect, Host, Input, Pulse, Run, Warden};
+
+const STEP: Duration = Duration::from_millis(10);
+
+struct Server {
+    warden: Warden,
+    paused: bool,
+    inbox: Vec<Input>,
+    runs: BTreeMap<ShardId, u64>,
+    /// Since when the store has not answered, and what waits for it.
+    stalled: Option<Tick>,
+    waiting: Vec<Effect>,
+}
+
+#[derive(Default)]
+struct Farm {
+    size: u16,
+    now: Tick,
+    servers: BTreeMap<u16, Server>,
+    cut: BTreeSet<(u16, u16)>,
+    claims: BTreeMap<ShardId, Host>,
+    pulses: BTreeMap<ShardId, Pulse>,
+    takeovers: u32,
+}
+
+impl Farm {
+    fn of(size: u16) -> Farm {
+        let mut farm = Farm { size, ..Farm::default() };
+        (0..size).for_each(|server| farm.start(server));
+        farm.run(5.0);
+        assert_eq!(farm.hosts(), Vec::from_iter(0..size));
+        assert_eq!(std::mem::take(&mut farm.takeovers), u32::from(size));
+        farm
+    }
+
+    fn start(&mut self, id: u16) {
+        let config = Config { me: ShardId(id), nonce: self.now.0, leases: Leases::default() };
+        let inbox = vec![Input::Servers((0..self.size).map(ShardId).collect())];
+        let (warden, runs, waiting) = (Warden::new(config), BTreeMap::new(), Vec::new());
+        self.servers
+            .insert(id, Server { warden, paused: false, inbox, runs, stalled: None, waiting });
+    }
+
+    fn kill(&mut self, id: u16) {
+        self.servers.remove(&id);
+    }
+
+    fn pause(&mut self, id: u16, paused: bool) {
+        self.servers.get_mut(&id).unwrap().paused = paused;
+    }
+
+    fn stall(&mut self, id: u16, stalled: bool) {
+        self.servers.get_mut(&id).unwrap().stalled = stalled.then_some(self.now);
+    }
+
+    fn separate(&mut self, left: &[u16], right: &[u16]) {
+        for (&a, &b) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
+            self.cut.extend([(a, b), (b, a)]);
+        }
+    }
+
+    fn hosts(&self) -> Vec<u16> {
+        self.claims.values().map(|host| host.server.0).collect()
+    }
+
+    fn run(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        while self.now < end {
+            self.now = self.now + STEP;
+            (0..self.size).for_each(|id| self.turn(id));
+        }
+    }
+
+    fn turn(&mut self, id: u16) {
+        let now = self.now;
+        let Some(server) = self.servers.get_mut(&id).filter(|server| !server.paused) else {
+            return;
+        };
+        let stalled_for = server.stalled.map_or(Duration::ZERO, |since| now - since);
+        for (&shard, &term) in &server.runs {
+            let run = Run { term, serving: stalled_for < Leases::default().read, stalled_for };
+            let deposed = server.stalled.is_none() && self.claims[&shard].term > term;
+            server.inbox.push(match deposed {
+                true => Input::Stopped { shard, damaged: false },
+                false => Input::Running { shard, run },
+            });
+        }
+        let mut effects = std::mem::take(&mut server.waiting);
+        for input in server.inbox.drain(..) {
+            if let Input::Stopped { shard, .. } = input {
+                server.runs.remove(&shard);
+            }
+            server.warden.step(now, input, &mut effects);
+        }
+        server.warden.poll(now, &mut effects);
+        effects.into_iter().for_each(|effect| self.carry_out(id, effect));
+    }
+
+    fn carry_out(&mut self, id: u16, effect: Effect) {
+        let server = self.servers.get_mut(&id).unwrap();
+        match effect {
+            Effect::Broadcast(heartbeat) => {
+                for to in (0..self.size).filter(|&to| to != id && !self.cut.contains(&(id, to))) {
+                    let (from, heartbeat) = (ShardId(id), heartbeat.clone());
+                    let (receiver, input) = match self.servers.contains_key(&to) {
+                        true => (to, Input::Heartbeat { from, heartbeat }),
+                        false => (id, Input::Refused(ShardId(to))),
+                    };
+                    self.servers.get_mut(&receiver).unwrap().inbox.push(input);
+                }
+            }
+            Effect::Stop(shard) => drop(server.runs.remove(&shard)),
+            effect if server.stalled.is_some() => server.waiting.push(effect),
+            Effect::ReadClaim(shard) => server
+                .inbox
+                .push(Input::Claim { shard, claim: Ok(self.claims.get(&shard).copied()) }),
+            Effect::WritePulse(pulse) => {
+                self.pulses.insert(ShardId(id), pulse);
+                server.inbox.push(Input::PulseWritten(Ok(())));
+            }
+            Effect::ReadPulse(of) => {
+                let pulse = Ok(self.pulses.get(&of).cloned());
+                server.inbox.push(Input::PulseRead { server: of, pulse });
+            }
+            Effect::Start { shard, succeeds, .. } => {
+                let term = self.claims.get(&shard).map_or(0, |host| host.term);
+                if term > succeeds {
+                    return server.inbox.push(Input::Stopped { shard, damaged: false });
+                }
+                self.claims.insert(shard, Host { term: term + 1, server: ShardId(id) });
+                server.runs.insert(shard, term + 1);
+                self.takeovers += 1;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_killed_server_is_replaced_at_once_and_gets_its_shard_back_when_it_returns() {
+    let mut farm = Farm::of(3);
+    farm.kill(0);
+    farm.run(0.2);
+    assert_eq!(farm.hosts(), [1, 1, 2]);
+    farm.start(0);
+    farm.run(2.5);
+    assert_eq!(farm.hosts(), [1, 1, 2], "the writers that waited must get their turn first");
+    farm.run(30.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn a_paused_server_is_replaced_within_a_second_and_blames_nobody_when_it_wakes() {
+    let mut farm = Farm::of(3);
+    farm.pause(1, true);
+    farm.run(1.0);
+    assert_eq!(farm.hosts(), [0, 2, 2]);
+    farm.run(10.0);
+    farm.pause(1, false);
+    farm.run(30.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn a_short_hiccup_or_a_machine_that_freezes_as_a_whole_moves_nothing() {
+    let mut farm = Farm::of(3);
+    for (servers, seconds) in [(0..1, 0.6), (0..3, 20.0)] {
+        servers.clone().for_each(|id| farm.pause(id, true));
+        farm.run(seconds);
+        servers.for_each(|id| farm.pause(id, false));
+        farm.run(5.0);
+    }
+    assert_eq!(farm.takeovers, 0);
+}
+
+#[test]
+fn the_only_survivor_takes_everything_and_shares_it_with_the_first_to_return() {
+    let mut farm = Farm::of(6);
+    [0, 1, 2, 3, 4].into_iter().for_each(|id| farm.kill(id));
+    farm.run(1.7);
+    assert_eq!(farm.hosts(), [5; 6]);
+    farm.start(0);
+    farm.run(30.0);
+    assert_eq!(farm.hosts(), [0, 0, 0, 5, 5, 5]);
+}
+
+#[test]
+fn a_minority_loses_its_shards_and_leaves_them_until_the_network_heals() {
+    let mut farm = Farm::of(5);
+    farm.separate(&[0, 1], &[2, 3, 4]);
+    farm.run(1.0);
+    assert_eq!(farm.hosts(), [2, 3, 2, 3, 4]);
+    farm.run(60.0);
+    assert_eq!(farm.takeovers, 2);
+    farm.cut.clear();
+    farm.run(5.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2, 3, 4], 4));
+}
+
+#[test]
+fn an_even_split_has_one_winner() {
+    let mut farm = Farm::of(4);
+    farm.separate(&[0, 3], &[1, 2]);
+    farm.run(60.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 3, 0, 3], 2));
+}
+
+#[test]
+fn a_server_that_can_speak_but_not_hear_loses_its_shard_once() {
+    for cut in [[(1, 0), (2, 0)], [(0, 1), (0, 2)]] {
+        let mut farm = Farm::of(3);
+        farm.cut.extend(cut);
+        farm.run(60.0);
+        assert_eq!((farm.hosts(), farm.takeovers), (vec![1, 1, 2], 1));
+    }
+}
+
+#[test]
+fn one_broken_cable_deposes_nobody() {
+    let mut farm = Farm::of(3);
+    farm.separate(&[0], &[1]);
+    farm.run(60.0);
+    assert_eq!(farm.takeovers, 0);
+}
+
+#[test]
+fn a_server_without_the_store_loses_its_shard_until_it_has_the_store_again() {
+    let mut farm = Farm::of(3);
+    farm.stall(2, true);
+    farm.run(1.4);
+    assert_eq!(farm.hosts(), [0, 1, 0]);
+    farm.run(30.0);
+    farm.stall(2, false);
+    farm.run(30.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn a_store_that_stalls_for_everyone_and_recovers_unevenly_starts_no_duel() {
+    let mut farm = Farm::of(3);
+    (0..3).for_each(|id| farm.stall(id, true));
+    farm.run(15.0);
+    for id in 0..3 {
+        farm.stall(id, false);
+        farm.run(1.5);
+    }
+    farm.run(30.0);
+    assert_eq!(farm.takeovers, 0);
+}
+
+#[test]
+fn eleven_orphans_go_to_eleven_different_servers() {
+    let mut farm = Farm::of(24);
+    (0..11).for_each(|id| farm.pause(id, true));
+    farm.run(1.4);
+    let fosters = BTreeSet::from_iter(farm.hosts().into_iter().take(11));
+    assert!(fosters.len() == 11 && fosters.first() >= Some(&11), "{fosters:?}");
+}
