@@ -21,6 +21,7 @@ mod connection;
 mod dialer;
 mod errand;
 pub mod greeting;
+pub mod latency;
 mod transport;
 
 use baton_protocol::codec::WIRE_VERSION;
