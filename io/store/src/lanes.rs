@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::key;
+use crate::{StoreError, StoreOp, key};
 
 /// One bound for each kind of traffic, so that a log append, for which every change waits, never
 /// queues behind uploads or a checkpoint.
@@ -20,14 +20,16 @@ impl Lanes {
         Self { log: lane(), pages: lane(), blocks: lane() }
     }
 
-    pub async fn enter(&self, op: &crate::StoreOp) -> OwnedSemaphorePermit {
+    /// Waits for a place. An operation with a bad key gets none.
+    pub async fn enter(&self, op: &StoreOp) -> Result<OwnedSemaphorePermit, StoreError> {
         let key = key::of(op);
-        let trims = matches!(op, crate::StoreOp::Delete { .. });
+        key::check(key)?;
+        let trims = matches!(op, StoreOp::Delete { .. });
         let lane = match key {
             _ if key::is_block(key) => &self.blocks,
             _ if key.starts_with("log/") && !trims => &self.log,
             _ => &self.pages,
         };
-        lane.clone().acquire_owned().await.expect("lanes are never closed")
+        Ok(lane.clone().acquire_owned().await.expect("lanes are never closed"))
     }
 }

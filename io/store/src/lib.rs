@@ -3,6 +3,8 @@
 //! | URL | Store |
 //! |---|---|
 //! | `/a/directory` | A local directory, safe between the processes of one machine |
+//! | `rados://POOL[/NAMESPACE][?conf=FILE]` | A Ceph pool. `FILE` replaces `CEPH_CONF`; `CEPH_ID` names the user |
+//! | `s3://BUCKET[/PREFIX][?conf=FILE]` | A bucket, set up by the `AWS_*` variables. `FILE` overrides them with `NAME=VALUE` lines |
 //! | `METADATA,data=DATA` | Two of the above: file blocks in the second, all else in the first |
 //!
 //! ```
@@ -17,9 +19,13 @@
 //! # });
 //! ```
 
+mod backend;
 mod directory;
 mod key;
 mod lanes;
+mod probe;
+mod rados;
+mod s3;
 mod split;
 mod url;
 
@@ -29,6 +35,7 @@ use async_trait::async_trait;
 pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use futures::stream::BoxStream;
 
+pub use crate::probe::probe;
 use crate::url::{Place, StoreUrl};
 
 /// An object store. One handle serves any number of tasks, and bounds its own work in flight.
@@ -45,7 +52,7 @@ pub trait Store: Send + Sync + 'static {
     async fn usage(&self) -> Result<Usage, StoreError>;
 }
 
-/// The stream that [`Store::list`] returns. It ends after its first error.
+/// The stream that [`Store::list`] returns. After an error it is incomplete.
 pub type Listing = BoxStream<'static, Result<Listed, StoreError>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +66,11 @@ pub struct Listed {
 pub struct Usage {
     pub total: u64,
     pub available: u64,
+}
+
+impl Usage {
+    /// For a store that does not say. Programs that look before they write must not be put off.
+    const UNKNOWN: Self = Self { total: 1 << 50, available: 1 << 50 };
 }
 
 /// Why a store cannot be used: one line for a person, which says what to do.
@@ -80,8 +92,9 @@ pub async fn open(url: &str) -> Result<Arc<dyn Store>, OpenError> {
 pub async fn create(url: &str) -> Result<Arc<dyn Store>, OpenError> {
     let parsed = StoreUrl::parse(url)?;
     for place in [Some(&parsed.metadata), parsed.data.as_ref()].into_iter().flatten() {
-        let Place::Directory(root) = place;
-        directory::Directory::prepare(root)?;
+        if let Place::Directory(root) = place {
+            directory::Directory::prepare(root)?;
+        }
     }
     open(url).await
 }
@@ -101,5 +114,7 @@ pub fn absolute_url(url: &str) -> Result<String, OpenError> {
 async fn open_place(place: &Place) -> Result<Arc<dyn Store>, OpenError> {
     Ok(match place {
         Place::Directory(root) => Arc::new(directory::Directory::open(root)?),
+        Place::Pool(url) => Arc::new(rados::Rados::open(url).await?),
+        Place::Bucket(url) => Arc::new(s3::S3::open(url).await?),
     })
 }

@@ -16,6 +16,22 @@ pub struct StoreUrl {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Place {
     Directory(PathBuf),
+    Pool(PoolUrl),
+    Bucket(BucketUrl),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PoolUrl {
+    pub pool: String,
+    pub namespace: String,
+    pub conf: Option<String>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct BucketUrl {
+    pub bucket: String,
+    pub prefix: String,
+    pub conf: Option<String>,
 }
 
 impl StoreUrl {
@@ -37,11 +53,30 @@ impl Place {
                  s3://BUCKET/PREFIX"
             ))
         };
-        match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => {
-                std::path::absolute(path).map(Self::Directory).map_err(|_| wrong("it is empty"))
+        let absolute = |path| std::path::absolute(path).map_err(|_| wrong("a path is empty"));
+        let (scheme, rest) = url.split_once("://").unwrap_or(("file", url));
+        match scheme {
+            "file" if url.starts_with("rados:") || url.starts_with("s3:") => {
+                return Err(wrong("a slash is missing"));
             }
-            _ => Err(wrong("unknown scheme")),
+            "file" => return absolute(rest).map(Self::Directory),
+            "rados" | "s3" => {}
+            _ => return Err(wrong("unknown scheme")),
+        }
+        let (path, conf) = match rest.split_once('?') {
+            None => (rest, None),
+            Some((path, option)) => {
+                let file = option.strip_prefix("conf=");
+                let file = absolute(file.ok_or_else(|| wrong("the only option is conf=FILE"))?)?;
+                (path, Some(file.display().to_string()))
+            }
+        };
+        let (name, inside) = path.split_once('/').unwrap_or((path, ""));
+        let (name, inside) = (name.to_owned(), inside.trim_matches('/').to_owned());
+        match scheme {
+            _ if name.is_empty() => Err(wrong("it names no pool or bucket")),
+            "rados" => Ok(Self::Pool(PoolUrl { pool: name, namespace: inside, conf })),
+            _ => Ok(Self::Bucket(BucketUrl { bucket: name, prefix: inside, conf })),
         }
     }
 }
@@ -57,6 +92,26 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Directory(root) => root.display().fmt(f),
+            Self::Pool(url) => url.fmt(f),
+            Self::Bucket(url) => url.fmt(f),
         }
     }
+}
+
+impl fmt::Display for PoolUrl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "rados://{}{}", self.pool, tail(&self.namespace, &self.conf))
+    }
+}
+
+impl fmt::Display for BucketUrl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s3://{}{}", self.bucket, tail(&self.prefix, &self.conf))
+    }
+}
+
+fn tail(inside: &str, conf: &Option<String>) -> String {
+    let slash = if inside.is_empty() { "" } else { "/" };
+    let option = conf.as_ref().map(|file| format!("?conf={file}")).unwrap_or_default();
+    format!("{slash}{inside}{option}")
 }

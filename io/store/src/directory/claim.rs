@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::if_present;
+use crate::backend::if_present;
 
 /// Where a deleter moves its victim, inside its claim.
 const VICTIM: &str = "victim";

@@ -9,7 +9,8 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::claim::{self, Claim, Staged};
-use super::{if_present, settle, unavailable};
+use super::settle;
+use crate::backend::{if_present, unavailable};
 use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Version, key};
 
 /// Ends the name of every object's file.

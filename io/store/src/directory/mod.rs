@@ -17,8 +17,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::files::Files;
+use crate::backend::{on_a_thread, unavailable};
 use crate::lanes::Lanes;
-use crate::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage, key};
+use crate::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage};
 
 /// Each operation in flight occupies a thread.
 const LANE_WIDTH: usize = 32;
@@ -50,8 +51,7 @@ impl Directory {
 #[async_trait]
 impl Store for Directory {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        key::check(key::of(&op))?;
-        let place = self.lanes.enter(&op).await;
+        let place = self.lanes.enter(&op).await?;
         let files = self.files.clone();
         on_a_thread(move || {
             let _until_done = place;
@@ -75,23 +75,5 @@ impl Store for Directory {
     async fn usage(&self) -> Result<Usage, StoreError> {
         let files = self.files.clone();
         on_a_thread(move || files.usage().map_err(unavailable)).await
-    }
-}
-
-async fn on_a_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
-) -> Result<T, StoreError> {
-    tokio::task::spawn_blocking(work).await.map_err(unavailable)?
-}
-
-fn unavailable(error: impl ToString) -> StoreError {
-    StoreError::Unavailable(error.to_string())
-}
-
-/// Turns "no such file" into `None`.
-fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
     }
 }

@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use super::if_present;
+use crate::backend::if_present;
 
 const UNSETTLED: u32 = 0o1000;
 

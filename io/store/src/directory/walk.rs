@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::files::{Files, SUFFIX};
-use super::{if_present, unavailable};
+use crate::backend::{if_present, unavailable};
 use crate::{Listed, StoreError, key};
 
 const BATCH: usize = 1024;

@@ -1,0 +1,86 @@
+//! The part of `rados/librados.h` that we call, looked up at run time so that `baton` builds and
+//! runs on machines without Ceph.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::sync::OnceLock;
+
+use libloading::Library;
+
+/// Every `rados_*_t` is an opaque pointer.
+pub type Handle = *mut c_void;
+pub type Callback = unsafe extern "C" fn(completion: Handle, argument: *mut c_void);
+type Text = *const c_char;
+
+pub const CREATE_EXCLUSIVE: c_int = 1;
+/// On a full pool, fail instead of waiting for room.
+pub const FULL_TRY: c_int = 64;
+/// On a full pool, write into the margin that Ceph keeps for metadata servers.
+pub const FULL_FORCE: c_int = 128;
+
+macro_rules! functions {
+    ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
+        pub struct Librados {
+            $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
+            _loaded: Library,
+        }
+
+        fn load() -> Result<Librados, libloading::Error> {
+            // SAFETY: version 2 of the library has these signatures, and is never unloaded.
+            unsafe {
+                let library = Library::new("librados.so.2")?;
+                Ok(Librados {
+                    $($name: *library.get(concat!("rados_", stringify!($name)).as_bytes())?,)*
+                    _loaded: library,
+                })
+            }
+        }
+    };
+}
+
+functions! {
+    fn create(*mut Handle, Text) -> c_int;
+    fn conf_read_file(Handle, Text) -> c_int;
+    fn conf_parse_env(Handle, Text) -> c_int;
+    fn conf_set(Handle, Text, Text) -> c_int;
+    fn connect(Handle) -> c_int;
+    fn shutdown(Handle);
+    fn mon_command(
+        Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char,
+        *mut usize
+    ) -> c_int;
+    fn buffer_free(*mut c_char);
+
+    fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
+    fn ioctx_set_namespace(Handle, Text);
+    fn nobjects_list_open(Handle, *mut Handle) -> c_int;
+    fn nobjects_list_next(Handle, *mut Text, *mut Text, *mut Text) -> c_int;
+    fn nobjects_list_close(Handle);
+
+    fn aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
+    fn aio_get_return_value(Handle) -> c_int;
+    fn aio_get_version(Handle) -> u64;
+    fn aio_release(Handle);
+
+    fn create_write_op() -> Handle;
+    fn write_op_create(Handle, c_int, Text);
+    fn write_op_assert_exists(Handle);
+    fn write_op_assert_version(Handle, u64);
+    fn write_op_write_full(Handle, Text, usize);
+    fn write_op_remove(Handle);
+    fn aio_write_op_operate(Handle, Handle, Handle, Text, *mut c_void, c_int) -> c_int;
+    fn release_write_op(Handle);
+
+    fn create_read_op() -> Handle;
+    fn read_op_stat(Handle, *mut u64, *mut c_void, *mut c_int);
+    fn read_op_read(Handle, u64, usize, *mut c_char, *mut usize, *mut c_int);
+    fn aio_read_op_operate(Handle, Handle, Handle, Text, c_int) -> c_int;
+    fn release_read_op(Handle);
+}
+
+pub fn librados() -> Result<&'static Librados, String> {
+    static LOADED: OnceLock<Result<Librados, String>> = OnceLock::new();
+    let loaded = LOADED.get_or_init(|| {
+        load().map_err(|error| format!("cannot load librados ({error}): install librados2"))
+    });
+    loaded.as_ref().map_err(String::clone)
+}

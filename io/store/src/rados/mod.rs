@@ -1,0 +1,139 @@
+//! A store in a Ceph pool. A key is an object's name, and a version is RADOS's own.
+
+#[allow(unsafe_code)]
+mod aio;
+#[allow(unsafe_code)]
+mod ffi;
+#[allow(unsafe_code)]
+mod pool;
+
+use std::io;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use serde_json::Value;
+
+use self::aio::Write;
+use self::pool::Pool;
+use crate::backend::{if_present, on_a_thread, unavailable};
+use crate::lanes::Lanes;
+use crate::url::PoolUrl;
+use crate::{
+    Condition, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult,
+    Usage, Version, key,
+};
+
+const LANE_WIDTH: usize = 128;
+const LIST_BATCH: usize = 1024;
+const SIZES_IN_FLIGHT: usize = 64;
+
+pub struct Rados {
+    pool: &'static Pool,
+    name: String,
+    lanes: Lanes,
+}
+
+impl Rados {
+    pub async fn open(url: &PoolUrl) -> Result<Self, OpenError> {
+        let owned = url.clone();
+        let pool = tokio::task::spawn_blocking(move || Pool::shared(&owned))
+            .await
+            .unwrap_or_else(|error| Err(error.to_string()))
+            .map_err(|why| OpenError(format!("{url}: {why}")))?;
+        Ok(Self { pool, name: url.pool.clone(), lanes: Lanes::new(LANE_WIDTH) })
+    }
+
+    /// librados wants the buffer before we know the size, so we guess, and read again if need be.
+    async fn read(&self, key: &str, offset: u64, len: u64) -> io::Result<StoreReply> {
+        let mut room = len.min(if key::is_block(key) { 5 << 20 } else { 1 << 20 });
+        loop {
+            let Some(mut read) = if_present(self.pool.read(key, offset, room as usize).await)?
+            else {
+                return Ok(StoreReply::Missing);
+            };
+            let wanted = len.min(read.size.saturating_sub(offset));
+            if wanted <= room {
+                read.body.shrink_to_fit();
+                let version = Version(read.version.to_string());
+                return Ok(StoreReply::Found { body: read.body.into(), version });
+            }
+            room = wanted;
+        }
+    }
+
+    async fn put(&self, key: &str, body: &[u8], when: Condition) -> StoreResult {
+        let write = match when {
+            Condition::Always => Write::Replace(body),
+            Condition::Absent => Write::Create(body),
+            Condition::Matches(Version(version)) => {
+                Write::Swap { version: version.parse().map_err(|_| StoreError::Lost)?, body }
+            }
+        };
+        let swaps = matches!(write, Write::Swap { .. });
+        // Deleting a file takes a log append, so metadata must still get in when blocks do not.
+        let flags = if key::is_block(key) { ffi::FULL_TRY } else { ffi::FULL_FORCE };
+        match self.pool.write(key, write, flags).await {
+            Ok(version) => Ok(StoreReply::Written(Version(version.to_string()))),
+            Err(error) => Err(match error.raw_os_error() {
+                Some(libc::EEXIST) => StoreError::Lost,
+                Some(libc::ENOENT | libc::ERANGE | libc::EOVERFLOW) if swaps => StoreError::Lost,
+                Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
+                _ => unavailable(error),
+            }),
+        }
+    }
+}
+
+#[async_trait]
+impl Store for Rados {
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        let _place = self.lanes.enter(&op).await?;
+        match op {
+            StoreOp::Get { key } => self.read(&key, 0, u64::MAX).await,
+            StoreOp::GetRange { key, offset, len } => self.read(&key, offset, len).await,
+            StoreOp::Put { key, body, when } => return self.put(&key, &body, when).await,
+            StoreOp::Delete { key } => {
+                let removed = self.pool.write(&key, Write::Remove, ffi::FULL_FORCE).await;
+                if_present(removed).map(|_| StoreReply::Deleted)
+            }
+        }
+        .map_err(unavailable)
+    }
+
+    /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.
+    fn list(&self, prefix: &str) -> Listing {
+        let (pool, prefix) = (self.pool, prefix.to_owned());
+        let batches = stream::try_unfold(None, move |names| {
+            on_a_thread(move || {
+                let mut names = names.map_or_else(|| pool.names(), Ok).map_err(unavailable)?;
+                let batch: io::Result<Vec<_>> = names.by_ref().take(LIST_BATCH).collect();
+                let batch = batch.map_err(unavailable)?;
+                Ok((!batch.is_empty()).then(|| (stream::iter(batch).map(Ok), Some(names))))
+            })
+        });
+        batches
+            .try_flatten()
+            .try_filter(move |key| ready(key.starts_with(&prefix)))
+            .map_ok(move |key| async move {
+                let read = if_present(pool.read(&key, 0, 0).await).map_err(unavailable)?;
+                Ok(read.map(|read| Listed { key, size: read.size }))
+            })
+            .try_buffer_unordered(SIZES_IN_FLIGHT)
+            .try_filter_map(|listed| ready(Ok(listed)))
+            .boxed()
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        let pool = self.pool;
+        let df = on_a_thread(move || pool.df().map_err(unavailable)).await?;
+        let df = serde_json::from_slice(&df).map_err(unavailable)?;
+        Ok(usage_of(&self.name, &df).unwrap_or(Usage::UNKNOWN))
+    }
+}
+
+/// A cluster without a manager daemon has no figures.
+fn usage_of(pool: &str, df: &Value) -> Option<Usage> {
+    let stats = &df["pools"].as_array()?.iter().find(|entry| entry["name"] == pool)?["stats"];
+    let (stored, available) = (stats["stored"].as_u64()?, stats["max_avail"].as_u64()?);
+    (stored + available > 0).then_some(Usage { total: stored + available, available })
+}

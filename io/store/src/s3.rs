@@ -1,0 +1,184 @@
+//! A store in an S3 bucket. A version is an ETag.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+};
+
+use crate::lanes::Lanes;
+use crate::url::BucketUrl;
+use crate::{
+    Condition, Listed, Listing, OpenError, Store, StoreError, StoreOp, StoreReply, StoreResult,
+    Usage, Version, key,
+};
+
+const LANE_WIDTH: usize = 64;
+/// The pauses before a failed request is sent again.
+const RETRIES: [Duration; 3] =
+    [Duration::from_millis(5), Duration::from_millis(50), Duration::from_millis(500)];
+/// How radosgw and MinIO say "full". Amazon never does.
+const FULL: [&str; 3] = ["QuotaExceeded", "InsufficientCapacity", "XMinioStorageFull"];
+
+pub struct S3 {
+    bucket: PrefixStore<AmazonS3>,
+    lanes: Lanes,
+}
+
+impl S3 {
+    pub async fn open(url: &BucketUrl) -> Result<Self, OpenError> {
+        let store = Self::connect(url).map_err(|why| OpenError(format!("{url}: {why}")))?;
+        match store.execute(StoreOp::Get { key: "probe".into() }).await {
+            Ok(_) => Ok(store),
+            Err(error) => Err(OpenError(format!(
+                "{url}: check that the bucket exists, and AWS_ENDPOINT, AWS_ACCESS_KEY_ID and \
+                 AWS_SECRET_ACCESS_KEY ({error})"
+            ))),
+        }
+    }
+
+    fn connect(url: &BucketUrl) -> Result<Self, String> {
+        let mut builder = AmazonS3Builder::from_env();
+        if let Some(file) = &url.conf {
+            let settings = std::fs::read_to_string(file)
+                .map_err(|error| format!("cannot read {file}: {error}"))?;
+            let lines = settings.lines().filter(|line| !line.starts_with('#'));
+            for (name, value) in lines.filter_map(|line| line.split_once('=')) {
+                let name =
+                    name.trim().to_lowercase().parse().map_err(|e| format!("{file}: {e}"))?;
+                builder = builder.with_config(name, value.trim());
+            }
+        }
+        // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
+        let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let bucket = builder
+            .with_bucket_name(&url.bucket)
+            .with_retry(once)
+            .with_disable_bulk_delete(true)
+            .build();
+        let bucket = PrefixStore::new(bucket.map_err(|e| e.to_string())?, url.prefix.as_str());
+        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH) })
+    }
+
+    async fn attempt(&self, op: &StoreOp) -> StoreResult {
+        let path = Path::from(key::of(op));
+        let (result, if_missing) = match op {
+            StoreOp::Get { .. } => (self.get(&path, GetOptions::new()).await, StoreReply::Missing),
+            &StoreOp::GetRange { offset, len, .. } => {
+                (self.get_range(&path, offset, len).await, StoreReply::Missing)
+            }
+            StoreOp::Put { body, when, .. } => return self.put(&path, body.clone(), when).await,
+            StoreOp::Delete { key } => (self.delete(key, &path).await, StoreReply::Deleted),
+        };
+        match result {
+            // A bucket that has gone must not pass for an empty one.
+            Err(error @ Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => Ok(if_missing),
+            other => other.map_err(unavailable),
+        }
+    }
+
+    async fn get(&self, path: &Path, options: GetOptions) -> Result<StoreReply, Error> {
+        let found = self.bucket.get_opts(path, options).await?;
+        let version = version(found.meta.e_tag.as_deref());
+        Ok(StoreReply::Found { body: found.bytes().await?, version })
+    }
+
+    async fn get_range(&self, path: &Path, offset: u64, len: u64) -> Result<StoreReply, Error> {
+        // HTTP has no empty range, and calls one that starts past the end an error.
+        let range = offset..offset.saturating_add(len).min(i64::MAX as u64);
+        if !range.is_empty() {
+            match self.get(path, GetOptions::new().with_range(Some(range))).await {
+                Err(error) if says(&error, "InvalidRange") => {}
+                other => return other,
+            }
+        }
+        self.bucket.head(path).await?;
+        Ok(StoreReply::Found { body: Bytes::new(), version: version(None) })
+    }
+
+    /// radosgw acknowledges a delete that has lost a race to a swap, and keeps the object. So we
+    /// look, and succeed only by not finding it. Blocks are never swapped.
+    async fn delete(&self, key: &str, path: &Path) -> Result<StoreReply, Error> {
+        self.bucket.delete(path).await?;
+        if key::is_block(key) {
+            return Ok(StoreReply::Deleted);
+        }
+        self.bucket.head(path).await?;
+        Err(Error::Generic { store: "S3", source: format!("{key} survived its deletion").into() })
+    }
+
+    async fn put(&self, path: &Path, body: Bytes, when: &Condition) -> StoreResult {
+        let mode = match when {
+            Condition::Always => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(Version(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag.clone()), version: None })
+            }
+        };
+        match self.bucket.put_opts(path, body.into(), mode.into()).await {
+            Ok(written) => Ok(StoreReply::Written(version(written.e_tag.as_deref()))),
+            // Amazon's "somebody else is writing": nobody need have won.
+            Err(error) if says(&error, "ConditionalRequestConflict") => Err(unavailable(error)),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Err(StoreError::Lost),
+            Err(error) if FULL.iter().any(|code| says(&error, code)) => Err(StoreError::Full),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+}
+
+#[async_trait]
+impl Store for S3 {
+    /// radosgw answers most losers of a swap with a 500. The retry gets the clear answer.
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        let _place = self.lanes.enter(&op).await?;
+        let mut result = self.attempt(&op).await;
+        for pause in RETRIES {
+            if !matches!(result, Err(StoreError::Unavailable(_))) {
+                break;
+            }
+            tokio::time::sleep(pause).await;
+            match self.attempt(&op).await {
+                // "Full" would promise that the attempt before did not land either.
+                Err(StoreError::Full) => break,
+                again => result = again,
+            }
+        }
+        result
+    }
+
+    fn list(&self, prefix: &str) -> Listing {
+        let folder = match key::folder_of(prefix) {
+            Ok(folder) => Path::from(folder),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let prefix = prefix.to_owned();
+        (self.bucket.list(Some(&folder)).map_err(unavailable))
+            .map_ok(|object| Listed { key: object.location.into(), size: object.size })
+            .try_filter(move |listed| ready(listed.key.starts_with(&prefix)))
+            .boxed()
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        Ok(Usage::UNKNOWN)
+    }
+}
+
+/// radosgw refuses in `If-Match` the quotes that it sent itself.
+fn version(tag: Option<&str>) -> Version {
+    Version(tag.unwrap_or_default().trim_matches('"').to_owned())
+}
+
+/// `object_store` passes S3's error code on only as part of its message.
+fn says(error: &Error, code: &str) -> bool {
+    error.to_string().contains(&format!("<Code>{code}</Code>"))
+}
+
+fn unavailable(error: Error) -> StoreError {
+    StoreError::Unavailable(error.to_string().replace('\n', " "))
+}

@@ -1,0 +1,78 @@
+//! Ceph when it is full, has lost a daemon, or keeps the blocks apart.
+
+use std::time::Duration;
+
+use baton_store::Condition::{Absent, Always};
+use baton_store::StoreError;
+use baton_test_stores::LocalCeph;
+use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::{sleep, timeout};
+
+use crate::CEPH;
+use crate::handle::Handle;
+
+#[tokio::test]
+async fn the_data_url_reaches_the_blocks_and_nothing_else() {
+    let (metadata, blocks) = (CEPH.rados_url("metadata/apart"), CEPH.s3_url("blocks/apart"));
+    let server = Handle::create(&format!("{metadata},data={blocks}")).await;
+    server.put("dir/1", "names", Absent).await.unwrap();
+    server.put("data/1", "pixels", Always).await.unwrap();
+
+    let client = Handle::create(&baton_store::data_url(&server.url).unwrap()).await;
+    assert_eq!(client.url, blocks);
+    assert_eq!(client.list("").await, [("data/1".to_owned(), 6)]);
+}
+
+/// Puts blocks until the outcome is the expected one: Ceph takes a moment to spread the word.
+async fn await_blocks(store: &Handle, expected: Result<(), StoreError>) {
+    let poll = async {
+        loop {
+            let key = format!("data/{:x}", fastrand::u64(..));
+            if store.put(&key, "pixels", Always).await.map(drop) == expected {
+                break assert_eq!(store.get(&key).await.is_some(), expected.is_ok());
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), poll).await.expect("the store never changed its mind");
+}
+
+/// These faults would disturb the other tests, so they have a cluster of their own.
+#[tokio::test]
+async fn rados_rides_out_a_full_cluster_and_a_frozen_daemon() {
+    let ceph = LocalCeph::start();
+    let store = Handle::create(&ceph.rados_url("metadata")).await;
+    store.put("data/old", "pixels", Always).await.unwrap();
+    // A daemon goes by the highest of the three.
+    let be_full_at = |ratio| {
+        for level in ["set-nearfull-ratio", "set-backfillfull-ratio", "set-full-ratio"] {
+            ceph.tool("ceph", &["osd", level, ratio]);
+        }
+    };
+
+    be_full_at("0.000001");
+    await_blocks(&store, Err(StoreError::Full)).await;
+    store.put("log/0/full", "unlink", Absent).await.unwrap();
+    store.delete("data/old").await;
+    be_full_at("0.95");
+    await_blocks(&store, Ok(())).await;
+
+    kill_process(Pid::from_raw(ceph.pid("osd.1")).unwrap(), Signal::STOP).unwrap();
+    let keys: Vec<_> = (0..32).map(|n| format!("log/1/{n}")).collect();
+    try_join_all(keys.iter().map(|key| store.put(key, key.clone(), Absent))).await.unwrap();
+    for key in &keys {
+        assert_eq!(store.body(key).await, key);
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_at_its_quota_is_full() {
+    let store = Handle::create(&CEPH.s3_url("blocks/quota")).await;
+    let quota = ["--bucket", "blocks", "--quota-scope", "bucket", "--max-size", "1M"];
+    for verb in ["set", "enable"] {
+        CEPH.tool("radosgw-admin", &[&["quota", verb], &quota[..]].concat());
+    }
+    assert_eq!(store.put("data/1", vec![0; 2 << 20], Always).await, Err(StoreError::Full));
+    assert_eq!(store.get("data/1").await, None);
+}

@@ -1,0 +1,170 @@
+//! A directory store among frozen processes, power cuts and full disks.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use baton_store::Condition::{Absent, Always, Matches};
+use baton_store::{StoreError, StoreOp};
+use baton_test_stores::Disk;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use tokio::time::{sleep, timeout};
+
+use crate::handle::Handle;
+
+async fn store_in(dir: &Path) -> Handle {
+    Handle::create(dir.to_str().unwrap()).await
+}
+
+/// Another process, which keeps raising `counter`.
+struct Swapper(Child);
+
+impl Swapper {
+    fn start(store: &Handle) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_swapper"));
+        Self(command.arg(&store.url).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    async fn freeze_soon(&self) {
+        sleep(Duration::from_millis(2)).await;
+        std::thread::sleep(Duration::from_micros(fastrand::u64(..1000)));
+        kill_process(Pid::from_child(&self.0), Signal::STOP).unwrap();
+        waitpid(Some(Pid::from_child(&self.0)), WaitOptions::UNTRACED).unwrap();
+    }
+
+    fn thaw(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
+    }
+
+    fn wins(&mut self) -> u64 {
+        self.0.stdin = None;
+        std::io::read_to_string(self.0.stdout.take().unwrap()).unwrap().trim().parse().unwrap()
+    }
+}
+
+impl Drop for Swapper {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn number(body: &[u8]) -> u64 {
+    str::from_utf8(body).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_process_frozen_in_a_swap_blocks_nobody_and_overwrites_nothing_when_it_wakes() {
+    const FREEZES: u64 = 300;
+    let dir = tempfile::tempdir().unwrap();
+    let store = store_in(dir.path()).await;
+    store.put("counter", "0", Absent).await.unwrap();
+    let mut swapper = Swapper::start(&store);
+    for _ in 0..FREEZES {
+        swapper.freeze_soon().await;
+        let (body, version) = store.get("counter").await.unwrap();
+        let swap = store.put("counter", (number(&body) + 1).to_string(), Matches(version));
+        timeout(Duration::from_secs(60), swap).await.expect("blocked").unwrap();
+        swapper.thaw();
+    }
+    let wins = swapper.wins();
+    assert_eq!(number(&store.body("counter").await), FREEZES + wins);
+}
+
+#[tokio::test]
+async fn processes_that_race_lose_no_swap() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = store_in(dir.path()).await;
+    store.put("counter", "0", Absent).await.unwrap();
+    let mut swappers: Vec<_> = (0..6).map(|_| Swapper::start(&store)).collect();
+    while number(&store.body("counter").await) < 1000 {
+        assert!(swappers.iter_mut().all(|swapper| swapper.0.try_wait().unwrap().is_none()));
+        sleep(Duration::from_millis(10)).await;
+    }
+    let wins: u64 = swappers.iter_mut().map(Swapper::wins).sum();
+    assert_eq!(number(&store.body("counter").await), wins);
+}
+
+#[tokio::test]
+async fn whatever_a_reader_has_seen_survives_a_power_cut() {
+    let disk = Disk::new(16);
+    let store = store_in(&disk.path()).await;
+    store.put("counter", "0", Absent).await.unwrap();
+    let swapper = Swapper::start(&store);
+    for _ in 0..40 {
+        swapper.freeze_soon().await;
+        let seen = store.body("counter").await;
+        let survivor = disk.after_a_power_cut();
+        assert_eq!(store_in(&survivor.path()).await.body("counter").await, seen);
+        swapper.thaw();
+    }
+}
+
+#[tokio::test]
+async fn puts_and_deletes_survive_a_power_cut() {
+    let disk = Disk::new(16);
+    let store = store_in(&disk.path()).await;
+    for (key, when) in [("log/3/17", Absent), ("data/a/b/c", Always)] {
+        store.put(key, "body", when).await.unwrap();
+        let survivor = disk.after_a_power_cut();
+        assert_eq!(store_in(&survivor.path()).await.body(key).await, "body");
+        store.delete(key).await;
+        let survivor = disk.after_a_power_cut();
+        assert_eq!(store_in(&survivor.path()).await.get(key).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_full_disk_refuses_blocks_first_and_recovers_when_they_are_deleted() {
+    let disk = Disk::new(32);
+    let store = store_in(&disk.path()).await;
+    let fill = async |folder: &str| {
+        for n in 0.. {
+            let key = format!("{folder}/{n}");
+            if let Err(error) = store.put(&key, vec![7; 256 << 10], Absent).await {
+                assert_eq!((error, store.get(&key).await), (StoreError::Full, None));
+                return n;
+            }
+        }
+        unreachable!()
+    };
+    let blocks = fill("data").await;
+    assert!(fill("log/0").await > 4, "no room was left for the log");
+    for n in 0..blocks {
+        store.delete(&format!("data/{n}")).await;
+    }
+    assert!(fill("data").await > blocks / 2);
+}
+
+#[tokio::test]
+async fn deleting_everything_leaves_no_folders_even_while_others_write_to_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = store_in(dir.path()).await;
+    let churn = async |writer| {
+        for n in 0..100 {
+            let key = format!("data/a/b/{writer}-{n}");
+            store.put(&key, "x", Always).await.unwrap();
+            assert_eq!(store.body(&key).await, "x");
+            store.delete(&key).await;
+        }
+    };
+    futures::future::join_all((0..3).map(churn)).await;
+    let left = |dir: &Path| dir.read_dir().unwrap().count();
+    assert_eq!((left(dir.path()), left(&dir.path().join("_staging"))), (1, 0));
+}
+
+#[tokio::test]
+async fn a_directory_that_has_disappeared_is_not_taken_for_an_empty_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let (here, away) = (dir.path().join("here"), dir.path().join("away"));
+    let store = store_in(&here).await;
+    store.put("log/0/0", "x", Absent).await.unwrap();
+
+    std::fs::rename(&here, &away).unwrap();
+    let get = store.store.execute(StoreOp::Get { key: "log/0/0".into() }).await;
+    assert!(matches!(get, Err(StoreError::Unavailable(_))), "{get:?}");
+    assert!(matches!(store.put("log/0/0", "y", Absent).await, Err(StoreError::Unavailable(_))));
+
+    std::fs::rename(&away, &here).unwrap();
+    assert_eq!(store.body("log/0/0").await, "x");
+}
