@@ -23,8 +23,9 @@
 //!    their sponsor. If its `Moved` has not been seen, the exporter's last grants may still be on
 //!    their way: drop the whole region, and take no grant from the reply to any request that has
 //!    already been sent. In either case drop whatever else is cached of the region.
-//! 6. From sending a change until its reply, take no grant of a capability named in
-//!    [`Request::handled`] from any other reply, listings included.
+//! 6. Once a change is sent, take no grant of a capability named in [`Request::handled`], listings
+//!    included, from the reply to any other request first sent before the change is answered. The
+//!    answer may come from a new owner while the old owner's grant is still on its way.
 //! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
 //!    change up, even if its caller has gone. Follow redirects, with backoff after the first few.
 
