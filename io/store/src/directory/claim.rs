@@ -9,7 +9,7 @@
 //! by then, and the other sees its object, or its claim is removed, and its `rename` fails however
 //! late it comes. So nothing changes between a writer's look and its successful commit.
 
-use std::fs;
+use std::fs::{self, DirEntry};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,20 +18,23 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::if_present;
 
+/// Begins the name of a file that is still being written. No key can.
+pub const DRAFT: &str = "_draft-";
+/// Whatever has been staged for this long was left by a process that died.
+const ABANDONED: Duration = Duration::from_secs(600);
 /// Where a deleter moves its victim, inside its claim.
 const VICTIM: &str = "victim";
 
-/// An entry in the staging directory, which is removed when this is dropped.
+/// A draft or a claim, which is removed when this is dropped.
 pub struct Staged(PathBuf);
 
 impl Staged {
-    /// A name that is nobody's claim.
-    pub fn draft(staging: &Path) -> Self {
-        Self::named(staging, "draft-")
+    pub fn draft(folder: &Path) -> Self {
+        Self::named(folder, DRAFT)
     }
 
-    fn named(staging: &Path, stem: &str) -> Self {
-        Self(staging.join(format!("{stem}{}-{:x}", std::process::id(), fastrand::u64(..))))
+    fn named(folder: &Path, stem: &str) -> Self {
+        Self(folder.join(format!("{stem}{}-{:x}", std::process::id(), fastrand::u64(..))))
     }
 
     pub fn path(&self) -> &Path {
@@ -45,8 +48,15 @@ impl Drop for Staged {
     }
 }
 
-/// Removing a staged entry is always safe: at worst its owner has to try again.
-pub fn discard(path: &Path) {
+/// Always safe: if its owner is alive after all, that one operation fails or starts again.
+pub fn discard_if_abandoned(staged: &DirEntry) {
+    let written = staged.metadata().and_then(|metadata| metadata.modified());
+    if written.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED)) {
+        discard(&staged.path());
+    }
+}
+
+fn discard(path: &Path) {
     if fs::remove_file(path).is_err_and(|error| error.kind() == io::ErrorKind::IsADirectory) {
         let _ = fs::remove_file(path.join(VICTIM));
         let _ = fs::remove_dir(path);

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use xxhash_rust::xxh3::xxh3_128;
@@ -15,10 +14,8 @@ use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Vers
 
 /// Ends the name of every object's file.
 pub const SUFFIX: char = '+';
-/// No key can name this.
+/// Holds the claims. No key can name it.
 const STAGING: &str = "_staging";
-/// Whatever has been staged for this long was left by a process that died.
-const ABANDONED: Duration = Duration::from_secs(600);
 
 pub struct Files {
     pub root: PathBuf,
@@ -37,10 +34,7 @@ impl Files {
     pub fn open(root: &Path) -> io::Result<Self> {
         let staging = root.join(STAGING);
         for entry in fs::read_dir(&staging)?.flatten() {
-            let written = entry.metadata().and_then(|metadata| metadata.modified());
-            if written.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > ABANDONED)) {
-                claim::discard(&entry.path());
-            }
+            claim::discard_if_abandoned(&entry);
         }
         Ok(Self { root: root.to_owned(), staging })
     }
@@ -90,7 +84,11 @@ impl Files {
     }
 
     fn put(&self, key: &str, path: &Path, body: &[u8], when: &Condition) -> StoreResult {
-        let file = self.publish(key, path, body, when).map_err(|error| match error.kind() {
+        let published = self.publish(key, path, body, when);
+        if !matches!(published, Ok(Some(_))) {
+            self.prune(path);
+        }
+        let file = published.map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
             _ => unavailable(error),
         })?;
@@ -113,28 +111,27 @@ impl Files {
         if key::is_block(key) && self.usage()?.available < body.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let draft = Staged::draft(&self.staging);
-        let mut file = settle::new_file(draft.path())?;
+        let (draft, mut file) = self.draft_beside(path)?;
         file.write_all(body)?;
         file.sync_all()?;
         let won = match when {
-            Condition::Always => self.rename(&draft, path, RenameFlags::empty())?,
-            Condition::Absent => self.rename(&draft, path, RenameFlags::NOREPLACE)?,
+            Condition::Always => rename(&draft, path, RenameFlags::empty())?,
+            Condition::Absent => rename(&draft, path, RenameFlags::NOREPLACE)?,
             Condition::Matches(expected) => self.swap(key, &draft, path, expected)?,
         };
         Ok(won.then_some(file))
     }
 
-    fn rename(&self, draft: &Staged, path: &Path, flags: RenameFlags) -> io::Result<bool> {
+    /// Drafts in one shared directory would make every writer sync that directory too, in turn.
+    fn draft_beside(&self, path: &Path) -> io::Result<(Staged, File)> {
+        let folder = path.parent().unwrap_or(&self.root);
         for _ in claim::attempts() {
-            match renameat_with(CWD, draft.path(), CWD, path, flags) {
-                Ok(()) => return Ok(true),
-                Err(rustix::io::Errno::EXIST) => return Ok(false),
-                Err(rustix::io::Errno::NOENT) => {
-                    settle::new_folders(&self.root, path.parent().unwrap_or(&self.root))?;
-                }
-                Err(error) => return Err(error.into()),
+            let draft = Staged::draft(folder);
+            if let Some(file) = if_present(settle::new_file(draft.path()))? {
+                return Ok((draft, file));
             }
+            self.check_present()?;
+            settle::new_folders(&self.root, folder)?;
         }
         Err(contended(path))
     }
@@ -160,12 +157,14 @@ impl Files {
             self.delete_with_claim(key, path)?;
         }
         self.check_present()?;
-        for folder in path.ancestors().skip(1).take_while(|&folder| folder != self.root) {
-            if fs::remove_dir(folder).is_err() {
-                break;
-            }
-        }
+        self.prune(path);
         settle::sync_folder_of(&self.root, path)
+    }
+
+    /// Removes the folders above `path` that are empty.
+    fn prune(&self, path: &Path) {
+        let mut folders = path.ancestors().skip(1).take_while(|&folder| folder != self.root);
+        let _ = folders.try_for_each(fs::remove_dir);
     }
 
     fn delete_with_claim(&self, key: &str, path: &Path) -> io::Result<()> {
@@ -175,6 +174,14 @@ impl Files {
             }
         }
         Err(contended(path))
+    }
+}
+
+fn rename(draft: &Staged, path: &Path, flags: RenameFlags) -> io::Result<bool> {
+    match renameat_with(CWD, draft.path(), CWD, path, flags) {
+        Ok(()) => Ok(true),
+        Err(rustix::io::Errno::EXIST) => Ok(false),
+        Err(error) => Err(error.into()),
     }
 }
 

@@ -14,8 +14,9 @@ use crate::backend::if_present;
 
 const UNSETTLED: u32 = 0o1000;
 
+/// Other users may not read it: that would get them around every permission in the file system.
 pub fn new_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create_new(true).mode(0o666 | UNSETTLED).open(path)
+    OpenOptions::new().write(true).create_new(true).mode(0o660 | UNSETTLED).open(path)
 }
 
 /// Makes what is missing of `folder` below `root`. A deleter may remove it again at any time.

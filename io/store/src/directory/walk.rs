@@ -1,9 +1,10 @@
-//! Listing a directory store, a batch at a time.
+//! Listing a directory store, a batch at a time. Drafts that dead writers left go on the way.
 
 use std::fs::{self, ReadDir};
 use std::io;
 use std::sync::Arc;
 
+use super::claim::{DRAFT, discard_if_abandoned};
 use super::files::{Files, SUFFIX};
 use crate::backend::{if_present, unavailable};
 use crate::{Listed, StoreError, key};
@@ -50,6 +51,9 @@ impl Walk {
                 self.open.pop();
                 continue;
             };
+            if entry.file_name().as_encoded_bytes().starts_with(DRAFT.as_bytes()) {
+                discard_if_abandoned(&entry);
+            }
             let name = format!("{beginning}{}", entry.file_name().to_string_lossy());
             let key = name.strip_suffix(SUFFIX).unwrap_or(&name);
             if !key.starts_with(&self.prefix) || key::check(key).is_err() {

@@ -1,5 +1,8 @@
 //! A directory store among frozen processes, power cuts and full disks.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -100,6 +103,26 @@ async fn whatever_a_reader_has_seen_survives_a_power_cut() {
     }
 }
 
+/// A signal seldom hits the moment between a writer's rename and its sync, so here we play one.
+#[tokio::test]
+async fn a_reader_finishes_the_sync_that_a_writer_did_not_get_to() {
+    let disk = Disk::new(16);
+    let store = store_in(&disk.path()).await;
+    let draft = disk.path().join("_staging/draft");
+    let mut file = File::options().write(true).create_new(true).mode(0o1644).open(&draft).unwrap();
+    file.write_all(b"half done").unwrap();
+    file.sync_all().unwrap();
+    std::fs::rename(draft, disk.path().join("record+")).unwrap();
+    let survives = async || {
+        let survivor = disk.after_a_power_cut();
+        store_in(&survivor.path()).await.get("record").await.is_some()
+    };
+
+    assert!(!survives().await);
+    assert_eq!(store.body("record").await, "half done");
+    assert!(survives().await);
+}
+
 #[tokio::test]
 async fn puts_and_deletes_survive_a_power_cut() {
     let disk = Disk::new(16);
@@ -151,6 +174,17 @@ async fn deleting_everything_leaves_no_folders_even_while_others_write_to_them()
     futures::future::join_all((0..3).map(churn)).await;
     let left = |dir: &Path| dir.read_dir().unwrap().count();
     assert_eq!((left(dir.path()), left(&dir.path().join("_staging"))), (1, 0));
+}
+
+#[tokio::test]
+async fn a_listing_hides_drafts_and_removes_those_of_dead_writers() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = store_in(dir.path()).await;
+    let (old, new) = (dir.path().join("_draft-1-a"), dir.path().join("_draft-2-b"));
+    File::create(&old).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    File::create(&new).unwrap();
+    assert_eq!(store.list("").await, []);
+    assert_eq!((old.exists(), new.exists()), (false, true));
 }
 
 #[tokio::test]
