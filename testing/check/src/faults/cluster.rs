@@ -1,0 +1,291 @@
+//! The processes under test, each on a host of its own with clocks of its own.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use super::Options;
+use super::lab::{Host, output, shell};
+use super::store::Store;
+use crate::history::{Line, Seat, Writer, now};
+
+const PORT: u16 = 7400;
+/// Far beyond any bound. It only keeps a cluster that hangs from hanging the check.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Cluster<'a> {
+    pub options: &'a Options,
+    pub store: Store,
+    pub notes: Writer,
+    pub servers: Vec<Host>,
+    pub seats: Vec<Host>,
+    operator: Host,
+    dir: PathBuf,
+    seed: u64,
+    /// By name: a host's own for its `baton`, and `load-SEAT` for a recorder.
+    running: Mutex<BTreeMap<String, Child>>,
+    clients: AtomicU32,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn format(options: &'a Options, dir: PathBuf, seed: u64) -> Result<Self> {
+        let hosts = |name: &str, count: usize, first_port: usize| -> Result<Vec<Host>> {
+            (0..count).map(|i| Host::plug_in(format!("{name}-{i}"), first_port + i)).collect()
+        };
+        let cluster = Cluster {
+            options,
+            store: Store::start(options.store, dir.join("store"))?,
+            notes: Writer::open(&dir.join("history"), "faults", false)?,
+            servers: hosts("server", options.servers, 10)?,
+            seats: hosts("seat", usize::from(options.mounts + options.libraries), 100)?,
+            operator: Host::plug_in("operator".into(), 2)?,
+            dir,
+            seed,
+            running: Mutex::default(),
+            clients: 1.into(),
+        };
+        fs::create_dir_all(cluster.dir.join("log"))?;
+        for host in cluster.servers.iter().chain(&cluster.seats) {
+            fs::create_dir_all(cluster.disk(host))?;
+            cluster.set_clock(host, 0)?;
+        }
+        let lease = |lease| humantime::format_duration(lease).to_string();
+        let (read, write) = (lease(options.leases.read_lease), lease(options.leases.write_lease));
+        let url = cluster.store.url();
+        cluster
+            .baton(PATIENCE, &["format", &url, "--read-lease", &read, "--write-lease", &write])?;
+        Ok(cluster)
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.dir.join("history")
+    }
+
+    /// All that a host has of its own: its working, home and temporary directory.
+    pub fn disk(&self, host: &Host) -> PathBuf {
+        self.dir.join("disks").join(&host.name)
+    }
+
+    fn mountpoint(&self, seat: Seat) -> PathBuf {
+        self.dir.join(format!("mnt/{seat}"))
+    }
+
+    pub fn is_mount(&self, seat: Seat) -> bool {
+        seat < self.options.mounts
+    }
+
+    fn addresses(&self) -> String {
+        let addresses = self.servers.iter().map(|server| format!("{}:{PORT}", server.address));
+        addresses.collect::<Vec<_>>().join(",")
+    }
+
+    /// Runs an operator's command.
+    pub fn baton(&self, patience: Duration, words: &[&str]) -> Result<String> {
+        let mut command = self.operator.command();
+        command.args(["timeout", "-sKILL", &patience.as_secs_f64().to_string()]);
+        command.arg(self.options.baton()).args(words);
+        output(
+            command.env("BATON_CLUSTER", self.addresses()).env("CEPH_CONF", self.store.ceph_conf()),
+        )
+    }
+
+    pub fn owner(&self, path: &str) -> Option<usize> {
+        let answer = self.baton(Duration::from_secs(1), &["where", path, "--json"]).ok()?;
+        let answer: serde_json::Value = serde_json::from_str(&answer).ok()?;
+        self.servers.iter().position(|server| answer["server"] == server.name)
+    }
+
+    /// The host's wall clock is always wrong by some minutes, and by `jump` seconds on top.
+    pub fn set_clock(&self, host: &Host, jump: i64) -> Result<()> {
+        let path = self.dir.join("disks").join(format!("{}.clock", host.name));
+        let draft = path.with_extension("draft");
+        fs::write(&draft, format!("{:+}\n", self.host_rng(host).i64(-600..600) + jump))?;
+        Ok(fs::rename(draft, path)?)
+    }
+
+    fn host_rng(&self, host: &Host) -> fastrand::Rng {
+        fastrand::Rng::with_seed(
+            host.address
+                .bytes()
+                .fold(self.seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
+        )
+    }
+
+    fn on(&self, host: &Host) -> Command {
+        let (mut command, disk) = (host.command(), self.disk(host));
+        let uptime = self.host_rng(host).u32(..10_000_000).to_string();
+        command.args([
+            "unshare",
+            "--time",
+            "--fork",
+            "--monotonic",
+            &uptime,
+            "--boottime",
+            &uptime,
+        ]);
+        command.args(["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"]);
+        command.env("FAKETIME_TIMESTAMP_FILE", disk.with_extension("clock"));
+        for flag in [
+            "FAKETIME_CACHE_DURATION",
+            "FAKETIME_DONT_FAKE_MONOTONIC",
+            "NO_FAKE_STAT",
+            "FAKETIME_DISABLE_SHM",
+        ] {
+            command.env(flag, "1");
+        }
+        command.env("CEPH_CONF", self.store.ceph_conf()).env("RUST_BACKTRACE", "1");
+        command.env("BATON_TLS", "off");
+        command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
+        command
+    }
+
+    fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.dir.join(format!("log/{name}.log")))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
+        self.running.lock().expect("no panics").insert(name.into(), child);
+        Ok(())
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        if let Some(child) = self.running.lock().expect("no panics").get(name) {
+            // If it has died, `check_alive` says so.
+            let _ = kill_process_group(Pid::from_child(child), signal);
+        }
+    }
+
+    pub fn kill(&self, name: &str) {
+        self.signal(name, Signal::KILL);
+        let child = self.running.lock().expect("no panics").remove(name);
+        if let Some(mut child) = child {
+            let _ = child.wait();
+        }
+    }
+
+    pub fn start_server(&self, host: &Host) -> Result<()> {
+        let mut command = self.on(host);
+        command.arg(self.options.baton()).args(["server", &self.store.url(), "--name", &host.name]);
+        self.spawn(&host.name, command.args(["--listen", &format!("{}:{PORT}", host.address)]))
+    }
+
+    pub fn await_servers(&self) -> Result<()> {
+        wait_for("every server to be up", || {
+            let status = self.baton(Duration::from_secs(5), &["status", "--json"]).ok();
+            let status =
+                status.and_then(|text| serde_json::from_str::<serde_json::Value>(&text).ok());
+            let servers = status.as_ref().and_then(|status| status["servers"].as_array());
+            servers.is_some_and(|all| {
+                all.iter().filter(|s| s["up"] == true).count() == self.servers.len()
+            })
+        })
+    }
+
+    /// The process that holds a seat's caches and leases.
+    pub fn client_process(&self, seat: Seat) -> String {
+        format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
+    }
+
+    pub fn mount(&self, seat: Seat) -> Result<()> {
+        let mountpoint = self.mountpoint(seat);
+        fs::create_dir_all(&mountpoint)?;
+        let mut command = self.on(&self.seats[usize::from(seat)]);
+        command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
+        self.spawn(&self.client_process(seat), &mut command)?;
+        let entry = format!(" {} ", mountpoint.display());
+        wait_for("a mount", || {
+            fs::read_to_string("/proc/mounts").is_ok_and(|all| all.contains(&entry))
+        })
+    }
+
+    /// Starts `baton-check record PART` in a seat.
+    pub fn record(&self, part: &str, seat: Seat) -> Result<()> {
+        let this = std::env::current_exe()?;
+        let mut command;
+        if self.is_mount(seat) {
+            command = Command::new(this);
+            command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
+        } else {
+            command = self.on(&self.seats[usize::from(seat)]);
+            command.arg(this).args(["record", part, "--servers", &self.addresses()]);
+            command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
+        }
+        command.arg("--history").arg(self.history()).args([
+            format!("--client={}", self.clients.fetch_add(1, Ordering::Relaxed)),
+            format!("--seat={seat}"),
+            format!("--seats={}", self.seats.len()),
+            format!("--seed={}", self.seed),
+            format!("--seconds={}", u32::MAX),
+        ]);
+        self.spawn(&format!("load-{seat}"), &mut command)
+    }
+
+    pub fn await_record(&self, seat: Seat) -> Result<()> {
+        let name = format!("load-{seat}");
+        let mut status = None;
+        wait_for(&format!("{name} to finish"), || {
+            let mut running = self.running.lock().expect("no panics");
+            status = running.get_mut(&name).and_then(|child| child.try_wait().ok().flatten());
+            status.is_some() && running.remove(&name).is_some()
+        })?;
+        ensure!(status.is_some_and(|status| status.success()), "{name} failed; see its log");
+        Ok(())
+    }
+
+    pub fn start_client(&self, seat: Seat) -> Result<()> {
+        if self.is_mount(seat) {
+            self.mount(seat)?;
+        }
+        self.record("load", seat)
+    }
+
+    pub fn kill_client(&self, seat: Seat) {
+        self.signal(&self.client_process(seat), Signal::KILL);
+        self.signal(&format!("load-{seat}"), Signal::KILL);
+        if self.is_mount(seat) {
+            // Forcing aborts the connection, which frees whatever still waits on it.
+            let _ = shell(&format!("umount -cifl '{}'", self.mountpoint(seat).display()));
+        }
+        self.kill(&self.client_process(seat));
+        self.kill(&format!("load-{seat}"));
+    }
+
+    pub fn kill_all(&self) {
+        let names: Vec<_> = self.running.lock().expect("no panics").keys().cloned().collect();
+        names.iter().for_each(|name| self.signal(name, Signal::KILL));
+        (0..self.seats.len() as Seat).for_each(|seat| self.kill_client(seat));
+        names.iter().for_each(|name| self.kill(name));
+    }
+
+    pub fn check_alive(&self) -> Result<()> {
+        for (name, child) in self.running.lock().expect("no panics").iter_mut() {
+            if let Some(status) = child.try_wait()? {
+                anyhow::bail!("{name} died unasked ({status}); see log/{name}.log");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn damage(&self, error: &anyhow::Error) {
+        self.notes.write(&Line::Damage { what: format!("{error:#}"), at: now() });
+    }
+}
+
+fn wait_for(what: &str, mut ready: impl FnMut() -> bool) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !ready() {
+        ensure!(Instant::now() < deadline, "waited {PATIENCE:?} in vain for {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
+}

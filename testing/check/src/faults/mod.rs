@@ -1,0 +1,234 @@
+//! A whole cluster on one machine, under load, with moves and faults throughout.
+
+mod catalogue;
+mod cluster;
+mod lab;
+mod store;
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+
+use crate::history::{Effect, Line, SECOND, Seat, now};
+use crate::judge::Leases;
+use crate::load::tree::SHOTS;
+pub use catalogue::FAULTS;
+use catalogue::{Fault, Strike, Target};
+use cluster::Cluster;
+pub use lab::enter;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where histories, logs and witnesses go
+    pub dir: PathBuf,
+    /// For how long to start new faults
+    #[arg(long, default_value_t = 300)]
+    pub seconds: u64,
+    /// Each round of so many seconds gets a new cluster and the next seed, which bounds the history
+    #[arg(long, default_value_t = 900)]
+    pub round: u64,
+    /// Chooses the faults and the calls. Their timing is the machine's
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, value_enum, default_value = "directory")]
+    pub store: store::Kind,
+    /// Only these faults, or `none`; `baton-check list` names them [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<String>,
+    /// Up to how many faults come together. With 1, the cost of each is measured
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+    together: u8,
+    /// End once each fault has been caused, instead of after --seconds
+    #[arg(long)]
+    pub each_once: bool,
+    #[arg(long, default_value_t = 5)]
+    servers: usize,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..50))]
+    mounts: Seat,
+    /// Clients through the library. The last of them cheats
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(0..50))]
+    libraries: Seat,
+    #[command(flatten)]
+    pub leases: Leases,
+    /// The program under test [default: `baton` beside this one]
+    #[arg(long)]
+    baton: Option<PathBuf>,
+}
+
+impl Options {
+    fn baton(&self) -> PathBuf {
+        let beside = || std::env::current_exe().unwrap_or_default().with_file_name("baton");
+        self.baton.as_ref().and_then(|path| std::path::absolute(path).ok()).unwrap_or_else(beside)
+    }
+
+    fn faults(&self) -> Result<Vec<&'static Fault>> {
+        let possible =
+            FAULTS.iter().filter(|fault| fault.needs.is_none_or(|kind| kind == self.store));
+        if self.faults.is_empty() {
+            return Ok(possible.collect());
+        }
+        let named = self.faults.iter().filter(|name| *name != "none").map(|name| {
+            let fault = possible.clone().find(|fault| fault.name == name);
+            fault
+                .with_context(|| format!("no fault `{name}` on this store; see `baton-check list`"))
+        });
+        named.collect()
+    }
+}
+
+/// Runs one round in `dir`, and gives the folder of its history.
+pub fn round(options: &Options, dir: &Path, seed: u64, length: Duration) -> Result<PathBuf> {
+    let faults = options.faults()?;
+    ensure!(
+        options.baton().is_file(),
+        "{} is missing: run `make build`",
+        options.baton().display()
+    );
+    ensure!(!dir.exists(), "{} holds an earlier run: remove it, or name another", dir.display());
+    let cluster = Cluster::format(options, std::path::absolute(dir)?, seed)?;
+    let finished = AtomicBool::new(false);
+    scope(|threads| {
+        threads.spawn(|| watch_machine(&cluster, &finished, Effect::Stall, || ()));
+        threads.spawn(|| {
+            let probe = fs::File::create(dir.join("probe")).expect("the folder is ours");
+            let sync = || drop(probe.write_at(b"x", 0).and_then(|_| probe.sync_all()));
+            watch_machine(&cluster, &finished, Effect::Outage, sync);
+        });
+        if let Err(error) = exercise(&cluster, &faults, seed, length) {
+            cluster.damage(&error);
+        }
+        finished.store(true, Ordering::Relaxed);
+    });
+    // Calls that fail from here on fail because the run is over.
+    for seat in 0..cluster.seats.len() as Seat {
+        let (label, kind) = (format!("seat {seat}"), "end-of-run".into());
+        cluster.notes.write(&Line::Fault { label, kind, effect: Effect::Killed(seat), at: now() });
+    }
+    cluster.kill_all();
+    cluster.store.remove()?;
+    Ok(cluster.history())
+}
+
+fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -> Result<()> {
+    let mut seats = 0..cluster.seats.len() as Seat;
+    cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
+    cluster.await_servers()?;
+    cluster.mount(0)?;
+    cluster.record("prepare", 0)?;
+    cluster.await_record(0)?;
+    for disk in cluster.servers.iter().map(|server| cluster.disk(server)) {
+        lab::shell(&format!("cp -a '{0}' '{0}.old'", disk.display()))?;
+    }
+    cluster.record("load", 0)?;
+    seats.clone().skip(1).try_for_each(|seat| cluster.start_client(seat))?;
+
+    let mut rng = Rng::with_seed(seed);
+    let calm = AtomicBool::new(false);
+    scope(|threads| {
+        for _ in 0..2 {
+            let (rng, calm) = (rng.fork(), &calm);
+            threads.spawn(move || keep_moving(cluster, calm, rng));
+        }
+        let survived = cause_faults(cluster, faults, &mut rng, length);
+        calm.store(true, Ordering::Relaxed);
+        survived
+    })?;
+    fs::write(cluster.history().join("stop"), "")?;
+    seats.try_for_each(|seat| cluster.await_record(seat))?;
+    cluster.check_alive()?;
+
+    // The audit must find everything in the store, not in anybody's memory.
+    Strike::new(cluster, "final-power-cut", seed).cut_power_then(|| {
+        cluster.mount(0)?;
+        cluster.record("audit", 0)?;
+        cluster.await_record(0)
+    })?;
+    cluster.check_alive()
+}
+
+/// Deals the faults like cards, so that each has come before any comes twice.
+fn cause_faults(
+    cluster: &Cluster,
+    faults: &[&Fault],
+    rng: &mut Rng,
+    length: Duration,
+) -> Result<()> {
+    let options = cluster.options;
+    let deadline = Instant::now() + length;
+    let mut deck = faults.to_vec();
+    rng.shuffle(&mut deck);
+    loop {
+        // A fault's allowance must be over before the next begins, or neither would be alone.
+        sleep(options.leases.read_lease + Duration::from_millis(rng.u64(2000..3000)));
+        cluster.check_alive()?;
+        if if options.each_once { deck.is_empty() } else { Instant::now() > deadline } {
+            return Ok(());
+        } else if deck.is_empty() {
+            deck = faults.to_vec();
+            rng.shuffle(&mut deck);
+        }
+        let mut hand: Vec<&Fault> = Vec::new();
+        for _ in 0..rng.u8(1..=options.together) {
+            let apart = |a: &Fault, b: &Fault| {
+                a.target != b.target && ![a.target, b.target].contains(&Target::Everything)
+            };
+            let fits = deck.iter().position(|fault| hand.iter().all(|held| apart(fault, held)));
+            hand.extend(fits.map(|index| deck.remove(index)));
+        }
+        scope(|threads| {
+            let strike = |fault: &&Fault| {
+                let (delay, seed) = (Duration::from_millis(rng.u64(..1500)), rng.u64(..));
+                let (name, cause) = (fault.name, fault.cause);
+                threads.spawn(move || {
+                    sleep(delay);
+                    cause(&Strike::new(cluster, name, seed))
+                        .with_context(|| format!("during {name}"))
+                })
+            };
+            let strikes: Vec<_> = hand.iter().map(strike).collect();
+            strikes.into_iter().try_for_each(|strike| strike.join().expect("faults do not panic"))
+        })?;
+    }
+}
+
+/// A move may fail, for its target may be down; the summary says how many completed.
+fn keep_moving(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
+    while !calm.load(Ordering::Relaxed) {
+        let shot = SHOTS[rng.usize(..SHOTS.len())];
+        let path = format!("/{shot}{}", if rng.u8(..4) == 0 { "/frames" } else { "" });
+        let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
+        if cluster.baton(Duration::from_secs(3), &["move", &path, "--to", to]).is_ok() {
+            cluster.notes.write(&Line::Moved { what: format!("{path} to {to}"), at: now() });
+        }
+        sleep(Duration::from_millis(rng.u64(..800)));
+    }
+}
+
+/// A busy machine can starve its processes or stall its disk. That is a fault like any other,
+/// though not of our making, so it is measured and goes in the history.
+fn watch_machine(cluster: &Cluster, finished: &AtomicBool, effect: Effect, probe: impl Fn()) {
+    let kind = if effect == Effect::Stall { "machine-stalled" } else { "machine-disk-stalled" };
+    let mut begin = now();
+    while !finished.load(Ordering::Relaxed) {
+        sleep(Duration::from_millis(20));
+        probe();
+        let end = now();
+        if end - begin > SECOND / 2 {
+            let label = format!("{kind} at {begin}");
+            cluster.notes.write(&Line::Fault {
+                label: label.clone(),
+                kind: kind.into(),
+                effect,
+                at: begin,
+            });
+            cluster.notes.write(&Line::Mended { label, at: end });
+        }
+        begin = end;
+    }
+}

@@ -1,0 +1,141 @@
+//! The store under the cluster, and what can go wrong with it.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::lab::{HUB, output, shell};
+
+pub const OSDS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Kind {
+    /// On an ext4 of its own, which can be filled, frozen, and made to forget what was not synced
+    Directory,
+    /// Three replicas on four daemons
+    Rados,
+}
+
+pub struct Store {
+    pub kind: Kind,
+    dir: PathBuf,
+}
+
+impl Store {
+    pub fn start(kind: Kind, dir: PathBuf) -> Result<Store> {
+        std::fs::create_dir_all(&dir)?;
+        let store = Store { kind, dir };
+        match kind {
+            Kind::Directory => store.run(
+                "truncate -s 8G disk
+                 mkfs.ext4 -q -m 0 -i 8192 -J size=64 -E lazy_journal_init=1 disk
+                 mkdir ext4
+                 mount -o loop,noinit_itable disk ext4",
+            )?,
+            Kind::Rados => {
+                store.ceph_local(&["up", &OSDS.to_string()])?;
+                store.ceph_local(&["pool", "baton"])?;
+            }
+        }
+        Ok(store)
+    }
+
+    pub fn url(&self) -> String {
+        match self.kind {
+            Kind::Directory => self.dir.join("ext4/store").display().to_string(),
+            Kind::Rados => "rados://baton".into(),
+        }
+    }
+
+    pub fn ceph_conf(&self) -> PathBuf {
+        self.dir.join("ceph.conf")
+    }
+
+    fn run(&self, script: &str) -> Result<()> {
+        let dir = self.dir.display();
+        shell(&format!("cd '{dir}'\nexport CEPH_CONF='{dir}/ceph.conf'\n{script}")).map(drop)
+    }
+
+    fn ceph_local(&self, words: &[&str]) -> Result<()> {
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/ceph-local");
+        let mut command = Command::new(script);
+        output(command.env("CEPH_ADDRESS", HUB).arg(words[0]).arg(&self.dir).args(&words[1..]))
+            .map(drop)
+    }
+
+    pub fn signal_osd(&self, osd: usize, signal: Signal) -> Result<()> {
+        let pid = std::fs::read_to_string(self.dir.join(format!("run/osd.{osd}.pid")))?;
+        Ok(kill_process(Pid::from_raw(pid.trim().parse()?).context("a bad pid file")?, signal)?)
+    }
+
+    pub fn start_osd(&self, osd: usize) -> Result<()> {
+        self.ceph_local(&["start", &format!("osd.{osd}")])
+    }
+
+    /// Waits until every daemon is in again and writes go through.
+    pub fn settle(&self) -> Result<()> {
+        if self.kind == Kind::Rados {
+            self.run(&format!(
+                "timeout 120 sh -c 'until ceph osd stat | grep -q \" {OSDS} up\"; do sleep 0.2; done'
+                 timeout 120 rados -p baton -N probe bench 1 write -b 4096 -t 64"
+            ))?;
+        }
+        Ok(())
+    }
+
+    /// While stalled, no write finishes.
+    pub fn stall(&self, stalled: bool) -> Result<()> {
+        match self.kind {
+            Kind::Directory => {
+                self.run(if stalled { "fsfreeze -f ext4" } else { "fsfreeze -u ext4" })
+            }
+            Kind::Rados => {
+                let signal = if stalled { Signal::STOP } else { Signal::CONT };
+                (0..OSDS).try_for_each(|osd| self.signal_osd(osd, signal))
+            }
+        }
+    }
+
+    pub fn fill(&self, full: bool) -> Result<()> {
+        self.run(match (self.kind, full) {
+            // The first ask fails, and keeps all that it could get.
+            (Kind::Directory, true) => "fallocate -l 8G ext4/ballast || true",
+            (Kind::Directory, false) => "rm ext4/ballast",
+            (Kind::Rados, true) => "ceph osd set-full-ratio 0.0001",
+            (Kind::Rados, false) => {
+                "ceph osd set-full-ratio 0.95
+                 timeout 60 sh -c 'while ceph osd dump | grep -q \"[ ,]full[ ,]\"; do sleep 0.2; done'"
+            }
+        })
+    }
+
+    /// From this instant nothing more reaches the disk, not even the journal's open transaction.
+    pub fn cut_power(&self) -> Result<()> {
+        match self.kind {
+            Kind::Directory => self.run("xfs_io -x -c shutdown ext4"),
+            Kind::Rados => (0..OSDS).try_for_each(|osd| self.signal_osd(osd, Signal::KILL)),
+        }
+    }
+
+    pub fn restore_power(&self) -> Result<()> {
+        match self.kind {
+            Kind::Directory => self.run(
+                "timeout 60 sh -c 'until umount ext4; do sleep 0.1; done'
+                 mount -o loop,noinit_itable disk ext4",
+            ),
+            Kind::Rados => {
+                (0..OSDS).try_for_each(|osd| self.start_osd(osd)).and_then(|()| self.settle())
+            }
+        }
+    }
+
+    /// Stops it, and gives its space back.
+    pub fn remove(&self) -> Result<()> {
+        match self.kind {
+            Kind::Directory => self.run("umount --lazy ext4; rm disk"),
+            Kind::Rados => self.ceph_local(&["down"]).and_then(|()| self.run("rm -rf osd.* mon.a")),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! What clients ask and what they are told.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Names one call. Whatever the call writes carries it, so every byte read leads back to its write.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// Stands for bytes that nobody wrote.
+    pub const GARBAGE: Stamp = Stamp(0);
+
+    pub fn new(client: u32, serial: u32) -> Stamp {
+        Stamp(u64::from(client) << 32 | u64::from(serial))
+    }
+
+    pub fn client(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    pub fn serial(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+impl fmt::Debug for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Stamp::GARBAGE => write!(f, "garbage"),
+            _ => write!(f, "#{}.{}", self.client(), self.serial()),
+        }
+    }
+}
+
+/// A directory that is moved between servers.
+pub type Shot = u8;
+
+/// A place for one client. A client that is killed is followed by a new one in the same seat.
+pub type Seat = u8;
+
+/// A file that is written through handles. With a seat, only that seat writes it, so that it is
+/// buffered; without, everybody does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum File {
+    /// Slots that are overwritten in place.
+    Cells(Shot, Option<Seat>),
+    /// Cells that are also truncated.
+    Cut(Shot),
+    /// Records that are appended.
+    Log(Shot, Option<Seat>),
+    /// Written once, then taken through [`LIFE`].
+    Frame(Stamp),
+}
+
+/// A value that one call replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    /// A file that a synced one is renamed over.
+    Published(Shot),
+    /// A symbolic link that another is renamed over.
+    Link(Shot),
+    /// A file's user and group.
+    Owner(Shot),
+    /// An extended attribute.
+    Xattr(Shot),
+}
+
+/// One of the names that a frame has during its life. No name is ever used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FrameName(pub Stamp, pub u8);
+
+/// What one step of a frame's life does to its names. Doing both is a rename.
+pub struct Step {
+    pub adds: Option<u8>,
+    pub removes: Option<u8>,
+}
+
+/// Create, rename, hard link, unlink, rename, unlink.
+pub const LIFE: [Step; 6] = [
+    Step { adds: Some(0), removes: None },
+    Step { adds: Some(1), removes: Some(0) },
+    Step { adds: Some(2), removes: None },
+    Step { adds: None, removes: Some(1) },
+    Step { adds: Some(3), removes: Some(2) },
+    Step { adds: None, removes: Some(3) },
+];
+
+pub const NAMES_PER_FRAME: u8 = 4;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// Opens for writing. For a frame this creates it, which is the first step of its life.
+    Open(File),
+    Close(File),
+    Write(File, Range<u32>),
+    Append(File),
+    Truncate(File),
+    /// Writes all of a frame.
+    Fill(Stamp),
+    /// Sets a frame's mtime to a date long past.
+    Backdate(Stamp),
+    Sync(File),
+    /// `syncfs`.
+    SyncAll,
+    Read(File, u32),
+    /// Reads a log from this record to its end.
+    Tail(File, u64),
+    Stat(File),
+    Put(Key),
+    Get(Key),
+    /// Takes a frame through this step of [`LIFE`].
+    Advance(Stamp, u8),
+    Probe(FrameName),
+    /// Opens a frame and reads all of it.
+    Fetch(FrameName),
+    List(Shot),
+    /// Races to make a name, by `O_EXCL` or `mkdir`.
+    Claim(u64),
+    /// Tries for a shot's exclusive lock.
+    Lock(Shot),
+    Unlock(Shot),
+    /// Renames one of two directories into the other, or back out.
+    Tangle,
+    /// Counts those two directories, on a quiet file system.
+    Census,
+    /// Opens and reads a file that never changes.
+    ReadAsset(Shot),
+    /// Asks for a size grant and flushes past it. `Taken` is a refusal, `Absent` is no answer.
+    Overrun(Shot),
+}
+
+impl Call {
+    /// The file whose right to write this call needs.
+    pub fn writes(&self) -> Option<File> {
+        match *self {
+            Call::Fill(frame) | Call::Backdate(frame) => Some(File::Frame(frame)),
+            Call::Open(file)
+            | Call::Close(file)
+            | Call::Write(file, _)
+            | Call::Append(file)
+            | Call::Truncate(file)
+            | Call::Sync(file) => Some(file),
+            _ => None,
+        }
+    }
+
+    pub fn only_reads(&self) -> bool {
+        use Call::*;
+        matches!(
+            self,
+            Read(..) | Tail(..) | Stat(_) | Get(_) | Probe(_) | Fetch(_) | List(_) | ReadAsset(_)
+        )
+    }
+
+    pub fn is_sync(&self) -> bool {
+        matches!(self, Call::Sync(_) | Call::SyncAll)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    /// An error that is no answer to the question. The call may or may not have taken effect.
+    Failed(i32),
+    /// No such name, a hole, or the end of the file.
+    Absent,
+    /// Somebody else has the name or the lock.
+    Taken,
+    Value(Stamp),
+    Records(Vec<Stamp>),
+    Attributes {
+        size: u64,
+        mtime: i64,
+    },
+    /// `intact`: the bytes are a prefix of the frame's. `whole`: and none is missing.
+    Frame {
+        intact: bool,
+        whole: bool,
+        backdated: bool,
+    },
+    Names(Vec<FrameName>),
+    Count(u32),
+}

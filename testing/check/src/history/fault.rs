@@ -1,0 +1,47 @@
+//! What was done to the cluster, in the terms that the promises use.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use super::Seat;
+
+/// What a fault excuses. It never excuses a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Effect {
+    /// Nothing at all: a move, or a wrong clock.
+    Harmless,
+    /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
+    Takeover,
+    /// No majority, or no store: the time that it lasts.
+    Outage,
+    /// The machine itself stood still, clients included.
+    Stall,
+    /// An outage in which writes may fail.
+    StoreFull,
+    /// The client reaches some servers only.
+    Hindered(Seat),
+    /// The client is frozen, or reaches nobody.
+    Silent(Seat),
+    /// The client is dead.
+    Killed(Seat),
+}
+
+impl FromStr for Effect {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Effect, String> {
+        let (word, seat) = text.split_once(':').unwrap_or((text, ""));
+        let seat = || seat.parse().map_err(|_| format!("{word} needs a seat, as in {word}:2"));
+        Ok(match word {
+            "harmless" => Effect::Harmless,
+            "takeover" => Effect::Takeover,
+            "outage" => Effect::Outage,
+            "store-full" => Effect::StoreFull,
+            "hindered" => Effect::Hindered(seat()?),
+            "silent" => Effect::Silent(seat()?),
+            "killed" => Effect::Killed(seat()?),
+            _ => return Err("see --help for the effects".into()),
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! The record of a run: one file of JSON lines for each client and for each source of faults.
+//!
+//! Recording, causing faults and judging share nothing but these files, so each can happen on a
+//! different machine.
+
+mod call;
+mod fault;
+mod writer;
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+
+pub use call::*;
+pub use fault::Effect;
+pub use writer::{Writer, now};
+
+/// Nanoseconds since 1970.
+pub type Time = u64;
+pub const NEVER: Time = Time::MAX;
+pub const SECOND: Time = 1_000_000_000;
+
+pub fn nanos(duration: Duration) -> Time {
+    duration.as_nanos() as Time
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Line {
+    Client(Client),
+    /// Written before the call is made, so that a killed client leaves no call unrecorded.
+    Begin(Stamp, u8, Time, Call),
+    End(Stamp, Time, Reply),
+    /// Written before the fault is caused.
+    Fault {
+        label: String,
+        kind: String,
+        effect: Effect,
+        at: Time,
+    },
+    /// Written after the fault of this label is mended.
+    Mended {
+        label: String,
+        at: Time,
+    },
+    /// A move completed.
+    Moved {
+        what: String,
+        at: Time,
+    },
+    /// Something that must never happen was seen outside the clients, such as a crash.
+    Damage {
+        what: String,
+        at: Time,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Client {
+    pub number: u32,
+    pub seat: Seat,
+    pub through: String,
+    pub started: Time,
+}
+
+/// A call with its reply.
+#[derive(Clone, Debug)]
+pub struct Op {
+    pub stamp: Stamp,
+    /// The client's thread. It makes one call at a time, and has one handle at most on a file.
+    pub actor: u8,
+    pub begin: Time,
+    /// [`NEVER`] if the call did not return.
+    pub end: Time,
+    pub call: Call,
+    pub reply: Option<Reply>,
+}
+
+impl Op {
+    pub fn client(&self) -> u32 {
+        self.stamp.client()
+    }
+
+    pub fn done(&self) -> bool {
+        self.reply == Some(Reply::Done)
+    }
+
+    /// Whether the caller cannot know if the call took effect.
+    pub fn in_doubt(&self) -> bool {
+        matches!(self.reply, None | Some(Reply::Failed(_)))
+    }
+
+    /// When the call has taken effect, if it ever does.
+    pub fn done_by(&self) -> Time {
+        if self.done() { self.end } else { NEVER }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub label: String,
+    pub kind: String,
+    pub effect: Effect,
+    pub begin: Time,
+    pub end: Time,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub clients: BTreeMap<u32, Client>,
+    /// In the order in which they began.
+    pub ops: Vec<Op>,
+    pub faults: Vec<Fault>,
+    pub moves: Vec<(Time, String)>,
+    pub damage: Vec<(Time, String)>,
+    /// How much every call and fault has been lengthened at each end.
+    pub clock_error: Time,
+}
+
+impl History {
+    /// Reads every `*.jsonl` under these folders.
+    pub fn load(folders: &[impl AsRef<Path>], clock_error: Time) -> Result<History> {
+        let mut lines = Vec::new();
+        for folder in folders {
+            read_folder(folder.as_ref(), &mut lines)?;
+        }
+        History::from_lines(lines, clock_error)
+    }
+
+    /// Calls are lengthened by `clock_error`, so that an order in time is also an order in fact.
+    pub fn from_lines(lines: Vec<Line>, clock_error: Time) -> Result<History> {
+        let mut history = History { clock_error, ..History::default() };
+        let mut pending = HashMap::new();
+        let mut mended = Vec::new();
+        for line in lines {
+            match line {
+                Line::Client(client) => {
+                    if let Some(twin) = history.clients.insert(client.number, client) {
+                        bail!("two clients have number {}; give each its own", twin.number);
+                    }
+                }
+                Line::Begin(stamp, actor, at, call) => {
+                    pending.insert(stamp, history.ops.len());
+                    let begin = at - clock_error;
+                    history.ops.push(Op { stamp, actor, begin, end: NEVER, call, reply: None });
+                }
+                Line::End(stamp, at, reply) => {
+                    let index = pending.remove(&stamp).context("a reply has no call")?;
+                    let op = &mut history.ops[index];
+                    (op.end, op.reply) = (at + clock_error, Some(reply));
+                    if op.end < op.begin {
+                        bail!("the clock of client {} went backward", op.client());
+                    }
+                }
+                Line::Fault { label, kind, effect, at } => {
+                    let begin = at - clock_error;
+                    history.faults.push(Fault { label, kind, effect, begin, end: NEVER });
+                }
+                Line::Mended { label, at } => mended.push((label, at + clock_error)),
+                Line::Moved { what, at } => history.moves.push((at, what)),
+                Line::Damage { what, at } => history.damage.push((at, what)),
+            }
+        }
+        for (label, at) in mended {
+            for fault in history.faults.iter_mut().filter(|f| f.label == label && f.begin <= at) {
+                fault.end = fault.end.min(at);
+            }
+        }
+        history.ops.sort_by_key(|op| (op.begin, op.stamp));
+        history.faults.sort_by_key(|fault| fault.begin);
+        history.moves.sort();
+        Ok(history)
+    }
+
+    pub fn first_moment(&self) -> Time {
+        self.ops.first().map_or(0, |op| op.begin)
+    }
+
+    pub fn last_moment(&self) -> Time {
+        let moments = self.ops.iter().map(|op| if op.end == NEVER { op.begin } else { op.end });
+        moments.max().unwrap_or(0)
+    }
+}
+
+fn read_folder(folder: &Path, lines: &mut Vec<Line>) -> Result<()> {
+    for entry in folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            read_folder(&path, lines)?;
+        } else if path.extension().is_some_and(|extension| extension == "jsonl") {
+            let text = std::fs::read(&path)?;
+            // A last line without its newline was cut short by a kill or a power cut.
+            for line in text.split_inclusive(|&byte| byte == b'\n').filter(|l| l.ends_with(b"\n")) {
+                let line = serde_json::from_slice(line);
+                lines.push(line.with_context(|| format!("{} is damaged", path.display()))?);
+            }
+        }
+    }
+    Ok(())
+}

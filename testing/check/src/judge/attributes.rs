@@ -1,0 +1,45 @@
+//! Size and mtime of files that nobody truncates or backdates.
+
+use super::latest::Latest;
+use super::{Case, Verdict};
+use crate::history::{Call, File, Op, Reply};
+use crate::promise::Promise;
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let files = case.group(|call| match *call {
+        Call::Stat(file) | Call::Write(file, _) | Call::Append(file) => {
+            Some(file).filter(|file| !matches!(file, File::Cut(_)))
+        }
+        _ => None,
+    });
+    for (file, ops) in files {
+        let stat = |&op: &&'h Op| match op.reply {
+            Some(Reply::Attributes { size, mtime }) => Some((op, size, mtime)),
+            _ => None,
+        };
+        let public =
+            || ops.iter().filter_map(stat).filter(|(op, ..)| !case.fates.is_private(op, file));
+        let sizes = Latest::new(public().map(|(op, size, _)| (op.end, size, op)));
+        let mtimes = Latest::new(public().map(|(op, _, mtime)| (op.end, mtime, op)));
+        let writes = ops.iter().filter(|op| !matches!(op.call, Call::Stat(_)));
+        let commits = Latest::new(writes.map(|&op| (case.fates.of(op).synced_by(), op.begin, op)));
+        for (op, size, mtime) in ops.iter().filter_map(stat) {
+            verdict.count(Promise::Monotonic);
+            if let Some((_, earlier)) = sizes.before(op.begin).filter(|&(was, _)| size < was) {
+                verdict.broken(Promise::Monotonic, "the size went backward", &[earlier, op]);
+            } else if let Some((_, earlier)) =
+                mtimes.before(op.begin).filter(|&(was, _)| mtime < was)
+            {
+                verdict.broken(Promise::Monotonic, "mtime went backward", &[earlier, op]);
+            } else if let Some((begun, write)) = commits.before(op.begin)
+                && let Some((_, earlier)) = mtimes.before(begun).filter(|&(was, _)| mtime == was)
+            {
+                verdict.broken(
+                    Promise::Monotonic,
+                    "a synced write did not raise mtime",
+                    &[earlier, write, op],
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A fault may cost time. It makes a call fail only if the lease ran out or the store is full.
+
+use std::collections::HashMap;
+
+use super::{Case, Verdict};
+use crate::history::{Call, Effect, Reply, Time};
+use crate::promise::Promise;
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    // When the oldest thing began that an error could be about.
+    let mut opened = HashMap::new();
+    let mut locked = HashMap::new();
+    let mut synced = HashMap::<u32, Time>::new();
+    for op in &case.history.ops {
+        verdict.count(Promise::NoFailure);
+        let (client, actor) = (op.client(), op.actor);
+        let since = match (&op.call, op.call.writes()) {
+            (Call::Open(file), _) => {
+                *opened.entry((client, actor, *file)).insert_entry(op.begin).get()
+            }
+            (Call::Close(file), _) => opened.remove(&(client, actor, *file)).unwrap_or(op.begin),
+            (_, Some(file)) => opened.get(&(client, actor, file)).copied().unwrap_or(op.begin),
+            (Call::SyncAll, _) => synced.insert(client, op.begin).unwrap_or(0),
+            (Call::Lock(_), _) => *locked.entry((client, actor)).insert_entry(op.begin).get(),
+            (Call::Unlock(_), _) => locked.remove(&(client, actor)).unwrap_or(op.begin),
+            _ => op.begin,
+        };
+        let Some(Reply::Failed(errno)) = op.reply else { continue };
+        let full =
+            case.trouble.during(since, op.end).any(|fault| fault.effect == Effect::StoreFull);
+        let excused = case.trouble.killed_at(client) <= op.end
+            || [libc::EIO, libc::ESTALE].contains(&errno)
+                && case.trouble.may_have_expired(client, since, op.end)
+            || [libc::EIO, libc::ENOSPC].contains(&errno) && full;
+        if !excused {
+            let why = format!("a call failed: {}", std::io::Error::from_raw_os_error(errno));
+            verdict.broken(Promise::NoFailure, why, &[op]);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+use crate::history::Time;
+
+type TopTwo<R, T> = [Option<(R, T)>; 2];
+
+/// Answers "of all that had happened before this moment, which ranks highest?" in log time.
+pub struct Latest<R, T> {
+    /// By moment: the two highest so far.
+    steps: Vec<(Time, TopTwo<R, T>)>,
+}
+
+impl<R: Ord + Copy, T: Copy> Latest<R, T> {
+    /// Takes (moment, rank, item).
+    pub fn new(items: impl IntoIterator<Item = (Time, R, T)>) -> Self {
+        let mut items: Vec<_> = items.into_iter().collect();
+        items.sort_by_key(|&(moment, ..)| moment);
+        let mut top: TopTwo<R, T> = [None, None];
+        let step = |(moment, rank, item)| {
+            if top[0].is_none_or(|(first, _)| rank > first) {
+                top = [Some((rank, item)), top[0]];
+            } else if top[1].is_none_or(|(second, _)| rank > second) {
+                top[1] = Some((rank, item));
+            }
+            (moment, top)
+        };
+        Latest { steps: items.into_iter().map(step).collect() }
+    }
+
+    pub fn before(&self, moment: Time) -> Option<(R, T)> {
+        self.two_before(moment).next()
+    }
+
+    pub fn two_before(&self, moment: Time) -> impl Iterator<Item = (R, T)> {
+        let count = self.steps.partition_point(|&(at, _)| at < moment);
+        self.steps[..count].last().into_iter().flat_map(|&(_, top)| top).flatten()
+    }
+}

@@ -1,0 +1,118 @@
+//! Checks a history against each promise.
+//!
+//! Every written value is unique, so no check searches for an order: each looks for a few calls
+//! whose times no order could explain. Those calls are the witness.
+
+mod attributes;
+mod errors;
+mod exclusion;
+mod fates;
+mod frames;
+mod latest;
+mod logs;
+mod registers;
+mod report;
+mod timing;
+mod trouble;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::history::{Call, History, Op, Reply};
+use crate::promise::Promise;
+use fates::Fates;
+pub use timing::Cost;
+use trouble::Trouble;
+
+/// The leases that the cluster ran with.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Leases {
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    pub read_lease: Duration,
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    pub write_lease: Duration,
+}
+
+pub struct Violation<'h> {
+    pub promise: Promise,
+    pub why: String,
+    pub witness: Vec<&'h Op>,
+}
+
+#[derive(Default)]
+pub struct Verdict<'h> {
+    pub violations: Vec<Violation<'h>>,
+    /// For each promise, how many answers could have broken it.
+    pub checked: BTreeMap<Promise, u64>,
+    /// By kind of fault.
+    pub costs: BTreeMap<String, Cost>,
+}
+
+impl<'h> Verdict<'h> {
+    fn count(&mut self, promise: Promise) {
+        *self.checked.entry(promise).or_default() += 1;
+    }
+
+    fn broken(&mut self, promise: Promise, why: impl Into<String>, witness: &[&'h Op]) {
+        let mut witness = witness.to_vec();
+        witness.sort_by_key(|op| (op.begin, op.stamp));
+        witness.dedup_by_key(|op| op.stamp);
+        self.violations.push(Violation { promise, why: why.into(), witness });
+    }
+}
+
+/// What every check works from.
+struct Case<'h> {
+    history: &'h History,
+    trouble: Trouble<'h>,
+    fates: Fates<'h>,
+}
+
+impl<'h> Case<'h> {
+    /// The calls for which `key` gives something, grouped by it, in the order in which they began.
+    fn group<K: Ord>(&self, key: impl Fn(&Call) -> Option<K>) -> BTreeMap<K, Vec<&'h Op>> {
+        let mut groups = BTreeMap::<K, Vec<&Op>>::new();
+        for op in &self.history.ops {
+            if let Some(key) = key(&op.call) {
+                groups.entry(key).or_default().push(op);
+            }
+        }
+        groups
+    }
+}
+
+pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
+    let trouble = Trouble::new(history, leases);
+    let case = Case { history, fates: Fates::new(history, &trouble), trouble };
+    let mut verdict = Verdict::default();
+    registers::check(&case, &mut verdict);
+    logs::check(&case, &mut verdict);
+    attributes::check(&case, &mut verdict);
+    frames::check(&case, &mut verdict);
+    exclusion::check(&case, &mut verdict);
+    errors::check(&case, &mut verdict);
+    timing::check(&case, &mut verdict);
+    for op in history.ops.iter().filter(|op| !op.in_doubt()) {
+        match op.call {
+            Call::ReadAsset(_) if !op.done() => {
+                verdict.broken(Promise::Intact, "a file that nobody writes has changed", &[op]);
+            }
+            Call::Census if op.reply != Some(Reply::Count(2)) => {
+                verdict.broken(Promise::Names, "renames lost or doubled a directory", &[op]);
+            }
+            Call::Overrun(_) if op.done() => {
+                verdict.broken(Promise::Granted, "a flush passed its grant", &[op]);
+            }
+            Call::Overrun(_) if op.reply == Some(Reply::Taken) => verdict.count(Promise::Granted),
+            Call::ReadAsset(_) => verdict.count(Promise::Intact),
+            Call::Tangle => verdict.count(Promise::Names),
+            _ => {}
+        }
+    }
+    verdict.checked.insert(Promise::Sound, history.faults.len() as u64);
+    for (_, what) in &history.damage {
+        verdict.broken(Promise::Sound, what, &[]);
+    }
+    verdict.violations.sort_by_key(|found| found.witness.last().map(|op| op.begin));
+    verdict
+}

@@ -1,0 +1,160 @@
+//! Values that are overwritten: slots of files, published files, links, owners and attributes.
+//!
+//! A register of unique values is linearizable unless two of them each had to be there before the
+//! other was last seen (Gibbons and Korach).
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::fates::Fate;
+use super::latest::Latest;
+use super::{Case, Verdict};
+use crate::history::{Call, File, NEVER, Op, Reply, Stamp, Time};
+use crate::promise::Promise;
+
+/// One write, with the reads that saw it.
+#[derive(Clone, Copy)]
+struct Value<'h> {
+    write: &'h Op,
+    fate: Fate<'h>,
+    first_read: Option<&'h Op>,
+    /// The read that began last, or else the write.
+    last_use: &'h Op,
+}
+
+impl<'h> Value<'h> {
+    fn first_seen(&self) -> Time {
+        self.first_read.map_or(NEVER, |read| read.end)
+    }
+
+    /// From here on, no read may see anything older.
+    fn due(&self) -> Time {
+        self.fate.due.min(self.first_seen())
+    }
+
+    /// Writes that begin after this come after it, even if it lingers in a silent client's buffer.
+    fn placed(&self) -> Time {
+        self.write.done_by().min(self.first_seen())
+    }
+
+    /// The calls that make the value due at `moment`.
+    fn proof(&self, moment: Time) -> impl Iterator<Item = &'h Op> {
+        let proof = [self.fate.sync, self.first_read].into_iter().flatten();
+        proof.filter(move |op| op.end < moment).chain([self.write])
+    }
+}
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let keys = case.group(|call| match *call {
+        Call::Put(key) | Call::Get(key) => Some(key),
+        _ => None,
+    });
+    for ops in keys.into_values() {
+        check_register(case, None, &ops, verdict);
+    }
+    let files = case.group(|call| match *call {
+        Call::Write(file, _) | Call::Read(file, _) | Call::Truncate(file) => Some(file),
+        _ => None,
+    });
+    for (file, ops) in files {
+        let read = |op: &&Op| if let Call::Read(_, slot) = op.call { Some(slot) } else { None };
+        for slot in ops.iter().filter_map(read).collect::<BTreeSet<_>>() {
+            let touches = |op: &&Op| match &op.call {
+                Call::Write(_, slots) => slots.contains(&slot),
+                _ => read(op).is_none_or(|read| read == slot),
+            };
+            let ops: Vec<_> = ops.iter().copied().filter(touches).collect();
+            check_register(case, Some(file), &ops, verdict);
+        }
+    }
+}
+
+fn check_register<'h>(
+    case: &Case<'h>,
+    file: Option<File>,
+    ops: &[&'h Op],
+    verdict: &mut Verdict<'h>,
+) {
+    let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Get(_));
+    let is_private = |read| file.is_some_and(|file| case.fates.is_private(read, file));
+    let (mut reads, writes): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_read);
+    reads.retain(|read| !read.in_doubt());
+    let value =
+        |write| Value { write, fate: case.fates.of(write), first_read: None, last_use: write };
+    let mut values: HashMap<Stamp, Value> = writes.iter().map(|&w| (w.stamp, value(w))).collect();
+
+    reads.retain(|&read| {
+        verdict.count(Promise::Intact);
+        let Some(Reply::Value(stamp)) = read.reply else { return true };
+        let Some(value) = values.get_mut(&stamp).filter(|value| value.write.begin <= read.end)
+        else {
+            // Linux copies in and out of one page without a lock, on any file system.
+            let races =
+                |w: &&Op| w.client() == read.client() && w.begin <= read.end && read.begin <= w.end;
+            if !(stamp == Stamp::GARBAGE && file.is_some() && writes.iter().any(races)) {
+                verdict.broken(
+                    Promise::Intact,
+                    "a read returned what nobody had written there",
+                    &[read],
+                );
+            }
+            return false;
+        };
+        if value.fate.at_risk && value.write.client() == read.client() && is_private(read) {
+            return false;
+        }
+        if read.end < value.first_seen() {
+            value.first_read = Some(read);
+        }
+        if read.begin > value.last_use.begin {
+            value.last_use = read;
+        }
+        true
+    });
+
+    let in_order = || writes.iter().map(|write| &values[&write.stamp]);
+    let is_cut = |value: &&Value| matches!(value.write.call, Call::Truncate(_));
+    let newest = Latest::new(in_order().map(|v| (v.due(), v.write.begin, v)));
+    let newest_data =
+        Latest::new(in_order().filter(|v| !is_cut(v)).map(|v| (v.due(), v.write.begin, v)));
+    let last_used = Latest::new(in_order().map(|v| (v.due(), v.last_use.begin, v)));
+    let last_cut = Latest::new(in_order().filter(is_cut).map(|v| (v.write.begin, v.placed(), ())));
+    let last_at_risk =
+        Latest::new(in_order().filter(|v| v.fate.at_risk).map(|v| (v.write.begin, (), ())));
+
+    for read in reads {
+        if let Some((_, due)) = newest.before(read.begin) {
+            verdict.count(due.fate.owed_to(read, &case.trouble));
+            if last_at_risk.before(due.write.begin).is_some() {
+                verdict.count(Promise::Leased);
+            }
+        }
+        let Some(Reply::Value(stamp)) = read.reply else {
+            // Nothing is there at first, and after a truncate.
+            if let Some((begun, missed)) = newest_data.before(read.begin)
+                && last_cut.before(read.end).is_none_or(|(cut, ())| cut < begun)
+            {
+                let witness: Vec<_> = missed.proof(read.begin).chain([read]).collect();
+                let promise = missed.fate.owed_to(read, &case.trouble);
+                verdict.broken(promise, "a read found nothing where a write was due", &witness);
+            }
+            continue;
+        };
+        let seen = &values[&stamp];
+        let mut others = last_used.two_before(read.begin).filter(|(_, v)| v.write.stamp != stamp);
+        if let Some((_, newer)) = newest.before(read.begin).filter(|&(at, _)| seen.placed() < at) {
+            let (promise, why) = if seen.due() > newer.write.begin {
+                (Promise::Leased, "an unreachable client's write landed on top of a later one")
+            } else if is_cut(&newer) {
+                (Promise::ExactlyOnce, "a read returned data from before a truncate")
+            } else {
+                (newer.fate.owed_to(read, &case.trouble), "a read returned an overwritten value")
+            };
+            let witness = seen.proof(newer.write.begin).chain(newer.proof(read.begin));
+            verdict.broken(promise, why, &witness.chain([read]).collect::<Vec<_>>());
+        } else if let Some((used, other)) = others.next().filter(|&(used, _)| seen.due() < used) {
+            let witness = seen.proof(used).chain(other.proof(read.begin));
+            let witness: Vec<_> = witness.chain([other.last_use, read]).collect();
+            verdict.broken(Promise::Fresh, "reads disagree on the order of two writes", &witness);
+        }
+    }
+}

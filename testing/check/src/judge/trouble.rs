@@ -1,0 +1,74 @@
+//! What the faults of a history excuse, for whom and for how long.
+
+use super::Leases;
+use crate::history::{Effect, Fault, History, NEVER, SECOND, Time, nanos};
+
+pub struct Trouble<'h> {
+    history: &'h History,
+    pub write_lease: Time,
+    /// What one fault may cost: a read lease and two seconds.
+    pub allowance: Time,
+}
+
+impl<'h> Trouble<'h> {
+    pub fn new(history: &'h History, leases: Leases) -> Self {
+        let allowance = nanos(leases.read_lease) + 2 * SECOND;
+        Trouble { history, write_lease: nanos(leases.write_lease), allowance }
+    }
+
+    /// The faults that were in force between two moments, or whose allowance reaches that far.
+    pub fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Fault> {
+        let begun = self.history.faults.iter().take_while(move |fault| fault.begin <= to);
+        begun.filter(move |fault| {
+            fault.effect != Effect::Harmless && from <= fault.end.saturating_add(self.allowance)
+        })
+    }
+
+    pub fn kills(&self, fault: &Fault, client: u32) -> bool {
+        let client = &self.history.clients[&client];
+        fault.effect == Effect::Killed(client.seat) && client.started < fault.begin
+    }
+
+    pub fn killed_at(&self, client: u32) -> Time {
+        let kill = self.history.faults.iter().find(|fault| self.kills(fault, client));
+        kill.map_or(NEVER, |fault| fault.begin)
+    }
+
+    /// Whether the fault keeps this client from answering anybody.
+    pub fn silences(&self, fault: &Fault, client: u32) -> bool {
+        fault.effect == Effect::Silent(self.history.clients[&client].seat)
+            || fault.effect == Effect::Stall
+            || self.kills(fault, client)
+    }
+
+    /// Whether the client may have been unable to hand its buffered writes to a reader.
+    pub fn hindered(&self, client: u32, from: Time, to: Time) -> bool {
+        let hindered = Effect::Hindered(self.history.clients[&client].seat);
+        self.during(from, to).any(|fault| {
+            self.silences(fault, client) || [hindered, Effect::StoreFull].contains(&fault.effect)
+        })
+    }
+
+    /// Whether the client may rightly have lost its write lease. A lease runs from the last
+    /// renewal, which may be half a lease old, so a silence of half a lease is enough.
+    pub fn may_have_expired(&self, client: u32, from: Time, to: Time) -> bool {
+        self.killed_at(client) <= to
+            || self.during(from, to).filter(|fault| self.silences(fault, client)).any(|last| {
+                let end = last.end.min(to);
+                let since = end.saturating_sub(self.write_lease);
+                self.time_under(since, end, |fault| self.silences(fault, client))
+                    >= self.write_lease / 2
+            })
+    }
+
+    /// For how long between two moments at least one such fault was in force.
+    pub fn time_under(&self, from: Time, to: Time, counts: impl Fn(&Fault) -> bool) -> Time {
+        let (mut total, mut reached) = (0, from);
+        for fault in self.during(from, to).filter(|fault| counts(fault)) {
+            let end = fault.end.min(to);
+            total += end.saturating_sub(fault.begin.max(reached));
+            reached = reached.max(end);
+        }
+        total
+    }
+}

@@ -1,0 +1,151 @@
+//! One client's load, through a mount or through the library, recorded call by call.
+
+mod actor;
+mod mounted;
+mod roles;
+pub mod tree;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+
+use crate::history::{Client, Line, Reply, Seat, Writer, now};
+use actor::Actor;
+pub use tree::RECORD;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    Read,
+    Write,
+    Append,
+    /// `O_CREAT | O_EXCL`.
+    Create,
+}
+
+pub struct Attributes {
+    pub size: u64,
+    pub mtime: i64,
+    pub owner: (u32, u32),
+}
+
+/// Paths start at the file system's root.
+pub trait FileSystem: Sync {
+    fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>>;
+    fn stat(&self, path: &str) -> io::Result<Attributes>;
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    fn mkdir(&self, path: &str) -> io::Result<()>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+    fn unlink(&self, path: &str) -> io::Result<()>;
+    fn symlink(&self, target: &str, path: &str) -> io::Result<()>;
+    fn read_link(&self, path: &str) -> io::Result<String>;
+    fn chown(&self, path: &str, owner: (u32, u32)) -> io::Result<()>;
+    fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()>;
+    fn xattr(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
+    fn sync_all(&self) -> io::Result<()>;
+    /// Answers [`Call::Overrun`](crate::history::Call::Overrun), if this client is able to cheat.
+    fn overrun(&self, _path: &str) -> Reply {
+        Reply::Absent
+    }
+}
+
+pub trait Handle {
+    /// Short only at the end of the file.
+    fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&self) -> io::Result<()>;
+    fn set_mtime(&self, mtime: i64) -> io::Result<()>;
+    fn stat(&self) -> io::Result<Attributes>;
+    fn sync(&self) -> io::Result<()>;
+    fn try_lock(&self) -> io::Result<bool>;
+    fn unlock(&self) -> io::Result<()>;
+    fn close(self: Box<Self>) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Part {
+    /// Make the tree, once, in an empty file system
+    Prepare,
+    /// Write and read in it
+    Load,
+    /// Read all of it, once every load has ended
+    Audit,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    part: Part,
+    /// The folder to record in. A load ends early when a file named `stop` appears there
+    #[arg(long)]
+    history: PathBuf,
+    /// Make system calls under this directory
+    #[arg(long, required_unless_present = "servers", conflicts_with = "servers")]
+    mount: Option<PathBuf>,
+    /// Use the library, with these servers
+    #[arg(long, value_delimiter = ',')]
+    servers: Vec<String>,
+    /// Also replay old messages and write past grants
+    #[arg(long, requires = "servers")]
+    cheat: bool,
+    /// A number that no other client of this history has, or has had
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..1 << 20))]
+    client: u32,
+    /// Which seat this client takes. A restarted client keeps its seat, under a new number
+    #[arg(long, default_value_t = 0)]
+    seat: Seat,
+    /// How many seats there are; the same for every client
+    #[arg(long)]
+    seats: Seat,
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Sync the record before each change, because this machine's power may be cut
+    #[arg(long)]
+    durable: bool,
+}
+
+/// What the threads of one client share.
+struct Recorder<'a> {
+    fs: &'a dyn FileSystem,
+    options: &'a Options,
+    writer: Writer,
+    serial: AtomicU32,
+    stopping: AtomicBool,
+}
+
+pub fn record(options: &Options) -> Result<()> {
+    let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
+        Some(root) => (Box::new(mounted::Mounted::new(root)?), "mount"),
+        None => anyhow::bail!("the library is not there yet"),
+    };
+    if options.part == Part::Prepare {
+        return tree::prepare(&*fs, options.seats).context("cannot make the tree");
+    }
+    let name = format!("client-{}", options.client);
+    let writer = Writer::open(&options.history, &name, options.durable)?;
+    let (number, seat, through) = (options.client, options.seat, through.into());
+    writer.write_through(&Line::Client(Client { number, seat, through, started: now() }));
+    let recorder =
+        &Recorder { fs: &*fs, options, writer, serial: 1.into(), stopping: false.into() };
+    if options.part == Part::Audit {
+        roles::audit(&mut Actor::new(recorder, 0));
+        return Ok(());
+    }
+    let deadline = Instant::now() + Duration::from_secs(options.seconds);
+    std::thread::scope(|threads| {
+        for (number, role) in (0..).zip(roles::ROLES) {
+            threads.spawn(move || Actor::new(recorder, number).play(role));
+        }
+        while Instant::now() < deadline && !options.history.join("stop").exists() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        recorder.stopping.store(true, Ordering::Relaxed);
+    });
+    roles::finish(&mut Actor::new(recorder, 0));
+    Ok(())
+}

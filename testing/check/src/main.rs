@@ -1,0 +1,128 @@
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use baton_check::history::{self, Effect, History, Line, Writer};
+use baton_check::judge::{self, Leases};
+use baton_check::promise::Promise;
+use baton_check::{faults, load};
+use clap::Parser;
+
+/// Records what batonfs's clients see under faults, and checks the record against every promise.
+#[derive(Parser)]
+enum Command {
+    /// Run a cluster on this machine under load, moves and faults, then judge it (as root)
+    #[command(
+        after_help = "Example: baton-check run /tmp/check --seconds 600 --seed 7 --store rados"
+    )]
+    Run(faults::Options),
+    /// Be one client of any cluster, and record every call
+    #[command(
+        after_help = "Example: baton-check record load --mount /mnt --history h --client 1 --seat 0 --seats 4"
+    )]
+    Record(load::Options),
+    /// Put in a history a fault that something else causes: once before it, once after it is mended
+    #[command(
+        after_help = "Example: baton-check note --history h 'power of rack 1' --effect takeover"
+    )]
+    Note {
+        /// Ties the two notes together
+        label: String,
+        #[arg(long)]
+        history: PathBuf,
+        /// takeover, outage, store-full, hindered:SEAT, silent:SEAT, killed:SEAT or harmless
+        #[arg(long, required_unless_present = "mended")]
+        effect: Option<Effect>,
+        #[arg(long, conflicts_with = "effect")]
+        mended: bool,
+        /// When, in seconds since 1970 [default: now]
+        #[arg(long)]
+        at: Option<f64>,
+    },
+    /// Check histories, from any number of machines, against every promise
+    #[command(after_help = "Example: baton-check judge machine1 machine2 --clock-error 50ms")]
+    Judge {
+        #[arg(required = true)]
+        histories: Vec<PathBuf>,
+        /// How far any machine's clock may be from the true time
+        #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+        clock_error: Duration,
+        #[command(flatten)]
+        leases: Leases,
+    },
+    /// Name the promises and the faults
+    List,
+}
+
+fn main() -> Result<ExitCode> {
+    let kept = match Command::parse() {
+        Command::Run(options) => run(&options)?,
+        Command::Record(options) => load::record(&options).map(|()| true)?,
+        Command::Note { label, history, effect, at, .. } => {
+            let at = at.map_or_else(history::now, |at| history::nanos(Duration::from_secs_f64(at)));
+            Writer::open(&history, "faults", true)?.write_through(&match effect {
+                Some(effect) => Line::Fault { kind: label.clone(), label, effect, at },
+                None => Line::Mended { label, at },
+            });
+            true
+        }
+        Command::Judge { histories, clock_error, leases } => {
+            let (kept, report) = judge(&histories, clock_error, leases)?;
+            print!("{report}");
+            kept
+        }
+        Command::List => {
+            for promise in Promise::ALL {
+                println!("{:<14}{}", promise.title(), promise.text());
+            }
+            println!(
+                "\n{}",
+                faults::FAULTS.iter().map(|fault| fault.name).collect::<Vec<_>>().join("\n")
+            );
+            true
+        }
+    };
+    Ok(if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Whether every promise was kept, and the report.
+fn judge(
+    folders: &[impl AsRef<Path>],
+    clock_error: Duration,
+    leases: Leases,
+) -> Result<(bool, String)> {
+    let history = History::load(folders, history::nanos(clock_error))?;
+    ensure!(!history.ops.is_empty() || !history.damage.is_empty(), "the history is empty");
+    let verdict = judge::judge(&history, leases);
+    let mut report = String::new();
+    verdict.summary(&history, &mut report)?;
+    verdict.witnesses(&history, &mut report)?;
+    Ok((verdict.violations.is_empty(), report))
+}
+
+fn run(options: &faults::Options) -> Result<bool> {
+    faults::enter()?;
+    let mut left = options.seconds;
+    for seed in options.seed.. {
+        let (dir, length) = (options.dir.join(format!("seed-{seed}")), left.min(options.round));
+        let history = faults::round(options, &dir, seed, Duration::from_secs(length))?;
+        let (kept, report) = judge(&[&history], Duration::ZERO, options.leases)?;
+        print!("{report}");
+        std::fs::write(dir.join("report.txt"), report)?;
+        if !kept {
+            println!(
+                "\nA promise was broken. The history, logs and report are in {}.",
+                dir.display()
+            );
+            return Ok(false);
+        }
+        std::fs::remove_dir_all(history)?;
+        left -= length;
+        if left == 0 || options.each_once {
+            break;
+        }
+    }
+    println!("\nEvery promise was kept.");
+    Ok(true)
+}

@@ -1,0 +1,364 @@
+//! The judge must be able to fail. For every promise, a history that breaks it is condemned, and its
+//! nearest lawful neighbour is not. Times are in milliseconds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_check::history::Call::*;
+use baton_check::history::Reply::{Absent, Done, Failed, Records, Taken, Value};
+use baton_check::history::*;
+use baton_check::judge::{Leases, judge};
+use baton_check::promise::Promise;
+
+const CELLS: File = File::Cells(0, None);
+const LOG: File = File::Log(0, None);
+const FRAME: Stamp = Stamp(77);
+const LEASES: Leases =
+    Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
+/// Clients, each in the seat of its number.
+const ANN: u8 = 1;
+const BOB: u8 = 2;
+const CAT: u8 = 3;
+
+#[derive(Clone)]
+struct Story {
+    lines: Vec<Line>,
+    clock_error: Time,
+}
+
+fn at(millis: u64) -> Time {
+    1000 * SECOND + millis * 1_000_000
+}
+
+impl Story {
+    fn new() -> Story {
+        let client = |seat: u8| {
+            Line::Client(Client { number: seat.into(), seat, through: "story".into(), started: 0 })
+        };
+        Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
+    }
+
+    fn begin(&mut self, who: u8, begin: u64, call: Call) -> Stamp {
+        let stamp = Stamp::new(who.into(), self.lines.len() as u32);
+        self.lines.push(Line::Begin(stamp, 0, at(begin), call));
+        stamp
+    }
+
+    fn long(&mut self, who: u8, begin: u64, end: u64, call: Call, reply: Reply) -> Stamp {
+        let stamp = self.begin(who, begin, call);
+        self.lines.push(Line::End(stamp, at(end), reply));
+        stamp
+    }
+
+    fn does(&mut self, who: u8, when: u64, call: Call) -> Stamp {
+        self.long(who, when, when + 1, call, Done)
+    }
+
+    fn writes(&mut self, who: u8, when: u64) -> Stamp {
+        self.does(who, when, Write(CELLS, 0..1))
+    }
+
+    /// The story with one more call.
+    fn and(&self, who: u8, when: u64, call: Call, reply: Reply) -> Story {
+        let mut story = self.clone();
+        story.long(who, when, when + 1, call, reply);
+        story
+    }
+
+    fn and_reads(&self, who: u8, when: u64, value: Stamp) -> Story {
+        self.and(who, when, Read(CELLS, 0), Value(value))
+    }
+
+    fn under(&self, effect: Effect, begin: u64, end: u64) -> Story {
+        let (mut story, label) = (self.clone(), self.lines.len().to_string());
+        story.lines.push(Line::Fault {
+            label: label.clone(),
+            kind: "planted".into(),
+            effect,
+            at: at(begin),
+        });
+        story.lines.push(Line::Mended { label, at: at(end) });
+        story
+    }
+
+    fn verdict(&self) -> (BTreeSet<Promise>, String) {
+        let history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
+        let (verdict, mut text) = (judge(&history, LEASES), String::new());
+        verdict.witnesses(&history, &mut text).unwrap();
+        (verdict.violations.iter().map(|found| found.promise).collect(), text)
+    }
+
+    #[track_caller]
+    fn breaks(&self, promise: Promise) {
+        let (broken, text) = self.verdict();
+        assert_eq!(broken, [promise].into(), "{text}");
+    }
+
+    #[track_caller]
+    fn is_lawful(&self) {
+        let (broken, text) = self.verdict();
+        assert!(broken.is_empty(), "{text}");
+    }
+}
+
+/// Ann writes twice, the second time at 100.
+fn overwritten() -> (Story, Stamp, Stamp) {
+    let mut story = Story::new();
+    let old = story.writes(ANN, 0);
+    story.does(ANN, 10, Sync(CELLS));
+    let new = story.writes(ANN, 100);
+    (story, old, new)
+}
+
+fn stat(size: u64, mtime: i64) -> Reply {
+    Reply::Attributes { size, mtime }
+}
+
+#[test]
+fn a_synced_write_survives_a_crash() {
+    for sync in [Sync(CELLS), SyncAll] {
+        let (story, old, new) = overwritten();
+        let story = story.and(ANN, 110, sync, Done).under(Effect::Killed(ANN), 200, 200);
+        story.and_reads(BOB, 300, new).is_lawful();
+        story.and_reads(BOB, 300, old).breaks(Promise::Durable);
+        story.and(BOB, 300, Read(CELLS, 0), Absent).breaks(Promise::Durable);
+    }
+}
+
+#[test]
+fn a_synced_append_survives_a_crash() {
+    let mut story = Story::new();
+    let record = story.does(ANN, 0, Append(LOG));
+    let story = story.and(ANN, 10, Sync(LOG), Done).under(Effect::Takeover, 20, 30);
+    story.and(BOB, 50, Tail(LOG, 0), Records(vec![record])).is_lawful();
+    story.and(BOB, 50, Tail(LOG, 0), Records(vec![])).breaks(Promise::Durable);
+}
+
+#[test]
+fn a_read_after_an_fsync_is_fresh_even_on_a_frozen_client() {
+    let (story, old, _) = overwritten();
+    let story = story.and(ANN, 110, Sync(CELLS), Done).under(Effect::Silent(BOB), 50, 9000);
+    story.and_reads(BOB, 100, old).is_lawful();
+    story.and_reads(BOB, 120, old).breaks(Promise::Fresh);
+}
+
+#[test]
+fn readers_agree_on_the_order_of_racing_writes() {
+    let mut story = Story::new();
+    let [one, other] = [ANN, BOB].map(|who| story.long(who, 0, 100, Write(CELLS, 0..1), Done));
+    let story = story.and_reads(CAT, 10, one).and_reads(CAT, 20, other);
+    story.and_reads(CAT, 30, other).is_lawful();
+    story.and_reads(CAT, 30, one).breaks(Promise::Fresh);
+}
+
+#[test]
+fn an_unsynced_write_is_seen_unless_its_own_client_is_in_trouble() {
+    let (story, old, new) = overwritten();
+    let stale = story.and_reads(BOB, 200, old);
+    stale.breaks(Promise::Coherent);
+    stale.under(Effect::Takeover, 150, 900).breaks(Promise::Coherent);
+    stale.under(Effect::Silent(CAT), 150, 900).breaks(Promise::Coherent);
+    let excused = stale.under(Effect::Silent(ANN), 150, 900);
+    excused.and_reads(ANN, 160, new).and_reads(BOB, 1000, new).is_lawful();
+    excused.and_reads(CAT, 160, new).breaks(Promise::Fresh);
+}
+
+#[test]
+fn a_syncfs_vouches_for_nothing_that_was_reported_lost() {
+    let (story, old, _) = overwritten();
+    let story = story.under(Effect::Silent(ANN), 150, 30_000).and(ANN, 30_100, SyncAll, Done);
+    let silently_lost = story.and_reads(BOB, 31_000, old);
+    silently_lost.breaks(Promise::Fresh);
+    silently_lost.and(ANN, 30_050, SyncAll, Failed(libc::EIO)).is_lawful();
+}
+
+#[test]
+fn an_expired_writers_bytes_never_land_on_its_successors() {
+    let (story, _, late) = overwritten();
+    let mut story = story.under(Effect::Silent(ANN), 150, 30_000);
+    let next = story.writes(BOB, 25_000);
+    story.does(BOB, 25_010, Sync(CELLS));
+    story.and_reads(CAT, 31_000, next).is_lawful();
+    story.and_reads(CAT, 31_000, late).breaks(Promise::Leased);
+}
+
+#[test]
+fn size_and_mtime_only_rise() {
+    let mut story = Story::new().and(BOB, 0, Stat(CELLS), stat(512, 7));
+    story.and(CAT, 10, Stat(CELLS), stat(512, 7)).is_lawful();
+    story.and(CAT, 10, Stat(CELLS), stat(0, 7)).breaks(Promise::Monotonic);
+    story.and(CAT, 10, Stat(CELLS), stat(512, 6)).breaks(Promise::Monotonic);
+    story.writes(ANN, 20);
+    story.does(ANN, 30, Sync(CELLS));
+    story.and(CAT, 40, Stat(CELLS), stat(512, 8)).is_lawful();
+    story.and(CAT, 40, Stat(CELLS), stat(512, 7)).breaks(Promise::Monotonic);
+    story.and(CAT, 40, Stat(LOG), stat(64, 7)).breaks(Promise::Monotonic);
+}
+
+#[test]
+fn a_flush_past_its_grant_is_refused() {
+    Story::new().and(ANN, 0, Overrun(0), Taken).is_lawful();
+    Story::new().and(ANN, 0, Overrun(0), Done).breaks(Promise::Granted);
+}
+
+#[test]
+fn a_sync_keeps_its_bound() {
+    let takes = |millis: u64| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+        story.long(ANN, 100, 100 + millis, Sync(CELLS), Done);
+        story
+    };
+    takes(3900).under(Effect::Takeover, 100, 60_000).is_lawful();
+    takes(4100).under(Effect::Takeover, 100, 60_000).breaks(Promise::Bounded);
+    takes(33_900).under(Effect::Outage, 100, 30_100).is_lawful();
+    takes(34_100).under(Effect::Outage, 100, 30_100).breaks(Promise::Bounded);
+    takes(23_900).under(Effect::Killed(BOB), 100, 100).is_lawful();
+    takes(24_100).under(Effect::Killed(BOB), 100, 100).breaks(Promise::Bounded);
+    takes(4100).under(Effect::Killed(CAT), 100, 100).breaks(Promise::Bounded);
+}
+
+#[test]
+fn a_call_that_never_returns_is_late_unless_its_client_died() {
+    let mut story = Story::new().and(BOB, 60_000, ReadAsset(0), Done);
+    story.begin(ANN, 0, Stat(CELLS));
+    story.breaks(Promise::NoHang);
+    story.under(Effect::Killed(ANN), 1000, 1000).is_lawful();
+    story.under(Effect::Killed(ANN), 9000, 9000).breaks(Promise::NoHang);
+}
+
+#[test]
+fn appends_land_once_and_in_order() {
+    let mut story = Story::new();
+    story.does(ANN, 0, Open(LOG));
+    let [a, b] = [10, 20].map(|when| story.does(ANN, when, Append(LOG)));
+    let story = story.under(Effect::Killed(ANN), 50, 50);
+    let holds = |records: &[Stamp]| story.and(BOB, 100, Tail(LOG, 0), Records(records.into()));
+    for lawful in [&[a, b][..], &[a], &[]] {
+        holds(lawful).is_lawful();
+    }
+    for wrong in [&[a, b, b][..], &[b, a], &[b]] {
+        holds(wrong).breaks(Promise::ExactlyOnce);
+    }
+    holds(&[a, Stamp::GARBAGE]).breaks(Promise::Intact);
+    holds(&[a, b]).and(CAT, 200, Stat(LOG), stat(64, 0)).breaks(Promise::Fresh);
+    holds(&[a]).and(CAT, 200, Tail(LOG, 0), Records(vec![b])).breaks(Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_late_flush_undoes_neither_truncate_nor_utimensat() {
+    let (story, _, new) = overwritten();
+    let story = story.and(BOB, 200, Truncate(CELLS), Done);
+    story.and(CAT, 300, Read(CELLS, 0), Absent).is_lawful();
+    story.and_reads(CAT, 300, new).breaks(Promise::ExactlyOnce);
+
+    let story = filled_frame().and(ANN, 20, Backdate(FRAME), Done);
+    story.and(BOB, 30, Fetch(FrameName(FRAME, 0)), frame(true, true)).breaks(Promise::ExactlyOnce);
+}
+
+fn filled_frame() -> Story {
+    Story::new().and(ANN, 0, Open(File::Frame(FRAME)), Done).and(ANN, 10, Fill(FRAME), Done)
+}
+
+fn frame(intact: bool, whole: bool) -> Reply {
+    Reply::Frame { intact, whole, backdated: false }
+}
+
+#[test]
+fn bytes_come_from_earlier_writes() {
+    let (story, _, new) = overwritten();
+    story.and_reads(BOB, 50, new).breaks(Promise::Intact);
+    story.and_reads(BOB, 100, Stamp::GARBAGE).breaks(Promise::Intact);
+    story.and(BOB, 0, ReadAsset(0), Value(Stamp::GARBAGE)).breaks(Promise::Intact);
+    let fetched = |reply| filled_frame().and(BOB, 20, Fetch(FrameName(FRAME, 0)), reply);
+    fetched(frame(true, true)).is_lawful();
+    fetched(frame(true, false)).breaks(Promise::Coherent);
+    fetched(frame(false, false)).breaks(Promise::Intact);
+}
+
+#[test]
+fn a_rename_is_atomic() {
+    let mut story = filled_frame();
+    story.long(ANN, 100, 200, Advance(FRAME, 1), Done);
+    let [old, new] = [0, 1].map(|hop| Probe(FrameName(FRAME, hop)));
+    let sees = |first: &Call, then: &Call, reply: Reply| {
+        story.and(BOB, 120, first.clone(), reply.clone()).and(CAT, 140, then.clone(), reply)
+    };
+    sees(&old, &new, Done).is_lawful();
+    sees(&new, &old, Done).breaks(Promise::Names);
+    sees(&new, &old, Absent).is_lawful();
+    sees(&old, &new, Absent).breaks(Promise::Names);
+    story.and(BOB, 300, old, Done).breaks(Promise::Names);
+    story.and(BOB, 300, new, Absent).breaks(Promise::Names);
+}
+
+#[test]
+fn a_listing_misses_doubles_and_invents_nothing() {
+    let name = FrameName(FRAME, 0);
+    let lists = |names: &[FrameName]| {
+        filled_frame().and(BOB, 50, List(name.shot()), Reply::Names(names.into()))
+    };
+    lists(&[name]).is_lawful();
+    for wrong in [&[][..], &[name, name], &[name, FrameName(Stamp(5), 0)]] {
+        lists(wrong).breaks(Promise::Names);
+    }
+    Story::new().and(ANN, 0, Census, Reply::Count(0)).breaks(Promise::Names);
+}
+
+#[test]
+fn a_published_name_is_never_missing_or_old() {
+    let (mut story, key) = (Story::new(), Key::Published(0));
+    let [old, new] = [0, 10].map(|when| story.does(ANN, when, Put(key)));
+    story.and(BOB, 20, Get(key), Value(new)).is_lawful();
+    story.and(BOB, 20, Get(key), Value(old)).breaks(Promise::Coherent);
+    story.and(BOB, 10, Get(key), Absent).breaks(Promise::Coherent);
+}
+
+#[test]
+fn a_race_for_a_name_has_one_winner() {
+    let race =
+        |first, second| Story::new().and(ANN, 0, Claim(1), first).and(BOB, 0, Claim(1), second);
+    race(Done, Taken).is_lawful();
+    race(Done, Done).breaks(Promise::Names);
+    race(Taken, Taken).breaks(Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_lock_has_one_holder_until_its_lease_ends() {
+    let story = Story::new().and(ANN, 0, Lock(0), Done).and(BOB, 25_000, Lock(0), Done);
+    story.and(ANN, 100, Unlock(0), Done).is_lawful();
+    story.breaks(Promise::Locks);
+    story.under(Effect::Silent(ANN), 100, 30_000).is_lawful();
+    story.under(Effect::Silent(ANN), 100, 3000).breaks(Promise::Locks);
+    story.under(Effect::Outage, 100, 24_000).breaks(Promise::Locks);
+}
+
+#[test]
+fn only_expiry_and_a_full_store_fail_a_call() {
+    let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(
+        ANN,
+        31_000,
+        Sync(CELLS),
+        Failed(libc::EIO),
+    );
+    story.under(Effect::Silent(ANN), 100, 30_000).is_lawful();
+    story.under(Effect::StoreFull, 100, 30_000).is_lawful();
+    for effect in [Effect::Outage, Effect::Hindered(ANN), Effect::Silent(BOB)] {
+        story.under(effect, 100, 30_000).breaks(Promise::NoFailure);
+    }
+    story.under(Effect::Silent(ANN), 100, 3000).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_crash_is_a_failure() {
+    let mut story = Story::new();
+    story.lines.push(Line::Damage { what: "server-0 died unasked".into(), at: 0 });
+    story.breaks(Promise::Sound);
+}
+
+#[test]
+fn clocks_that_disagree_condemn_only_what_their_error_cannot_explain() {
+    let (story, old, _) = overwritten();
+    let story = Story { clock_error: 20_000_000, ..story };
+    story.and_reads(BOB, 130, old).is_lawful();
+    story.and_reads(BOB, 150, old).breaks(Promise::Coherent);
+}
