@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::greeting::{self, Hello, Purpose, Welcome};
+use crate::security::SessionSecret;
 use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock};
 
 /// How long one dial goes on trying.
@@ -41,6 +42,7 @@ struct Shared {
     seeds: Vec<String>,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<ShardId, Links>>,
+    sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     /// When the last survey ended. Held while one is under way.
     surveyed: tokio::sync::Mutex<Tick>,
 }
@@ -87,6 +89,7 @@ impl Dialer {
             seeds: seeds.to_vec(),
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
+            sessions: Mutex::default(),
             surveyed: tokio::sync::Mutex::default(),
         });
         tokio::spawn(watch_for_silence(Arc::downgrade(&shared)));
@@ -96,6 +99,18 @@ impl Dialer {
     /// The latest that is known.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.cluster.lock().clone()
+    }
+
+    /// An id that only this dialer can link as. Servers that check credentials take no other.
+    pub fn new_session(&self) -> SessionId {
+        let secret = SessionSecret::random();
+        self.0.sessions.lock().insert(secret.session(), secret);
+        secret.session()
+    }
+
+    /// Forgets the session's secret.
+    pub fn end_session(&self, session: SessionId) {
+        self.0.sessions.lock().remove(&session);
     }
 
     /// Returns once the shard's host has greeted. Fails after five seconds of trying, and unless

@@ -35,11 +35,17 @@ pub struct Errand {
     links: BTreeMap<ShardId, (Sender<ToShard>, mpsc::Receiver<ToClient>)>,
 }
 
+impl Drop for Errand {
+    fn drop(&mut self) {
+        self.dialer.end_session(self.session);
+    }
+}
+
 impl Errand {
     pub fn new(dialer: &Dialer) -> Errand {
         Errand {
             dialer: dialer.clone(),
-            session: SessionId(fastrand::u64(1..)),
+            session: dialer.new_session(),
             seq: Seq(0),
             owners: BTreeMap::new(),
             links: BTreeMap::new(),

@@ -3,10 +3,10 @@
 //! A process makes one [`Dialer`] and shares it among all its clients:
 //!
 //! ```no_run
-//! # use baton_protocol::{SessionId, ShardId, message::ToShard};
+//! # use baton_protocol::{ShardId, message::ToShard};
 //! # async fn example() -> Result<(), baton_net::Error> {
 //! let dialer = baton_net::Dialer::connect(&["10.0.0.1:7420".into()]).await?;
-//! let (sender, mut receiver) = dialer.dial(ShardId(0), SessionId(7), "render-0042").await?;
+//! let (sender, mut receiver) = dialer.dial(ShardId(0), dialer.new_session(), "render-0042").await?;
 //! sender.send(&ToShard::Renew { nonce: 1 });
 //! while let Ok(message) = receiver.recv().await {
 //!     println!("{message:?}");
@@ -22,6 +22,7 @@ mod dialer;
 mod errand;
 pub mod greeting;
 pub mod latency;
+pub mod security;
 mod transport;
 
 use baton_protocol::codec::WIRE_VERSION;
