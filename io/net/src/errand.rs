@@ -35,12 +35,6 @@ pub struct Errand {
     links: BTreeMap<ShardId, (Sender<ToShard>, mpsc::Receiver<ToClient>)>,
 }
 
-impl Drop for Errand {
-    fn drop(&mut self) {
-        self.dialer.end_session(self.session);
-    }
-}
-
 impl Errand {
     pub fn new(dialer: &Dialer) -> Errand {
         Errand {
@@ -183,6 +177,7 @@ impl Errand {
 
 impl Drop for Errand {
     fn drop(&mut self) {
+        self.dialer.end_session(self.session);
         for (sender, _) in self.links.values() {
             sender.send(&ToShard::Goodbye);
             sender.close();
