@@ -18,11 +18,25 @@ fn checksum(key: &str, stripe: u64, payload: &[u8]) -> [u8; SUM as usize] {
 
 /// The object to store under `key`.
 pub fn encode(key: &str, payload: &[u8]) -> Bytes {
-    let stripes = payload.chunks(STRIPE as usize);
-    let mut object = BytesMut::with_capacity(payload.len() + stripes.len() * SUM as usize);
-    for (number, stripe) in (0..).zip(stripes) {
-        object.put_slice(stripe);
-        object.put_slice(&checksum(key, number, stripe));
+    encode_pieces(key, &[payload])
+}
+
+/// Like [`encode`], for a payload that is not in one piece.
+pub fn encode_pieces(key: &str, pieces: &[impl AsRef<[u8]>]) -> Bytes {
+    let len: u64 = pieces.iter().map(|piece| piece.as_ref().len() as u64).sum();
+    let mut object = BytesMut::with_capacity((len + len.div_ceil(STRIPE) * SUM) as usize);
+    let mut done = 0;
+    for mut rest in pieces.iter().map(AsRef::as_ref) {
+        while !rest.is_empty() {
+            let (number, filled) = (done / STRIPE, done % STRIPE);
+            let (part, after) = rest.split_at(rest.len().min((STRIPE - filled) as usize));
+            object.put_slice(part);
+            (done, rest) = (done + part.len() as u64, after);
+            if done % STRIPE == 0 || done == len {
+                let sum = checksum(key, number, &object[(number * (STRIPE + SUM)) as usize..]);
+                object.put_slice(&sum);
+            }
+        }
     }
     object.freeze()
 }
@@ -65,6 +79,7 @@ mod tests {
     fn a_tile_is_read_and_checked_by_itself() {
         let payload: Vec<u8> = (0..200_000u32).map(|n| (n % 251) as u8).collect();
         let object = encode("data/a", &payload);
+        assert_eq!(encode_pieces("data/a", &payload.chunks(999).collect::<Vec<_>>()), object);
         let wanted = stripes(140_000..200_000);
         let range = object_range(wanted.clone(), 200_000);
         let read = object.slice(range.start as usize..range.end as usize);

@@ -1,0 +1,186 @@
+//! All that is cached of one home: perhaps a whole listing, and single facts on top of it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_protocol::message::{Cap, Listing};
+use baton_protocol::{Entry, Id, Layout, Name, NameHash, Tick};
+
+use super::Sponsor;
+use crate::answer::{find_in_listing, listed_after};
+use crate::extents::{self, KnownLayout};
+use crate::interface::NEVER;
+use crate::{Attr, DirPage, Stale};
+
+const PAGE_NAMES: usize = 1024;
+
+pub(super) struct Home {
+    pub sponsor: Sponsor,
+    pub used: Tick,
+    listing: Option<Arc<Listing>>,
+    /// These override the listing. `None` is a gap that a revocation has made in it.
+    names: BTreeMap<NameHash, Option<CachedName>>,
+    inodes: BTreeMap<Id, Option<CachedInode>>,
+}
+
+struct CachedName {
+    name: Name,
+    entry: Option<Entry>,
+    /// The upper cache may have it too.
+    told: bool,
+}
+
+pub(crate) struct CachedInode {
+    pub attr: Attr,
+    pub layout: KnownLayout,
+    /// When a directory's times are too old, lease or no lease.
+    pub times_until: Tick,
+    pub told: bool,
+}
+
+impl CachedInode {
+    fn new(attr: Attr) -> CachedInode {
+        let mut layout = KnownLayout::default();
+        layout.learn_end(attr.size);
+        CachedInode { attr, layout, times_until: NEVER, told: false }
+    }
+}
+
+impl Home {
+    pub fn new(sponsor: Sponsor, used: Tick) -> Home {
+        Home { sponsor, used, listing: None, names: BTreeMap::new(), inodes: BTreeMap::new() }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.listing.is_some()
+    }
+
+    /// With `tell`, remembers that the upper cache has it. Returns it, and whether we grew.
+    pub fn name(&mut self, name: &Name, tell: bool) -> Option<(Option<Entry>, bool)> {
+        if let Some(slot) = self.names.get_mut(&name.hashed()) {
+            let cached = slot.as_mut().filter(|cached| cached.name == *name)?;
+            cached.told |= tell;
+            return Some((cached.entry, false));
+        }
+        let entry = find_in_listing(self.listing.as_ref()?, name);
+        if tell {
+            let cached = CachedName { name: name.clone(), entry, told: true };
+            self.names.insert(name.hashed(), Some(cached));
+        }
+        Some((entry, tell))
+    }
+
+    pub fn inode(&mut self, id: Id) -> Option<&mut CachedInode> {
+        if !self.inodes.contains_key(&id) {
+            let files = &self.listing.as_ref()?.files;
+            let (_, inode, layout) = &files[files.binary_search_by_key(&id, |file| file.0).ok()?];
+            let mut cached = CachedInode::new(Arc::new(inode.clone()));
+            layout.iter().for_each(|layout| cached.layout.learn(layout));
+            self.inodes.insert(id, Some(cached));
+        }
+        self.inodes.get_mut(&id)?.as_mut()
+    }
+
+    /// Stops short at a gap. From the start it wants none, since asking then mends them all.
+    pub fn page(&self, after: NameHash) -> Option<DirPage> {
+        if after == NameHash(0) && self.names.values().any(Option::is_none) {
+            return None;
+        }
+        let mut listed = listed_after(self.listing.as_ref()?, after).iter().peekable();
+        let mut newer = self.names.range((Bound::Excluded(after), Bound::Unbounded)).peekable();
+        let mut names = Vec::new();
+        while names.len() < PAGE_NAMES {
+            let next_listed = listed.peek().map(|(name, _)| name.hashed());
+            match newer.next_if(|(hash, _)| next_listed.is_none_or(|listed| **hash <= listed)) {
+                Some((_, None)) if names.is_empty() => return None,
+                Some((_, None)) => break,
+                Some((hash, Some(cached))) => {
+                    listed.next_if(|_| next_listed == Some(*hash));
+                    names.extend(cached.entry.map(|entry| (cached.name.clone(), entry)));
+                }
+                None if next_listed.is_some() => names.extend(listed.next().cloned()),
+                None => return Some(DirPage { names, more: false }),
+            }
+        }
+        Some(DirPage { names, more: true })
+    }
+
+    pub fn learn_name(&mut self, name: &Name, entry: Option<Entry>) {
+        let slot = self.names.entry(name.hashed()).or_default();
+        let told = slot.as_ref().is_some_and(|cached| cached.told);
+        *slot = Some(CachedName { name: name.clone(), entry, told });
+    }
+
+    pub fn learn_inode(&mut self, id: Id, attr: &Attr, layout: Option<&Layout>, times: Tick) {
+        if self.inode(id).is_none() {
+            self.inodes.insert(id, Some(CachedInode::new(attr.clone())));
+        }
+        let cached = self.inode(id).expect("it has just been put there");
+        if cached.attr.data_version != attr.data_version {
+            *cached = CachedInode { told: cached.told, ..CachedInode::new(attr.clone()) };
+        }
+        cached.attr = attr.clone();
+        cached.times_until = times;
+        layout.iter().for_each(|layout| cached.layout.learn(layout));
+    }
+
+    /// Single facts stay: they are as current as the listing, and know who has been told.
+    pub fn learn_listing(&mut self, listing: Arc<Listing>) {
+        self.listing = Some(listing);
+        self.names.retain(|_, slot| slot.is_some());
+        self.inodes.retain(|_, slot| slot.is_some());
+    }
+
+    /// Keeps a capability that was refused in a listing from being read out of it.
+    pub fn withhold(&mut self, cap: Cap) {
+        match cap {
+            Cap::Name(_, hash) => drop(self.names.entry(hash).or_default()),
+            Cap::Inode(id) => drop(self.inodes.entry(id).or_default()),
+            Cap::Times(_) | Cap::Home(_) => {}
+        }
+    }
+
+    /// Returns what the upper cache must drop as well.
+    pub fn revoke(&mut self, cap: Cap) -> Option<Stale> {
+        let stale = match cap {
+            Cap::Name(dir, hash) => {
+                let cached = self.names.remove(&hash).flatten();
+                cached.filter(|cached| cached.told).map(|cached| Stale::Name(dir, cached.name))
+            }
+            Cap::Inode(id) => {
+                let cached = self.inodes.remove(&id).flatten();
+                cached.filter(|cached| cached.told).map(|_| Stale::Inode(id))
+            }
+            Cap::Times(dir) => {
+                let cached = self.inodes.get_mut(&dir)?.as_mut()?;
+                cached.times_until = Tick(0);
+                cached.told.then_some(Stale::Inode(dir))
+            }
+            Cap::Home(_) => unreachable!("a home is dropped whole"),
+        };
+        if self.is_listed() {
+            self.withhold(cap);
+        }
+        stale
+    }
+
+    pub fn into_told(self, dir: Id) -> impl Iterator<Item = Stale> {
+        let names = self.names.into_values().flatten().filter(|cached| cached.told);
+        let inodes = self.inodes.into_iter().filter(|(_, slot)| slot.iter().any(|it| it.told));
+        (names.map(move |cached| Stale::Name(dir, cached.name)))
+            .chain(inodes.map(|(id, _)| Stale::Inode(id)))
+    }
+
+    pub fn weight(&self) -> usize {
+        let layouts = self.inodes.values().flatten().map(|cached| cached.layout.weight());
+        let listed = self.listing.as_deref().map_or(0, listing_weight);
+        1 + listed + self.names.len() + self.inodes.len() + layouts.sum::<usize>()
+    }
+}
+
+pub(super) fn listing_weight(listing: &Listing) -> usize {
+    let layouts = listing.files.iter().filter_map(|(_, _, layout)| layout.as_ref());
+    let extents = layouts.flat_map(|layout| &layout.extents);
+    listing.names.len() + listing.files.len() + extents::weight(extents)
+}

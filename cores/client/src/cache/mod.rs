@@ -1,0 +1,264 @@
+//! Names, attributes and layouts, kept by home. Each home has one sponsor, whose lease says
+//! whether it may be used. Rules 1 to 6 of [`baton_protocol::message`] are carried out here.
+
+mod home;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::home::CachedInode;
+use self::home::Home;
+use crate::answer::Learned;
+use crate::interface::{NEVER, Turn};
+use crate::links::Links;
+use crate::{Config, DirPage, Leased, LinkId, Stale, extents};
+
+/// Forgetting a move too soon only costs the cache of its region.
+const MOVES_REMEMBERED: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sponsor {
+    Link(LinkId),
+    /// No renewal extends `until`, and only the importer of `by` can take it further.
+    InTransit {
+        by: MoveId,
+        until: Tick,
+    },
+}
+
+pub(crate) struct Cache {
+    homes: FxHashMap<Id, Home>,
+    moves_seen: VecDeque<MoveId>,
+    /// Dropped here, and not yet passed on to the upper cache.
+    pub stale: Vec<Stale>,
+    /// At least the true weight: it only rises, until a count is due.
+    weight: usize,
+    weight_max: usize,
+    read_lease: Duration,
+    tells: bool,
+}
+
+/// Where and how a reply's facts arrived.
+pub(crate) struct Source<'a> {
+    pub link: LinkId,
+    pub asked: Tick,
+    /// Being changed by other requests of ours, of which the shard will send no revocation.
+    pub refused: &'a BTreeMap<Cap, u32>,
+}
+
+impl Cache {
+    pub fn new(config: &Config) -> Cache {
+        Cache {
+            homes: FxHashMap::default(),
+            moves_seen: VecDeque::new(),
+            stale: Vec::new(),
+            weight: 0,
+            weight_max: config.cached_facts,
+            read_lease: config.leases.read,
+            tells: config.has_upper_cache,
+        }
+    }
+
+    /// The home and the end of its lease, if that has not come. Asking keeps the lease renewed.
+    fn usable(&mut self, turn: &mut Turn, links: &mut Links, id: Id) -> Option<(&mut Home, Tick)> {
+        let home = self.homes.get_mut(&id)?;
+        home.used = turn.now;
+        let until = match home.sponsor {
+            Sponsor::Link(link) => {
+                links.use_shard(turn, link.shard);
+                links.lease_until(link)
+            }
+            Sponsor::InTransit { until, .. } => until,
+        };
+        (turn.now < until).then_some((home, until))
+    }
+
+    pub fn name(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        dir: Id,
+        name: &Name,
+    ) -> Option<Leased<Option<Entry>>> {
+        let tell = self.tells;
+        let (home, until) = self.usable(turn, links, dir)?;
+        let (value, grew) = home.name(name, tell)?;
+        self.weight += usize::from(grew);
+        Some(Leased { value, valid_for: until - turn.now })
+    }
+
+    /// The inode and the end of its lease. The upper cache is taken to know of it from now on.
+    pub fn inode(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        id: Id,
+    ) -> Option<(&CachedInode, Tick)> {
+        let tell = self.tells;
+        let (home, until) = self.usable(turn, links, id.home())?;
+        let cached = home.inode(id)?;
+        cached.told |= tell;
+        Some((cached, until))
+    }
+
+    pub fn page(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        dir: Id,
+        after: NameHash,
+    ) -> Option<DirPage> {
+        self.usable(turn, links, dir)?.0.page(after)
+    }
+
+    /// Lease or no lease.
+    pub fn has_listing(&self, dir: Id) -> bool {
+        self.homes.get(&dir).is_some_and(Home::is_listed)
+    }
+
+    /// Lease or no lease.
+    pub fn has_inode(&mut self, id: Id) -> bool {
+        self.homes.get_mut(&id.home()).is_some_and(|home| home.inode(id).is_some())
+    }
+
+    /// Records that the upper cache has this. Returns false if no revocation would follow.
+    pub fn watch(&mut self, told: &Stale) -> bool {
+        let Some(home) = self.homes.get_mut(&told.cap().home()) else { return false };
+        match told {
+            Stale::Name(_, name) => home.name(name, true).is_some(),
+            Stale::Inode(id) => home.inode(*id).map(|cached| cached.told = true).is_some(),
+        }
+    }
+
+    pub fn learn(&mut self, now: Tick, source: &Source, fact: &Learned) {
+        let takes = |cap| !source.refused.contains_key(&cap);
+        match fact {
+            Learned::Name { dir, name, entry, granted: true }
+                if takes(Cap::Name(*dir, name.hashed())) =>
+            {
+                self.sponsored(now, source.link, *dir, 1).learn_name(name, *entry);
+            }
+            Learned::Inode { id, attr, layout, granted: true, times_granted }
+                if takes(Cap::Inode(*id)) =>
+            {
+                let times = match () {
+                    () if !takes(Cap::Times(*id)) => Tick(0),
+                    () if *times_granted || !id.is_directory() => NEVER,
+                    () => source.asked + shorten_for_drift(self.read_lease),
+                };
+                let weight = 1 + extents::weight(layout.iter().flat_map(|it| &it.extents));
+                let home = self.sponsored(now, source.link, id.home(), weight);
+                home.learn_inode(*id, attr, layout.as_ref(), times);
+            }
+            Learned::Listing { dir, listing, granted: true } => {
+                let home = self.sponsored(now, source.link, *dir, home::listing_weight(listing));
+                home.learn_listing(listing.clone());
+                let refused = source.refused.keys().filter(|cap| cap.home() == *dir);
+                refused.for_each(|cap| home.withhold(*cap));
+            }
+            _ => {}
+        }
+    }
+
+    /// The home, emptied first if another link sponsored it.
+    fn sponsored(&mut self, now: Tick, link: LinkId, id: Id, growth: usize) -> &mut Home {
+        let sponsor = Sponsor::Link(link);
+        if self.homes.get(&id).is_some_and(|home| home.sponsor != sponsor) {
+            self.revoke(Cap::Home(id));
+        }
+        self.weight += 1 + growth;
+        let home = self.homes.entry(id).or_insert_with(|| Home::new(sponsor, now));
+        home.used = now;
+        home
+    }
+
+    /// Brings the layout up to `version`, which our own flush of `extents` made.
+    pub fn apply_flush(&mut self, id: Id, extents: &[Extent], version: u64) {
+        let cached = self.homes.get_mut(&id.home()).and_then(|home| home.inode(id));
+        if let Some(cached) = cached.filter(|cached| cached.attr.data_version + 1 == version) {
+            cached.layout.apply(extents);
+            std::sync::Arc::make_mut(&mut cached.attr).data_version = version;
+            self.weight += 1 + extents::weight(extents);
+        }
+    }
+
+    pub fn revoke(&mut self, cap: Cap) {
+        if let Cap::Home(id) = cap {
+            self.stale.extend(self.homes.remove(&id).into_iter().flat_map(|it| it.into_told(id)));
+        } else {
+            let stale = self.give_up(cap);
+            self.stale.extend(stale);
+        }
+    }
+
+    /// Drops a capability that our own change will end. Returns what the upper cache has of it.
+    pub fn give_up(&mut self, cap: Cap) -> Option<Stale> {
+        self.weight += 1;
+        self.homes.get_mut(&cap.home())?.revoke(cap)
+    }
+
+    fn drop_homes(&mut self, mut doomed: impl FnMut(&Id, &mut Home) -> bool) {
+        for (id, home) in self.homes.extract_if(|id, home| doomed(id, home)) {
+            self.stale.extend(home.into_told(id));
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.drop_homes(|_, _| true);
+    }
+
+    pub fn unlinked(&mut self, link: LinkId) {
+        self.drop_homes(|_, home| home.sponsor == Sponsor::Link(link));
+    }
+
+    /// Returns whether anything is now in transit.
+    pub fn moved(&mut self, link: LinkId, until: Tick, by: MoveId, region: &Region) -> bool {
+        if self.moves_seen.len() == MOVES_REMEMBERED {
+            self.moves_seen.pop_front();
+        }
+        self.moves_seen.push_back(by);
+        let mut any = false;
+        for (id, home) in &mut self.homes {
+            if home.sponsor == Sponsor::Link(link) && region.contains(id) {
+                home.sponsor = Sponsor::InTransit { by, until };
+                any = true;
+            }
+        }
+        any
+    }
+
+    /// Returns whether the exporter's notice came first.
+    pub fn adopted(&mut self, link: LinkId, id: MoveId, region: &Region) -> bool {
+        self.drop_homes(|dir, home| match home.sponsor {
+            _ if !region.contains(dir) => false,
+            Sponsor::InTransit { by, .. } if by == id => {
+                home.sponsor = Sponsor::Link(link);
+                false
+            }
+            _ => true,
+        });
+        self.moves_seen.contains(&id)
+    }
+
+    /// Drops the homes that were used longest ago, with enough to spare that counting is rare.
+    pub fn shrink(&mut self) {
+        if self.weight <= self.weight_max {
+            return;
+        }
+        let mut homes: Vec<_> =
+            self.homes.iter().map(|(id, home)| (home.used, *id, home.weight())).collect();
+        homes.sort_unstable();
+        self.weight = homes.iter().map(|(_, _, weight)| weight).sum();
+        for (_, id, weight) in homes {
+            if self.weight <= self.weight_max / 4 * 3 {
+                break;
+            }
+            self.revoke(Cap::Home(id));
+            self.weight -= weight;
+        }
+    }
+}

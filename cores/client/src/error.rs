@@ -1,0 +1,63 @@
+use baton_protocol::Error as Refusal;
+use baton_protocol::codec::Damaged;
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the write lease ran out, and unsynced writes and locks were lost; reopen the file")]
+    Lost,
+    #[error("the store is full")]
+    StoreFull,
+    #[error("the store failed: {0}")]
+    Store(String),
+    #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
+    Damaged { key: String, why: Damaged },
+    #[error("the server's answer does not fit the question")]
+    BadAnswer,
+    #[error("the file is not open for that")]
+    BadHandle,
+    #[error("too many levels of symbolic links")]
+    TooManyLinks,
+    #[error("there is no data at or after that offset")]
+    NoData,
+    #[error("the client has been shut down")]
+    ShutDown,
+}
+
+impl Error {
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Error::Refused(Refusal::NotFound))
+    }
+
+    pub fn errno(&self) -> i32 {
+        match self {
+            Error::Refused(refusal) => match refusal {
+                Refusal::NotFound => libc::ENOENT,
+                Refusal::Exists => libc::EEXIST,
+                Refusal::NotDirectory => libc::ENOTDIR,
+                Refusal::IsDirectory => libc::EISDIR,
+                Refusal::NotEmpty => libc::ENOTEMPTY,
+                Refusal::Stale => libc::ESTALE,
+                Refusal::Invalid | Refusal::NameCollides => libc::EINVAL,
+                Refusal::NameTooLong => libc::ENAMETOOLONG,
+                Refusal::NoAttribute => libc::ENODATA,
+                Refusal::TooLarge => libc::EFBIG,
+                Refusal::ReadOnly => libc::EROFS,
+                Refusal::Denied => libc::EPERM,
+                Refusal::Locked => libc::EAGAIN,
+                Refusal::Raced | Refusal::MoveRefused => libc::EBUSY,
+                Refusal::Expired | Refusal::PastGrant | Refusal::Corrupt | Refusal::Forgotten => {
+                    libc::EIO
+                }
+            },
+            Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
+            Error::StoreFull => libc::ENOSPC,
+            Error::BadHandle => libc::EBADF,
+            Error::TooManyLinks => libc::ELOOP,
+            Error::NoData => libc::ENXIO,
+            Error::ShutDown => libc::ENOTCONN,
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! One file's jobs, and the choice of what to do next.
+
+use std::collections::VecDeque;
+
+use baton_protocol::{
+    AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Tick, Timestamp,
+};
+
+use super::buffer::{Batch, Buffer};
+use super::hold::{Hold, Watch};
+use super::locks::Locks;
+use super::{Answered, Write};
+use crate::requests::Purpose;
+use crate::session::Session;
+use crate::{Access, Answer, Error, Handle, Ticket};
+
+pub(super) enum Job {
+    Write(Ticket, Write, Timestamp),
+    SetAttr(Ticket, AttrChange),
+    /// Without a ticket, it takes back a lock whose caller had gone.
+    Lock(Option<Ticket>, Lock),
+}
+
+/// The change in flight.
+pub(super) enum Change {
+    Acquire { to_write: bool },
+    Release(Release),
+    Flush { batches: usize, then: Option<Release> },
+    SetAttr(Ticket),
+    Lock { ticket: Option<Ticket>, lock: Lock, cancelled: bool },
+}
+
+pub(super) struct File {
+    pub id: Id,
+    pub handles: usize,
+    /// The handles that may write.
+    pub writers: Vec<Handle>,
+    pub jobs: VecDeque<Job>,
+    pub change: Option<Change>,
+    pub hold: Option<Hold>,
+    pub watch: Watch,
+    pub locks: Locks,
+    /// The ticket of the lock that was granted last, and the steps that would take it back.
+    last_lock: Option<(Ticket, Vec<Lock>)>,
+    pub buffer: Buffer,
+    pub batches: VecDeque<Batch>,
+    /// Writes that had returned have just been dropped, or the right to make more.
+    pub loss: Option<Error>,
+}
+
+/// What became of the job at the head of the queue.
+pub(super) enum Progress {
+    Done,
+    Waiting,
+    OutOfRoom,
+}
+
+impl File {
+    pub fn new(id: Id, now: Tick) -> File {
+        File {
+            id,
+            handles: 0,
+            writers: Vec::new(),
+            jobs: VecDeque::new(),
+            change: None,
+            hold: None,
+            watch: Watch::new(now),
+            locks: Locks::default(),
+            last_lock: None,
+            buffer: Buffer::default(),
+            batches: VecDeque::new(),
+            loss: None,
+        }
+    }
+
+    pub fn opened(&mut self, session: &mut Session, handle: Handle, access: Access) {
+        self.handles += 1;
+        self.writers.extend((access == Access::Write).then_some(handle));
+        session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
+    }
+
+    pub fn closed(&mut self, handle: Handle) {
+        self.handles -= 1;
+        self.writers.retain(|writer| *writer != handle);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.handles == 0 && self.hold.is_none() && self.change.is_none() && self.jobs.is_empty()
+    }
+
+    /// Nothing is on its way to the shard.
+    pub fn is_quiet(&self) -> bool {
+        self.change.is_none() && !self.has_unflushed()
+    }
+
+    pub fn send(&mut self, session: &mut Session, change: Change, op: Op) {
+        self.begin(change);
+        session.ask(op, Purpose::FileChange(self.id));
+    }
+
+    pub fn begin(&mut self, change: Change) {
+        assert!(self.change.is_none(), "a second change in flight could overtake the first");
+        self.change = Some(change);
+        self.watch.overtaken = true;
+    }
+
+    /// Does all that can be done now. Returns whether a write waits for others to make `room`.
+    pub fn advance(&mut self, session: &mut Session, room: usize) -> bool {
+        let mut progress = Progress::Done;
+        while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
+            progress = self.try_next_job(session, room);
+        }
+        let release = self.wanted_release();
+        if !self.jobs.is_empty() || release.is_some() {
+            self.seal(session);
+        }
+        if self.change.is_none() {
+            if !self.batches.is_empty() {
+                self.commit(session, release);
+            } else if let Some(release) = release {
+                self.release(session, release);
+            }
+        }
+        matches!(progress, Progress::OutOfRoom)
+    }
+
+    fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
+        match &self.jobs[0] {
+            Job::Write(..) => return self.try_write(session, room),
+            Job::Lock(ticket, lock) if self.change.is_none() && self.locks.is_needless(lock) => {
+                ticket.iter().for_each(|ticket| session.turn.done(*ticket, Ok(Answer::at(0))));
+                self.jobs.pop_front();
+                return Progress::Done;
+            }
+            // Whatever was written before a change of attributes or locks goes before it.
+            _ if !self.is_quiet() || self.is_recalled() => return Progress::Waiting,
+            Job::Lock(..) if self.hold.is_none() => {
+                self.acquire(session, None);
+                return Progress::Waiting;
+            }
+            Job::Lock(..) | Job::SetAttr(..) => {}
+        }
+        let id = self.id;
+        match (self.jobs.pop_front(), &self.hold) {
+            (Some(Job::SetAttr(ticket, change)), _) => {
+                self.send(session, Change::SetAttr(ticket), Op::SetAttr { id, change });
+            }
+            (Some(Job::Lock(ticket, lock)), Some(hold)) => {
+                let op = Op::Lock { id, token: hold.token, lock };
+                self.send(session, Change::Lock { ticket, lock, cancelled: false }, op);
+            }
+            _ => unreachable!("every other case has returned"),
+        }
+        Progress::Done
+    }
+
+    pub fn fail_next_job(&mut self, session: &mut Session, error: Error) {
+        if let Some(Job::Write(ticket, ..) | Job::SetAttr(ticket, _) | Job::Lock(Some(ticket), _)) =
+            self.jobs.pop_front()
+        {
+            session.turn.done(ticket, Err(error));
+        }
+    }
+
+    /// Writes that were made before a loss must not land on top of the gap.
+    pub fn fail_waiting_writes(&mut self, session: &mut Session, error: &Error) {
+        self.jobs.retain(|job| {
+            if let Job::Write(ticket, ..) = job {
+                session.turn.done(*ticket, Err(error.clone()));
+            }
+            !matches!(job, Job::Write(..))
+        });
+    }
+
+    pub fn cancel_lock(&mut self, session: &mut Session, gone: Ticket) {
+        let is_it = |job: &Job| matches!(job, Job::Lock(Some(ticket), _) if *ticket == gone);
+        if let Some(at) = self.jobs.iter().position(is_it) {
+            self.jobs.remove(at);
+            session.turn.done(gone, Err(Refusal::Locked.into()));
+        } else if let Some(Change::Lock { ticket: Some(ticket), cancelled, .. }) = &mut self.change
+            && *ticket == gone
+        {
+            *cancelled = true;
+        } else if let Some((_, steps)) = self.last_lock.take_if(|(ticket, _)| *ticket == gone) {
+            steps.into_iter().for_each(|step| self.jobs.push_front(Job::Lock(None, step)));
+        }
+    }
+
+    /// The change in flight, first sent at `asked`, has been answered.
+    pub fn changed(&mut self, session: &mut Session, asked: Tick, answer: Answered) {
+        let change = self.change.take().expect("only a change in flight is answered");
+        let expired = matches!(answer, Err(Error::Refused(Refusal::Expired)));
+        if let (Some(hold), Ok(_)) = (&mut self.hold, &answer)
+            && !matches!(change, Change::SetAttr(_))
+        {
+            hold.renewed = hold.renewed.max(asked);
+        }
+        match change {
+            Change::SetAttr(ticket) => session.turn.done(ticket, answer),
+            Change::Lock { ticket, lock, .. } if expired => {
+                if self.locks.is_empty() {
+                    self.jobs.push_front(Job::Lock(ticket, lock));
+                } else if let Some(ticket) = ticket {
+                    session.turn.done(ticket, Err(Error::Lost));
+                }
+                self.expire(session);
+            }
+            Change::Lock { ticket, lock, cancelled } => {
+                if answer.is_ok() {
+                    let undoable = ticket.filter(|_| lock.mode != LockMode::Unlock);
+                    self.last_lock = undoable.map(|ticket| (ticket, self.locks.undoing(lock)));
+                    self.locks.apply(lock);
+                }
+                if let Some(ticket) = ticket {
+                    session.turn.done(ticket, answer);
+                    if cancelled {
+                        self.cancel_lock(session, ticket);
+                    }
+                }
+            }
+            // There was nothing left to lose.
+            Change::Release(Release::Hold) => self.released(Release::Hold),
+            _ if expired => self.expire(session),
+            Change::Release(release) => self.released(release),
+            Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
+            Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
+                Ok(Outcome::Held { token, grant }) => self.held(session, token, asked, grant),
+                Ok(_) => self.refused_hold(session, to_write, Error::BadAnswer),
+                Err(error) => self.refused_hold(session, to_write, error),
+            },
+        }
+    }
+}

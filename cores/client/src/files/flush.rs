@@ -1,0 +1,275 @@
+//! The path of a write: into the buffer if the grant allows that, and otherwise straight through.
+
+use baton_protocol::message::ToShard;
+use baton_protocol::{
+    BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
+    Op, Outcome, Release, Source, Timestamp, WINDOW,
+};
+
+use super::buffer::{Batch, Buffer, Waiter};
+use super::file::{Change, File, Job, Progress};
+use super::hold::{Hold, flush_time};
+use super::{Answered, Write};
+use crate::extents::Extents;
+use crate::session::Session;
+use crate::{Answer, Effect, Error};
+
+/// The most writes that go through in one flush.
+const GROUP_MAX: usize = 256;
+
+impl File {
+    pub fn cost(&self) -> usize {
+        self.buffer.cost + self.batches.iter().map(|batch| batch.cost).sum::<usize>()
+    }
+
+    pub fn has_unflushed(&self) -> bool {
+        !self.buffer.is_empty() || !self.batches.is_empty()
+    }
+
+    /// Some write has returned and is not committed.
+    pub fn is_dirty(&self) -> bool {
+        self.has_unflushed() && !self.is_writing_through()
+    }
+
+    /// Such a batch is always alone, and nothing is buffered behind it.
+    fn is_writing_through(&self) -> bool {
+        self.batches.front().is_some_and(|batch| batch.visible.is_none())
+    }
+
+    pub fn buffered_layers(&self) -> impl Iterator<Item = &Extents> {
+        self.batches.iter().filter_map(|batch| batch.visible.as_ref()).chain([&self.buffer.data])
+    }
+
+    pub fn size_over(&self, committed: u64) -> u64 {
+        self.buffered_layers().map(Extents::end).fold(committed, u64::max)
+    }
+
+    pub fn buffered_mtime(&self) -> Timestamp {
+        self.buffer.mtime.max(self.batches.back().map_or(Timestamp(0), |batch| batch.mtime))
+    }
+
+    /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
+    fn may_buffer(&self, session: &Session) -> bool {
+        self.grant().is_some_and(|grant| grant.buffer)
+            && !session.config.write_through
+            && !self.is_recalled()
+            && !self.is_writing_through()
+            && matches!(self.change, None | Some(Change::Flush { then: None, .. }))
+    }
+
+    pub fn try_write(&mut self, session: &mut Session, room: usize) -> Progress {
+        let Job::Write(ticket, write, mtime) = &self.jobs[0] else { unreachable!("not a write") };
+        let Session { turn, links, cache, .. } = session;
+        let known = cache.inode(turn, links, self.id).map(|(it, _)| (it.attr.size, it.attr.mtime));
+        let size = self.size_over(known.map_or(0, |(size, _)| size));
+        let (end, data) = match write {
+            Write::Append(data) => (size + write.end(), Some(data)),
+            Write::At(_, data) => (write.end(), Some(data)),
+            Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
+        };
+        let granted = self.grant().is_some_and(|grant| end <= grant.size);
+        let may_buffer = granted && data.is_some() && self.may_buffer(session);
+
+        if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
+            if self.cost() >= room {
+                return Progress::OutOfRoom;
+            }
+            let (now, offset) = (session.turn.now, end - data.len() as u64);
+            // Raised as the shard will raise it, so that it never seems to go back.
+            let mtime = old_mtime.max(self.buffered_mtime()).raised_to(*mtime);
+            self.buffer.write(now, offset, data.clone(), mtime);
+            session.turn.wake_by(flush_time(session, now));
+            session.turn.done(*ticket, Ok(Answer::at(offset)));
+            self.wrote(session);
+            if self.buffer.is_full(offset..end) {
+                self.seal(session);
+            }
+            return Progress::Done;
+        }
+        if !self.is_quiet() || self.is_recalled() {
+            return Progress::Waiting;
+        }
+        let wants_buffer = |hold: &Hold| {
+            let lacks = hold.grant.is_some_and(|grant| !grant.buffer);
+            lacks && !session.config.write_through && session.turn.now >= hold.ask_buffer_at
+        };
+        if end > FILE_SIZE_MAX {
+            self.fail_next_job(session, Refusal::TooLarge.into());
+            return Progress::Done;
+        } else if !granted || self.hold.as_ref().is_some_and(wants_buffer) {
+            self.acquire(session, Some(end));
+        } else if may_buffer && !std::mem::replace(&mut self.watch.regained, true) {
+            self.refresh(session);
+        } else if !(may_buffer && self.watch.refreshing) {
+            self.write_through(session);
+            return Progress::Done;
+        }
+        Progress::Waiting
+    }
+
+    /// The write at the head of the queue has been taken.
+    fn wrote(&mut self, session: &Session) {
+        self.jobs.pop_front();
+        self.watch.regained = false;
+        self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
+    }
+
+    /// Makes one batch of the write at the head of the queue and those like it that follow.
+    fn write_through(&mut self, session: &mut Session) {
+        let granted = self.grant().map_or(0, |grant| grant.size);
+        let (mut data, mut appended) = (Buffer::default(), Vec::new());
+        let mut batch = Batch::of(Vec::new(), Timestamp(0));
+        while let Some(Job::Write(ticket, write, mtime)) = self.jobs.front()
+            && batch.waiters.len() < GROUP_MAX
+        {
+            let alone = batch.waiters.is_empty();
+            let mut offset = appended.len() as u64;
+            match write {
+                Write::At(at, bytes)
+                    if alone
+                        || (1..WINDOW).contains(&(data.cost as u64)) && write.end() <= granted =>
+                {
+                    offset = *at;
+                    data.write(session.turn.now, offset, bytes.clone(), *mtime);
+                }
+                Write::Append(bytes)
+                    if alone || batch.append && offset + write.end() <= FLUSH_INLINE_MAX =>
+                {
+                    batch.append = true;
+                    appended.extend_from_slice(bytes);
+                }
+                Write::Punch(hole) if alone => {
+                    let (offset, len) = (hole.start, hole.end - hole.start);
+                    batch.extents.push(Extent { offset, len, source: Source::Hole });
+                }
+                Write::ExtendTo(size) if alone => batch.size_at_least = *size,
+                _ => break,
+            }
+            batch.mtime = batch.mtime.max(*mtime);
+            batch.waiters.push(Waiter::Write { ticket: *ticket, offset });
+            self.wrote(session);
+        }
+        if batch.append {
+            batch.extents.push(Extent::inline(0, appended.into()));
+        } else if !data.is_empty() {
+            batch = Batch { visible: None, waiters: batch.waiters, ..self.upload(session, data) };
+        }
+        self.batches.push_back(batch);
+    }
+
+    pub fn seal(&mut self, session: &mut Session) {
+        if !self.buffer.is_empty() {
+            let buffer = std::mem::take(&mut self.buffer);
+            let batch = self.upload(session, buffer);
+            self.batches.push_back(batch);
+        }
+    }
+
+    fn upload(&mut self, session: &mut Session, data: Buffer) -> Batch {
+        let hold = self.hold.as_mut().expect("nothing is written without a hold");
+        data.seal(session.config.inline_bytes, |pieces| {
+            hold.blocks += 1;
+            let (token, number) = (hold.token, hold.blocks);
+            let block = BlockId { session: session.config.session, token, number };
+            session.turn.stats.blocks_uploaded += 1;
+            session.turn.effects.push(Effect::Upload { file: self.id, block, pieces });
+            block
+        })
+    }
+
+    /// Tells `waiter` when all that has been written so far is committed or lost.
+    pub fn settle(&mut self, session: &mut Session, waiter: Waiter) {
+        self.seal(session);
+        self.batches.back_mut().expect("the caller saw something unflushed").waiters.push(waiter);
+    }
+
+    pub fn uploaded(&mut self, session: &mut Session, block: BlockId, result: Result<(), Error>) {
+        let Some(at) = self.batches.iter().position(|it| it.uploading.contains(&block)) else {
+            return;
+        };
+        match result {
+            Ok(()) => self.batches[at].uploading.retain(|other| *other != block),
+            Err(error) => self.drop_batches(session, at, error),
+        }
+    }
+
+    /// Sends as many of the first batches as are ready and fit in one flush.
+    pub fn commit(&mut self, session: &mut Session, release: Option<Release>) {
+        let (mut extents, mut inline, mut batches) = (Vec::new(), 0, 0usize);
+        for batch in self.batches.iter().take_while(|batch| batch.uploading.is_empty()) {
+            inline += batch.inline_bytes();
+            if inline > FLUSH_INLINE_MAX || extents.len() + batch.extents.len() > FLUSH_EXTENTS_MAX
+            {
+                break;
+            }
+            extents.extend_from_slice(&batch.extents);
+            batches += 1;
+        }
+        let Some(last) = batches.checked_sub(1).map(|last| &self.batches[last]) else { return };
+        let hold = self.hold.as_ref().expect("nothing is written without a hold");
+        let (id, token, append, mtime) = (self.id, hold.token, last.append, last.mtime);
+        let then = release.filter(|_| batches == self.batches.len());
+        let size_at_least = last.size_at_least;
+        let keeps_inode = self.is_dirty() && then.is_none() && session.cache.has_inode(id);
+        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, then });
+        if keeps_inode {
+            self.begin(Change::Flush { batches, then });
+            session.ask_keeping_inode(op, id);
+        } else {
+            self.send(session, Change::Flush { batches, then }, op);
+        }
+    }
+
+    pub fn flushed(
+        &mut self,
+        session: &mut Session,
+        batches: usize,
+        then: Option<Release>,
+        answer: Answered,
+    ) {
+        let granted = self.grant().map_or(0, |grant| grant.size);
+        match answer.map(|answer| answer.outcome) {
+            Ok(Outcome::Flushed { offset: landed, .. }) => {
+                for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
+                    let base = if batch.append { landed } else { 0 };
+                    batch.waiters.into_iter().for_each(|it| self.tell(session, it, Ok(base)));
+                }
+                then.into_iter().for_each(|release| self.released(release));
+            }
+            // Other writers have made the file longer than we knew.
+            Err(Error::Refused(Refusal::PastGrant)) if granted < FILE_SIZE_MAX => {
+                let end = self.batches.iter().map(Batch::end).fold(granted, u64::max);
+                self.acquire(session, Some(end));
+            }
+            Ok(_) => self.drop_batches(session, 0, Error::BadAnswer),
+            Err(error) => self.drop_batches(session, 0, error),
+        }
+    }
+
+    /// Gives up a batch and all that follows it, so that what is committed has no gap.
+    pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
+        if self.is_dirty() {
+            self.loss = Some(error.clone());
+            self.fail_waiting_writes(session, &error);
+        }
+        self.buffer = Buffer::default();
+        for waiter in self.batches.split_off(from).into_iter().flat_map(|batch| batch.waiters) {
+            match self.batches.back_mut() {
+                Some(earlier) => earlier.waiters.push(waiter),
+                None => self.tell(session, waiter, Err(error.clone())),
+            }
+        }
+    }
+
+    fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
+        match waiter {
+            Waiter::Write { ticket, offset } => {
+                session.turn.done(ticket, landed.map(|base| Answer::at(base + offset)));
+            }
+            Waiter::Settle(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
+            Waiter::Prod { link, nonce } => {
+                session.turn.send(link, ToShard::Prodded { id: self.id, nonce });
+            }
+        }
+    }
+}

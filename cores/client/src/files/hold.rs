@@ -1,0 +1,240 @@
+//! Taking, keeping and giving up a file's hold.
+
+use baton_protocol::{
+    Error as Refusal, FILE_SIZE_MAX, Grant, Op, Outcome, Release, Tick, Token, WINDOW,
+};
+
+use super::Answered;
+use super::file::{Change, File, Job};
+use super::locks::Locks;
+use crate::requests::Purpose;
+use crate::session::Session;
+use crate::{Error, Stale};
+
+/// Asking for a larger grant drains the pipeline of writes, so ask for plenty.
+const GRANT_HEADROOM: u64 = 64 * WINDOW;
+/// A writer that has paused for this many read leases lets readers cache the file again.
+const IDLE_LEASES: u32 = 2;
+
+pub(super) struct Hold {
+    pub token: Token,
+    pub grant: Option<Grant>,
+    /// When we last asked something that renewed it.
+    pub renewed: Tick,
+    pub last_write: Tick,
+    /// Another writer wants the buffer, or we have stopped using it.
+    recalled: bool,
+    /// Not before this do we ask for a buffer that was refused or recalled.
+    pub ask_buffer_at: Tick,
+    pub blocks: u64,
+}
+
+/// Makes sure that an open file outlives its last name.
+pub(super) struct Watch {
+    /// When a capability last covered the file.
+    covered: Tick,
+    /// Since then, we have asked for another.
+    asked: bool,
+    /// The upper cache has been told that the lease has lapsed.
+    lapsed: bool,
+    /// A hold was refused, so there is no use in asking again.
+    hopeless: bool,
+    /// A `Keep` or `GetAttr` is in flight.
+    pub refreshing: bool,
+    /// A change has been in flight since that was sent, so its answer may be out of date.
+    pub overtaken: bool,
+    /// The write at the head of the queue has tried to get the `Cap::Inode` back.
+    pub regained: bool,
+}
+
+impl Watch {
+    pub fn new(now: Tick) -> Watch {
+        Watch {
+            covered: now,
+            asked: false,
+            lapsed: false,
+            hopeless: false,
+            refreshing: false,
+            overtaken: false,
+            regained: false,
+        }
+    }
+}
+
+impl File {
+    pub fn grant(&self) -> Option<Grant> {
+        self.hold.as_ref()?.grant
+    }
+
+    pub fn is_recalled(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.recalled)
+    }
+
+    pub fn acquire(&mut self, session: &mut Session, write_to: Option<u64>) {
+        let plenty = |end: u64| end.saturating_mul(2).saturating_add(GRANT_HEADROOM);
+        let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
+        let token = self.hold.as_ref().map(|hold| hold.token);
+        let change = Change::Acquire { to_write: write_to.is_some() };
+        self.send(session, change, Op::Acquire { id: self.id, token, write_to });
+    }
+
+    pub fn created(&mut self, session: &mut Session, token: Token, at: Tick, grant: Option<Grant>) {
+        // A hold that another caller has taken since the create has replaced this one.
+        let replaced = self.hold.is_some() || matches!(self.change, Some(Change::Acquire { .. }));
+        if grant.is_some() && !replaced {
+            self.held(session, token, at, grant);
+        }
+    }
+
+    pub fn held(&mut self, session: &mut Session, token: Token, asked: Tick, grant: Option<Grant>) {
+        let (now, leases) = (session.turn.now, session.config.leases);
+        self.hold = Some(Hold {
+            token,
+            grant,
+            renewed: asked,
+            last_write: now,
+            recalled: false,
+            ask_buffer_at: now + leases.read,
+            blocks: self.hold.as_ref().map_or(0, |hold| hold.blocks),
+        });
+        session.turn.wake_by(asked + leases.write / 4);
+    }
+
+    pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
+        match self.jobs.front() {
+            _ if !self.batches.is_empty() => self.drop_batches(session, 0, error),
+            Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
+            Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
+            _ => self.watch.hopeless = true,
+        }
+    }
+
+    pub fn recall(&mut self, session: &mut Session) {
+        let buffers = self.grant().is_some_and(|grant| grant.buffer);
+        if let Some(hold) = self.hold.as_mut().filter(|_| buffers) {
+            hold.recalled = true;
+            hold.ask_buffer_at = session.turn.now + session.config.leases.read;
+        }
+    }
+
+    /// What to give up as soon as everything is flushed.
+    pub fn wanted_release(&self) -> Option<Release> {
+        let hold = self.hold.as_ref()?;
+        if self.jobs.is_empty() && self.handles == 0 {
+            Some(Release::Hold)
+        } else if self.jobs.is_empty() && self.writers.is_empty() && hold.grant.is_some() {
+            Some(Release::Write)
+        } else {
+            hold.recalled.then_some(Release::Buffer)
+        }
+    }
+
+    pub fn release(&mut self, session: &mut Session, release: Release) {
+        let token = self.hold.as_ref().expect("only a hold is released").token;
+        self.send(session, Change::Release(release), Op::Release { id: self.id, token, release });
+    }
+
+    pub fn released(&mut self, release: Release) {
+        let Some(hold) = &mut self.hold else { return };
+        hold.recalled = false;
+        match release {
+            Release::Buffer => hold.grant.iter_mut().for_each(|grant| grant.buffer = false),
+            Release::Write => hold.grant = None,
+            Release::Hold => (self.hold, self.locks) = (None, Locks::default()),
+        }
+    }
+
+    /// The shard has ended the hold. A mere pin is simply taken again.
+    pub fn expire(&mut self, session: &mut Session) {
+        let could_write = self.grant().is_some() && !self.writers.is_empty();
+        if could_write || self.has_unflushed() || !self.locks.is_empty() {
+            self.drop_batches(session, 0, Error::Lost);
+            self.fail_waiting_writes(session, &Error::Lost);
+            self.loss = Some(Error::Lost);
+        }
+        self.released(Release::Hold);
+    }
+
+    /// Renews the hold, if there is one, and asks for the inode.
+    pub fn refresh(&mut self, session: &mut Session) {
+        if std::mem::replace(&mut self.watch.refreshing, true) {
+            return;
+        }
+        self.watch.overtaken = self.change.is_some();
+        let op = match &mut self.hold {
+            Some(hold) => {
+                hold.renewed = session.turn.now;
+                Op::Keep { id: self.id, token: hold.token }
+            }
+            None => Op::GetAttr { id: self.id, whole: false },
+        };
+        session.ask(op, Purpose::FileRefresh(self.id));
+    }
+
+    pub fn refreshed(&mut self, session: &mut Session, token: Option<Token>, answer: Answered) {
+        self.watch.refreshing = false;
+        let Some(hold) = self.hold.as_mut().filter(|hold| Some(hold.token) == token) else {
+            return;
+        };
+        match answer.map(|answer| answer.outcome) {
+            // A change in flight may have been made before the expiry. Its own answer will tell.
+            Err(Error::Refused(Refusal::Expired | Refusal::Stale)) if self.change.is_none() => {
+                self.expire(session);
+            }
+            Ok(Outcome::Held { grant, .. }) if !self.watch.overtaken => hold.grant = grant,
+            _ => {}
+        }
+    }
+
+    pub fn poll(&mut self, session: &mut Session) {
+        let leases = session.config.leases;
+        if self.buffer.since.is_some_and(|since| session.turn.reached(flush_time(session, since))) {
+            self.seal(session);
+        }
+        if let Some(hold) = &mut self.hold {
+            let buffers = hold.grant.is_some_and(|grant| grant.buffer);
+            if buffers && session.turn.reached(hold.last_write + leases.read * IDLE_LEASES) {
+                hold.recalled = true;
+            }
+            if session.turn.reached(hold.renewed + leases.write / 4) {
+                self.refresh(session);
+            }
+        }
+        if self.handles > 0 {
+            self.watch_over(session);
+        }
+        session.turn.wake_by(session.turn.now + leases.read / 4);
+    }
+
+    fn watch_over(&mut self, session: &mut Session) {
+        let Session { turn, links, cache, config, .. } = session;
+        let usable = cache.inode(turn, links, self.id).map(|(it, until)| (it.attr.nlink, until));
+        let lapsed = usable.is_none() && cache.has_inode(self.id);
+        if lapsed && !self.watch.lapsed && config.has_upper_cache {
+            // Mapped pages have no timeout of their own.
+            cache.stale.push(Stale::Inode(self.id));
+        }
+        self.watch.lapsed = lapsed;
+        if let Some((nlink, until)) = usable {
+            turn.wake_by(until);
+            if nlink > 0 {
+                (self.watch.covered, self.watch.asked) = (turn.now, false);
+                return;
+            }
+        }
+        if self.hold.is_some() || self.watch.hopeless || self.change.is_some() {
+            return;
+        }
+        // A new capability is cheaper than a hold, which is logged, so try for one first.
+        if !std::mem::replace(&mut self.watch.asked, true) {
+            self.refresh(session);
+        } else if turn.reached(self.watch.covered + config.leases.read / 2) {
+            self.acquire(session, None);
+        }
+    }
+}
+
+/// When a buffer that was first written at `since` is flushed, even if nobody asks.
+pub(super) fn flush_time(session: &Session, since: Tick) -> Tick {
+    since + session.config.leases.read / 2
+}

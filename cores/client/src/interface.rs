@@ -1,0 +1,149 @@
+//! The words between a [`Core`](crate::Core) and its driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::message::ToShard;
+use baton_protocol::{BlockId, Entry, Id, Inode, Leases, Name, SessionId, ShardId, Tick};
+use bytes::Bytes;
+
+use crate::{Answer, Error};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub session: SessionId,
+    pub leases: Leases,
+    /// Names and inodes in the cache. Inline data counts as one for every 256 bytes.
+    pub cached_facts: usize,
+    /// Writes wait while this much is buffered.
+    pub dirty_bytes: usize,
+    /// Up to this much of one window travels in the flush instead of a block.
+    pub inline_bytes: usize,
+    /// No write returns before it is committed.
+    pub write_through: bool,
+    /// Somebody keeps our answers, and must be told [`Effect::Forget`].
+    pub has_upper_cache: bool,
+}
+
+/// One connection. A successor to a shard is always reached by another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId {
+    pub shard: ShardId,
+    pub number: u32,
+}
+
+/// Chosen by the driver to pair a call with its [`Effect::Done`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// One opening of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(pub(crate) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// May read too.
+    Write,
+}
+
+/// Size and mtime include this client's buffered writes.
+pub type Attr = Arc<Inode>;
+
+/// An answer, and how long the caller may keep it unless it is told to forget it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leased<T> {
+    pub value: T,
+    pub valid_for: Duration,
+}
+
+impl<T> Leased<T> {
+    pub fn uncached(value: T) -> Leased<T> {
+        Leased { value, valid_for: Duration::ZERO }
+    }
+}
+
+/// Part of a directory, in order of [`Name::hashed`], which is each name's cookie.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirPage {
+    pub names: Vec<(Name, Entry)>,
+    pub more: bool,
+}
+
+/// An answer that must no longer be used.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stale {
+    Name(Id, Name),
+    /// Attributes and data.
+    Inode(Id),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Connect, then pass each message to `receive`. Report failure, or the end, to `unlinked`.
+    Dial(LinkId),
+    Send(LinkId, ToShard),
+    Close(LinkId),
+    Done(Ticket, Result<Answer, Error>),
+    /// Store the concatenated pieces as one block, and tell `uploaded`.
+    Upload {
+        file: Id,
+        block: BlockId,
+        pieces: Vec<Bytes>,
+    },
+    /// Make the upper cache drop these, and tell `forgotten`.
+    Forget {
+        number: u64,
+        stale: Vec<Stale>,
+    },
+    /// A lock that was refused may be free.
+    Unlocked(Id),
+}
+
+/// Since the client began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub requests: u64,
+    pub resends: u64,
+    pub redirects: u64,
+    pub renewals: u64,
+    pub revocations: u64,
+    /// Sent and received.
+    pub messages: u64,
+    pub cache_hits: u64,
+    pub blocks_fetched: u64,
+    pub blocks_uploaded: u64,
+}
+
+pub(crate) const NEVER: Tick = Tick(u64::MAX);
+
+/// The time of the current step, and all that steps have to say to the driver.
+pub(crate) struct Turn {
+    pub now: Tick,
+    pub wake: Tick,
+    pub effects: Vec<Effect>,
+    pub stats: Stats,
+}
+
+impl Turn {
+    pub fn send(&mut self, link: LinkId, message: ToShard) {
+        self.stats.messages += 1;
+        self.effects.push(Effect::Send(link, message));
+    }
+
+    pub fn done(&mut self, ticket: Ticket, result: Result<Answer, Error>) {
+        self.effects.push(Effect::Done(ticket, result));
+    }
+
+    pub fn wake_by(&mut self, time: Tick) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Whether `time` has come. If not, we will be woken when it does.
+    pub fn reached(&mut self, time: Tick) -> bool {
+        if self.now < time {
+            self.wake_by(time);
+        }
+        self.now >= time
+    }
+}

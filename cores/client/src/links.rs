@@ -1,0 +1,184 @@
+//! Links to shards, and the read lease on each.
+//!
+//! A link is dialled when first wanted, and its lease is renewed only while it is in use, so an
+//! idle client sends nothing and costs a writer nothing. A quiet link is never given up, as that
+//! would cost the cache: the driver ends it when the shard is taken over or the path is dead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::message::ToShard;
+use baton_protocol::{ShardId, Tick, shorten_for_drift};
+
+use crate::interface::Turn;
+use crate::{Config, Effect, LinkId};
+
+/// A link stays in use for this many read leases after it last answered anything.
+const IN_USE_LEASES: u32 = 3;
+const REDIAL_FIRST: Duration = Duration::from_millis(10);
+const REDIAL_MAX: Duration = Duration::from_millis(400);
+/// Only for a dial that neither fails nor is greeted.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(crate) struct Links {
+    peers: BTreeMap<ShardId, Peer>,
+    read_lease: Duration,
+    dials: u32,
+    /// Differs between clients, so that they do not all dial a successor in the same instant.
+    jitter_percent: u32,
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Option<Link>,
+    /// A link that has not been greeted yet, and when to give up on it.
+    dial: Option<(LinkId, Tick)>,
+    dial_at: Tick,
+    /// Since the shard last gave a lease.
+    dials: u32,
+    in_use_until: Tick,
+}
+
+struct Link {
+    id: LinkId,
+    lease_until: Tick,
+    /// The earliest time for another renewal.
+    renew_at: Tick,
+}
+
+/// What a message says about the link that carried it.
+pub(crate) enum Heard {
+    Current,
+    Greeting,
+    Closed,
+}
+
+impl Links {
+    pub fn new(config: &Config) -> Links {
+        Links {
+            peers: BTreeMap::new(),
+            read_lease: config.leases.read,
+            dials: 0,
+            jitter_percent: (config.session.0 % 50) as u32,
+        }
+    }
+
+    pub fn current(&self, shard: ShardId) -> Option<LinkId> {
+        Some(self.peers.get(&shard)?.link.as_ref()?.id)
+    }
+
+    pub fn lease_until(&self, link: LinkId) -> Tick {
+        let current = self.peers.get(&link.shard).and_then(|peer| peer.link.as_ref());
+        current.filter(|current| current.id == link).map_or(Tick(0), |link| link.lease_until)
+    }
+
+    /// Keeps the shard linked and its lease renewed for a while.
+    pub fn use_shard(&mut self, turn: &mut Turn, shard: ShardId) {
+        let peer = self.peers.entry(shard).or_default();
+        let was_idle = peer.in_use_until <= turn.now;
+        peer.in_use_until = turn.now + self.read_lease * IN_USE_LEASES;
+        if peer.link.is_none() {
+            self.dial(turn, shard);
+        } else if was_idle {
+            // If this use is a request, its reply will have renewed the lease by then.
+            turn.wake_by(turn.now + self.read_lease / 8);
+        }
+    }
+
+    pub fn heard(&mut self, turn: &mut Turn, id: LinkId) -> Heard {
+        let Some(peer) = self.peers.get_mut(&id.shard) else { return Heard::Closed };
+        if peer.link.as_ref().is_some_and(|link| link.id == id) {
+            return Heard::Current;
+        }
+        if peer.dial.take_if(|(dial, _)| *dial == id).is_none() {
+            return Heard::Closed;
+        }
+        peer.link = Some(Link { id, lease_until: Tick(0), renew_at: turn.now });
+        turn.wake_by(turn.now + self.read_lease / 8);
+        Heard::Greeting
+    }
+
+    /// A lease counts from when we asked, since the answer may have been long on its way.
+    pub fn extend_lease(&mut self, id: LinkId, asked: Tick, lease: Duration) {
+        if let Some(peer) = self.peers.get_mut(&id.shard)
+            && let Some(link) = peer.link.as_mut().filter(|link| link.id == id)
+            && !lease.is_zero()
+        {
+            link.lease_until = link.lease_until.max(asked + shorten_for_drift(lease));
+            peer.dials = 0;
+        }
+    }
+
+    /// Returns whether it was the shard's current link.
+    pub fn broke(&mut self, turn: &mut Turn, id: LinkId) -> bool {
+        let Some(peer) = self.peers.get_mut(&id.shard) else { return false };
+        let was_current = peer.link.take_if(|link| link.id == id).is_some();
+        if was_current || peer.dial.take_if(|(dial, _)| *dial == id).is_some() {
+            turn.effects.push(Effect::Close(id));
+            turn.wake_by(peer.dial_at.max(turn.now));
+        }
+        was_current
+    }
+
+    /// Sends a renewal, unless one has just been sent.
+    pub fn renew(&mut self, turn: &mut Turn, shard: ShardId) {
+        let Some(link) = self.peers.get_mut(&shard).and_then(|peer| peer.link.as_mut()) else {
+            return;
+        };
+        if turn.reached(link.renew_at) {
+            link.renew_at = turn.now + self.read_lease / 4;
+            turn.wake_by(link.renew_at);
+            turn.stats.renewals += 1;
+            // The answer echoes the nonce, and so tells us when we asked.
+            turn.send(link.id, ToShard::Renew { nonce: turn.now.0 });
+        }
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
+        let shards: Vec<ShardId> = self.peers.keys().copied().collect();
+        for shard in shards {
+            let peer = self.peers.get_mut(&shard).expect("peers are never removed");
+            if let Some((dial, _)) = peer.dial.take_if(|(_, deadline)| turn.reached(*deadline)) {
+                turn.effects.push(Effect::Close(dial));
+            }
+            if peer.in_use_until <= turn.now {
+                continue;
+            }
+            let Some(link) = &peer.link else {
+                self.dial(turn, shard);
+                continue;
+            };
+            let left = link.lease_until - turn.now;
+            // Links that are nearly due go along, so that they come to share one wake-up.
+            if left < self.read_lease * 5 / 8 {
+                self.renew(turn, shard);
+            } else {
+                turn.wake_by(turn.now + (left - self.read_lease / 2));
+            }
+        }
+    }
+
+    fn dial(&mut self, turn: &mut Turn, shard: ShardId) {
+        let peer = self.peers.entry(shard).or_default();
+        if peer.dial.is_none() && turn.reached(peer.dial_at) {
+            self.dials += 1;
+            let id = LinkId { shard, number: self.dials };
+            let pause = (REDIAL_FIRST * (1 << peer.dials.min(8))).min(REDIAL_MAX);
+            peer.dial_at = turn.now + (pause - pause * self.jitter_percent / 100);
+            peer.dial = Some((id, turn.now + DIAL_TIMEOUT));
+            peer.dials += 1;
+            turn.wake_by(turn.now + DIAL_TIMEOUT);
+            turn.effects.push(Effect::Dial(id));
+        }
+    }
+
+    pub fn say_goodbye(&mut self, turn: &mut Turn) {
+        for peer in std::mem::take(&mut self.peers).into_values() {
+            if let Some(link) = peer.link {
+                turn.send(link.id, ToShard::Goodbye);
+                turn.effects.push(Effect::Close(link.id));
+            }
+            turn.effects.extend(peer.dial.map(|(dial, _)| Effect::Close(dial)));
+        }
+    }
+}

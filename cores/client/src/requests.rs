@@ -1,0 +1,239 @@
+//! What has been asked and not yet answered. Nothing is ever given up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, IN_FLIGHT_MAX, Request, ToShard};
+use baton_protocol::{Id, Op, Seq, ShardId, Tick};
+
+use crate::interface::Turn;
+use crate::links::Links;
+use crate::route::SubtreeMap;
+use crate::{Handle, LinkId, Stale, Ticket};
+
+/// Room on a link that only flushes and their kin may use. Other clients' reads wait for our
+/// flushes, so our own waiting reads must never keep those from being sent.
+const RESERVED: usize = 32;
+const PROMPT_REDIRECTS: u32 = 3;
+const REDIRECT_PAUSE: Duration = Duration::from_millis(2);
+
+/// Who is waiting for the answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Purpose {
+    Call(Ticket),
+    CreateOpen(Ticket, Handle),
+    /// The one change that a file has in flight.
+    FileChange(Id),
+    FileRefresh(Id),
+}
+
+pub(crate) struct Pending {
+    pub op: Op,
+    pub handled: Vec<Cap>,
+    pub purpose: Purpose,
+    /// What the upper cache still has of `handled`.
+    pub told: Vec<Stale>,
+    pub first_sent: Option<Tick>,
+    /// Whether the grants in its reply may be taken.
+    pub trusted: bool,
+    /// The link that it went by, if there has been just one.
+    only_link: Option<LinkId>,
+    /// `None` while it rests after a redirect.
+    lane: Option<ShardId>,
+    due: Tick,
+    timeouts: u32,
+    redirects: u32,
+}
+
+impl Pending {
+    pub fn went_only_by(&self, link: LinkId) -> bool {
+        self.only_link == Some(link)
+    }
+
+    fn is_ordinary(&self) -> bool {
+        !matches!(self.op, Op::Flush(_) | Op::Release { .. } | Op::Keep { .. })
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    sent: BTreeSet<Seq>,
+    /// (whether it is ordinary, request), so that the urgent go first.
+    queued: BTreeSet<(bool, Seq)>,
+}
+
+pub(crate) struct Requests {
+    pub map: SubtreeMap,
+    pending: BTreeMap<Seq, Pending>,
+    lanes: BTreeMap<ShardId, Lane>,
+    /// How many unanswered changes see to each capability.
+    handled: BTreeMap<Cap, u32>,
+    last: Seq,
+    read_lease: Duration,
+}
+
+impl Requests {
+    pub fn new(read_lease: Duration) -> Requests {
+        Requests {
+            map: SubtreeMap::default(),
+            pending: BTreeMap::new(),
+            lanes: BTreeMap::new(),
+            handled: BTreeMap::new(),
+            last: Seq(0),
+            read_lease,
+        }
+    }
+
+    pub fn add(&mut self, op: Op, handled: Vec<Cap>, told: Vec<Stale>, purpose: Purpose) -> Seq {
+        self.last.0 += 1;
+        handled.iter().for_each(|cap| *self.handled.entry(*cap).or_default() += 1);
+        let pending = Pending {
+            op,
+            handled,
+            purpose,
+            told,
+            first_sent: None,
+            trusted: true,
+            only_link: None,
+            lane: None,
+            due: Tick(0),
+            timeouts: 0,
+            redirects: 0,
+        };
+        self.pending.insert(self.last, pending);
+        self.last
+    }
+
+    pub fn handled(&self) -> &BTreeMap<Cap, u32> {
+        &self.handled
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.pending.values().any(|pending| pending.op.is_change())
+    }
+
+    /// Takes no grant from the reply to what has been sent, except by way of `trusted`.
+    pub fn distrust_sent(&mut self, trusted: Option<LinkId>) {
+        for pending in self.pending.values_mut().filter(|pending| pending.first_sent.is_some()) {
+            pending.trusted &= trusted.is_some_and(|link| pending.went_only_by(link));
+        }
+    }
+
+    /// Sends it to its probable owner, as soon as there is a link with room.
+    pub fn dispatch(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
+        let left = self.leave_lane(seq);
+        let Some(pending) = self.pending.get_mut(&seq) else { return };
+        let shard = self.map.owner(pending.op.target());
+        pending.lane = Some(shard);
+        pending.due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
+        turn.wake_by(pending.due);
+        self.lanes.entry(shard).or_default().queued.insert((pending.is_ordinary(), seq));
+        links.use_shard(turn, shard);
+        self.pump(turn, links, shard);
+        if let Some(left) = left.filter(|left| *left != shard) {
+            self.pump(turn, links, left);
+        }
+    }
+
+    fn leave_lane(&mut self, seq: Seq) -> Option<ShardId> {
+        let pending = self.pending.get_mut(&seq)?;
+        let shard = pending.lane.take()?;
+        let lane = self.lanes.get_mut(&shard)?;
+        if !lane.sent.remove(&seq) {
+            lane.queued.remove(&(pending.is_ordinary(), seq));
+        }
+        Some(shard)
+    }
+
+    fn pump(&mut self, turn: &mut Turn, links: &Links, shard: ShardId) {
+        let (Some(link), Some(lane)) = (links.current(shard), self.lanes.get_mut(&shard)) else {
+            return;
+        };
+        while let Some(&(ordinary, seq)) = lane.queued.first()
+            && lane.sent.len() + if ordinary { RESERVED } else { 0 } < IN_FLIGHT_MAX
+        {
+            lane.queued.pop_first();
+            lane.sent.insert(seq);
+            let answered_below = *self.pending.keys().next().expect("this one is pending");
+            let pending = self.pending.get_mut(&seq).expect("lanes hold only what is pending");
+            if pending.first_sent.is_none() {
+                turn.stats.requests += 1;
+                pending.only_link = Some(link);
+            } else {
+                turn.stats.resends += 1;
+                pending.only_link.take_if(|only| *only != link);
+            }
+            let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
+            let (handled, op) = (pending.handled.clone(), pending.op.clone());
+            turn.send(link, ToShard::Request(Request { seq, answered_below, age, handled, op }));
+        }
+    }
+
+    /// The shard has a new link, so whatever went by the old one goes again.
+    pub fn relinked(&mut self, turn: &mut Turn, links: &Links, shard: ShardId) {
+        let lane = self.lanes.entry(shard).or_default();
+        for seq in std::mem::take(&mut lane.sent) {
+            lane.queued.insert((self.pending[&seq].is_ordinary(), seq));
+        }
+        self.pump(turn, links, shard);
+    }
+
+    pub fn answered(&mut self, turn: &mut Turn, links: &Links, seq: Seq) -> Option<Pending> {
+        self.pending.get(&seq)?.first_sent?;
+        let left = self.leave_lane(seq);
+        let pending = self.pending.remove(&seq)?;
+        for cap in &pending.handled {
+            match self.handled.get_mut(cap) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(self.handled.remove(cap)),
+            }
+        }
+        if let Some(shard) = left {
+            self.pump(turn, links, shard);
+        }
+        Some(pending)
+    }
+
+    pub fn redirected(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        (by, seq): (LinkId, Seq),
+        (subtree, owner): (Id, ShardId),
+    ) {
+        let pending = self.pending.get_mut(&seq);
+        let Some(pending) = pending.filter(|pending| pending.lane == Some(by.shard)) else {
+            return;
+        };
+        turn.stats.redirects += 1;
+        self.map.redirected(pending.op.target(), subtree, owner);
+        pending.redirects += 1;
+        if pending.redirects <= PROMPT_REDIRECTS {
+            return self.dispatch(turn, links, seq);
+        }
+        // The shards disagree about the owner. Asking faster will not make them agree sooner.
+        let pause = REDIRECT_PAUSE * (1 << (pending.redirects - PROMPT_REDIRECTS).min(10));
+        pending.due = turn.now + pause.min(self.read_lease / 4);
+        turn.wake_by(pending.due);
+        self.leave_lane(seq);
+        self.pump(turn, links, by.shard);
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, links: &mut Links) {
+        let mut due = Vec::new();
+        for (seq, pending) in &mut self.pending {
+            if turn.reached(pending.due) {
+                pending.timeouts += u32::from(pending.lane.is_some());
+                due.push((*seq, pending.lane));
+            }
+        }
+        for (seq, waited_at) in due {
+            self.dispatch(turn, links, seq);
+            // A request may rightly take long. A renewal's answer tells the driver that the shard
+            // is alive, and saves it looking for a successor.
+            if let Some(shard) = waited_at {
+                links.renew(turn, shard);
+            }
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! The core itself: calls and messages come in here, and go to the part that they concern.
+
+use std::ops::Range;
+
+use baton_protocol::message::{Cap, Reply, ToClient};
+use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Tick};
+
+use crate::answer::Learned;
+use crate::cache::{Cache, Source};
+use crate::files::Files;
+use crate::interface::{NEVER, Turn};
+use crate::links::{Heard, Links};
+use crate::requests::{Pending, Purpose, Requests};
+use crate::upper::Upper;
+use crate::{
+    Answer, Attr, Config, DirPage, Effect, Error, Handle, Leased, LinkId, Stale, Stats, Ticket,
+    View,
+};
+
+/// One life of one client.
+pub struct Core {
+    pub(crate) session: Session,
+    pub(crate) files: Files,
+}
+
+/// All of a client but its files, which are built on this.
+pub(crate) struct Session {
+    pub config: Config,
+    pub turn: Turn,
+    pub links: Links,
+    pub cache: Cache,
+    requests: Requests,
+    upper: Upper,
+}
+
+impl Core {
+    pub fn new(config: Config) -> Core {
+        let session = Session {
+            turn: Turn { now: Tick(0), wake: NEVER, effects: Vec::new(), stats: Stats::default() },
+            links: Links::new(&config),
+            cache: Cache::new(&config),
+            requests: Requests::new(config.leases.read),
+            upper: Upper::default(),
+            config,
+        };
+        Core { session, files: Files::default() }
+    }
+
+    /// Sets the time of the calls that follow. Read the clock after their input has arrived.
+    pub fn at(&mut self, now: Tick) -> &mut Core {
+        self.session.turn.now = now;
+        self
+    }
+
+    /// What the driver must now do, in order.
+    pub fn effects(&mut self) -> Vec<Effect> {
+        self.session.cache.shrink();
+        self.session.pass_on_stale();
+        std::mem::take(&mut self.session.turn.effects)
+    }
+
+    /// When to [`poll`](Core::poll) next. `None` while the client is idle.
+    pub fn wake(&self) -> Option<Tick> {
+        Some(self.session.turn.wake).filter(|wake| *wake != NEVER)
+    }
+
+    pub fn poll(&mut self) {
+        let session = &mut self.session;
+        session.turn.wake = NEVER;
+        self.files.poll(session);
+        session.requests.poll(&mut session.turn, &mut session.links);
+        session.links.poll(&mut session.turn);
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.session.turn.stats
+    }
+
+    pub fn cached_name(&mut self, dir: Id, name: &Name) -> Option<Leased<Option<Entry>>> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.name(turn, links, dir, name).inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    pub fn cached_attr(&mut self, id: Id) -> Option<Leased<Attr>> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        let (cached, until) = cache.inode(turn, links, id)?;
+        let valid_for = until.min(cached.times_until) - turn.now;
+        (!valid_for.is_zero()).then(|| {
+            turn.stats.cache_hits += 1;
+            Leased { value: self.files.with_buffered_writes(id, &cached.attr), valid_for }
+        })
+    }
+
+    pub fn cached_page(&mut self, dir: Id, after: NameHash) -> Option<DirPage> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.page(turn, links, dir, after).inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    pub fn cached_view(&mut self, id: Id, range: Range<u64>) -> Option<View> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        let (cached, _) = cache.inode(turn, links, id)?;
+        self.files.view(id, cached, range).inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    /// Whether asking for the whole directory would only fetch what we have.
+    pub fn has_listing(&self, dir: Id) -> bool {
+        self.session.cache.has_listing(dir)
+    }
+
+    /// Asks a shard. Requests that name a hold are the core's own business.
+    pub fn call(&mut self, ticket: Ticket, op: Op) {
+        match op {
+            Op::SetAttr { id, change } if !id.is_directory() => {
+                self.files.set_attr(&mut self.session, ticket, id, change);
+            }
+            op => self.session.ask(op, Purpose::Call(ticket)),
+        }
+    }
+
+    /// Asks for a `Create` with `write`. If that succeeds, the handle has the file open.
+    pub fn create_open(&mut self, ticket: Ticket, op: Op) -> Handle {
+        let handle = self.files.reserve_handle();
+        self.session.ask(op, Purpose::CreateOpen(ticket, handle));
+        handle
+    }
+
+    pub fn receive(&mut self, link: LinkId, message: ToClient) {
+        let Session { turn, links, cache, requests, .. } = &mut self.session;
+        turn.stats.messages += 1;
+        match links.heard(turn, link) {
+            Heard::Closed => return,
+            Heard::Current => {}
+            Heard::Greeting => requests.relinked(turn, links, link.shard),
+        }
+        match message {
+            ToClient::Reply(reply) => self.replied(link, reply),
+            ToClient::Redirect { seq, subtree, shard } => {
+                requests.redirected(turn, links, (link, seq), (subtree, shard));
+            }
+            ToClient::Map(map) => requests.map.greeted(link.shard, map),
+            ToClient::Renewed { nonce, lease } => {
+                links.extend_lease(link, Tick(nonce).min(turn.now), lease);
+            }
+            ToClient::Revoke { number, cap } => {
+                turn.stats.revocations += 1;
+                cache.revoke(cap);
+                self.session.pass_on_stale();
+                self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
+            }
+            ToClient::Prod { id, nonce } => self.files.prodded(&mut self.session, id, link, nonce),
+            ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
+            ToClient::Unlocked { id } => turn.effects.push(Effect::Unlocked(id)),
+            ToClient::Moved { id, region, to } => {
+                requests.map.moved(&region, to);
+                let until = links.lease_until(link);
+                if cache.moved(link, until, id, &region) && turn.now < until {
+                    links.use_shard(turn, to);
+                    links.renew(turn, to);
+                }
+            }
+            ToClient::Adopted { id, region } => {
+                requests.map.moved(&region, link.shard);
+                if !cache.adopted(link, id, &region) {
+                    requests.distrust_sent(None);
+                }
+            }
+        }
+    }
+
+    fn replied(&mut self, link: LinkId, reply: Reply) {
+        let session = &mut self.session;
+        let pending = session.requests.answered(&mut session.turn, &session.links, reply.seq);
+        let Some(pending) = pending else { return };
+        let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();
+        let asked = pending.first_sent.expect("only what was sent is answered");
+        session.links.extend_lease(link, asked, reply.lease);
+        session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
+
+        let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
+        let answer = answer.map_err(Error::Refused);
+        match pending.purpose {
+            Purpose::Call(ticket) => session.turn.done(ticket, answer),
+            Purpose::CreateOpen(ticket, handle) => {
+                if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
+                    self.files.created(session, handle, entry.id, (reply.seq, asked), *grant);
+                }
+                session.turn.done(ticket, answer);
+            }
+            Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
+            Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
+        }
+    }
+
+    /// The link has ended, or could not be made.
+    pub fn unlinked(&mut self, link: LinkId) {
+        if self.session.links.broke(&mut self.session.turn, link) {
+            self.session.cache.unlinked(link);
+        }
+    }
+
+    /// The upper cache has carried out an [`Effect::Forget`].
+    pub fn forgotten(&mut self, number: u64) {
+        self.session.upper.forgotten(&mut self.session.turn, number);
+    }
+
+    /// One more step towards the end of the session. Returns whether it has come: every file is
+    /// flushed and released, no cache has anything, and the shards have been told.
+    pub fn wind_down(&mut self) -> bool {
+        let session = &mut self.session;
+        self.files.close_all(session);
+        if !self.files.is_empty() || session.requests.has_changes() {
+            return false;
+        }
+        session.cache.clear();
+        session.pass_on_stale();
+        if session.upper.is_settled() {
+            session.links.say_goodbye(&mut session.turn);
+        }
+        session.upper.is_settled()
+    }
+}
+
+impl Session {
+    pub fn ask(&mut self, op: Op, purpose: Purpose) {
+        let handled = ended_by(&op);
+        let mut told = Vec::new();
+        for cap in &handled {
+            let stale = self.cache.give_up(*cap);
+            // The kernel drops a directory's times by itself when it changes a name there.
+            told.extend(stale.filter(|_| !matches!(cap, Cap::Times(_))));
+        }
+        if let Op::Rename(rename) = &op
+            && !told.is_empty()
+        {
+            // The kernel carries what is left of one name's time over to the other.
+            let to = Stale::Name(rename.to_dir, rename.to_name.clone());
+            let from = Stale::Name(rename.from_dir, rename.from_name.clone());
+            told.retain(|stale| *stale != to && *stale != from);
+            told.extend([to, from]);
+        }
+        let seq = self.requests.add(op, handled, told, purpose);
+        self.requests.dispatch(&mut self.turn, &mut self.links, seq);
+    }
+
+    /// Sends the flush of a buffering writer, which goes on using its own copy of the inode.
+    pub fn ask_keeping_inode(&mut self, op: Op, id: Id) {
+        let seq = self.requests.add(op, vec![Cap::Inode(id)], Vec::new(), Purpose::FileChange(id));
+        self.requests.dispatch(&mut self.turn, &mut self.links, seq);
+    }
+
+    fn learn(
+        &mut self,
+        link: LinkId,
+        asked: Tick,
+        pending: &Pending,
+        outcome: Option<&Outcome>,
+        facts: &[Learned],
+    ) {
+        if let Op::Flush(flush) = &pending.op {
+            let regranted = pending.trusted
+                && facts.iter().any(
+                    |fact| matches!(fact, Learned::Inode { id, granted: true, .. } if *id == flush.id),
+                );
+            match outcome {
+                Some(Outcome::Flushed { data_version, .. }) if regranted => {
+                    self.cache.apply_flush(flush.id, &flush.extents, *data_version);
+                }
+                _ => self.cache.revoke(Cap::Inode(flush.id)),
+            }
+        }
+        if pending.trusted {
+            let source = Source { link, asked, refused: self.requests.handled() };
+            facts.iter().for_each(|fact| self.cache.learn(self.turn.now, &source, fact));
+        }
+        let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
+        if !pending.handled.is_empty() && (may_span || !pending.went_only_by(link)) {
+            // Another shard may have made the change, and its earlier grant may be on its way.
+            self.requests.distrust_sent(Some(link));
+        }
+        for told in &pending.told {
+            let dropped_above = outcome.is_some() && is_replaced_above(&pending.op, told);
+            if !dropped_above && !self.cache.watch(told) {
+                self.cache.stale.push(told.clone());
+            }
+        }
+    }
+
+    fn pass_on_stale(&mut self) {
+        self.upper.forget(&mut self.turn, std::mem::take(&mut self.cache.stale));
+    }
+}
+
+/// The capabilities that a change ends.
+fn ended_by(op: &Op) -> Vec<Cap> {
+    let naming = |dir: Id, name: &Name| [Cap::Name(dir, name.hashed()), Cap::Times(dir)];
+    let mut caps = Vec::new();
+    match op {
+        Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
+        Op::Link { dir, name, entry } | Op::Unlink { dir, name, entry } => {
+            caps.extend(naming(*dir, name));
+            caps.push(Cap::Inode(entry.id));
+        }
+        Op::Rename(rename) => {
+            caps.extend(naming(rename.from_dir, &rename.from_name));
+            caps.extend(naming(rename.to_dir, &rename.to_name));
+            caps.push(Cap::Inode(rename.entry.id));
+            caps.extend(rename.replaced.map(|replaced| Cap::Inode(replaced.id)));
+            caps.sort_unstable();
+            caps.dedup();
+        }
+        Op::SetAttr { .. } | Op::Flush(_) => caps.push(Cap::Inode(op.target())),
+        _ => {}
+    }
+    caps
+}
+
+/// Whether the caller of a change that succeeds puts its answer in the place of `told`.
+fn is_replaced_above(op: &Op, told: &Stale) -> bool {
+    match (op, told) {
+        (Op::Rename(rename), Stale::Name(dir, name)) => {
+            !rename.exchange && (dir, name) == (&rename.from_dir, &rename.from_name)
+        }
+        (_, Stale::Name(..)) | (Op::SetAttr { .. }, Stale::Inode(_)) => true,
+        (_, Stale::Inode(_)) => false,
+    }
+}

@@ -1,0 +1,41 @@
+//! What operators' tools ask. None of it is cached.
+
+use baton_protocol::{BlockId, Holder, Id, Layout, Op, Outcome, ShardId};
+
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// The shard that owns `id`, and the subtree by which it does.
+    pub async fn locate(&self, id: Id) -> Result<(ShardId, Id)> {
+        match self.driver().ask(Op::Locate { id }).await?.outcome {
+            Outcome::Owner { shard, subtree } => Ok((shard, subtree)),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
+    /// Returns once `to` serves the directory.
+    pub async fn move_dir(&self, dir: Id, to: ShardId) -> Result<()> {
+        self.driver().ask(Op::Move { dir, to }).await.map(drop)
+    }
+
+    pub async fn holders(&self, id: Id) -> Result<Vec<Holder>> {
+        match self.driver().ask(Op::Holders { id }).await?.outcome {
+            Outcome::Holders(holders) => Ok(holders),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
+    /// Those of a file's `blocks` that no extent uses or ever can.
+    pub async fn find_garbage(&self, id: Id, blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+        match self.driver().ask(Op::FindGarbage { id, blocks }).await?.outcome {
+            Outcome::Garbage(blocks) => Ok(blocks),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+
+    /// As much of the committed layout from `offset` on as fits in one reply.
+    pub async fn layout(&self, id: Id, offset: u64) -> Result<Layout> {
+        let answer = self.driver().ask(Op::Layout { id, offset, len: u64::MAX - offset }).await?;
+        answer.layout(id).cloned().ok_or(Error::BadAnswer)
+    }
+}

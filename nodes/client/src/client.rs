@@ -1,0 +1,182 @@
+//! The client, and the calls that read names and attributes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, SessionId};
+use futures::future::try_join_all;
+
+use crate::driver::Driver;
+use crate::{
+    Access, Attr, BlockCache, DirPage, Error, File, Host, Leased, Paths, Result, Space, Stats,
+    UpperCache,
+};
+
+#[derive(Clone)]
+pub struct Options {
+    /// What operators see in `baton clients`.
+    pub name: String,
+    /// The owner of what [`Paths`] creates.
+    pub uid: u32,
+    pub gid: u32,
+    /// How many names and inodes are cached.
+    pub cached_facts: usize,
+    /// Writes wait while this much is buffered.
+    pub dirty_bytes: usize,
+    /// Writes up to this size travel to the shard in the flush, instead of to the store.
+    pub inline_bytes: usize,
+    /// `None` gives the client 64 MiB of its own.
+    pub blocks: Option<BlockCache>,
+    /// No write returns before it is durable.
+    pub write_through: bool,
+    pub upper_cache: Option<Arc<dyn UpperCache>>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            name: "library".into(),
+            uid: 0,
+            gid: 0,
+            cached_facts: 200_000,
+            dirty_bytes: 64 << 20,
+            inline_bytes: 16 << 10,
+            blocks: None,
+            write_through: false,
+            upper_cache: None,
+        }
+    }
+}
+
+/// One session, cheap to clone. When the last clone and its last [`File`] are dropped, the session
+/// ends in the background; call [`Client::shutdown`] to wait for that and to hear of any loss.
+#[derive(Clone)]
+pub struct Client(Arc<Owner>);
+
+/// Background tasks hold the driver itself, so only callers count here.
+struct Owner(Arc<Driver>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        drop(self.0.end());
+    }
+}
+
+impl Client {
+    /// Does no I/O: a link is made when it is first needed.
+    pub fn new(host: Arc<dyn Host>, options: Options) -> Client {
+        Client(Arc::new(Owner(Driver::start(host, options))))
+    }
+
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
+        &self.0.0
+    }
+
+    pub fn paths(&self) -> Paths {
+        Paths::new(self.clone())
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.driver().session
+    }
+
+    pub fn stats(&self) -> Stats {
+        let blocks_fetched = self.driver().blocks_fetched.load(Relaxed);
+        Stats { blocks_fetched, ..self.driver().with(|core| core.stats()) }
+    }
+
+    /// Never asks a server.
+    pub fn cached_name(&self, dir: Id, name: &Name) -> Option<Leased<Option<Entry>>> {
+        self.driver().with(|core| core.cached_name(dir, name))
+    }
+
+    /// Never asks a server.
+    pub fn cached_attr(&self, id: Id) -> Option<Leased<Attr>> {
+        self.driver().with(|core| core.cached_attr(id))
+    }
+
+    pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Leased<Option<Entry>>> {
+        if !dir.is_directory() {
+            return Err(Refusal::NotDirectory.into());
+        }
+        if let Some(cached) = self.cached_name(dir, name) {
+            return Ok(cached);
+        }
+        let whole = !self.driver().with(|core| core.has_listing(dir));
+        let answer = self.driver().ask(Op::Lookup { dir, name: name.clone(), whole }).await?;
+        self.cached_name(dir, name).map_or_else(|| answer.name(dir, name).map(Leased::uncached), Ok)
+    }
+
+    /// Has a symlink's target, extended attributes and a directory's parent too.
+    pub async fn getattr(&self, id: Id) -> Result<Leased<Attr>> {
+        if let Some(cached) = self.cached_attr(id) {
+            return Ok(cached);
+        }
+        // A shard's answer would lack what we have buffered.
+        if self.driver().with(|core| core.is_dirty(id)) {
+            self.driver().settle(id).await?;
+            if let Some(cached) = self.cached_attr(id) {
+                return Ok(cached);
+            }
+        }
+        let whole = id.is_directory() && !self.driver().with(|core| core.has_listing(id));
+        let answer = self.driver().ask(Op::GetAttr { id, whole }).await?;
+        self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)).ok_or(Error::BadAnswer)
+    }
+
+    /// The names that follow the cookie `after`, which is zero at the start. A name that is there
+    /// from the first page to the last is given exactly once.
+    pub async fn readdir(&self, dir: Id, after: NameHash) -> Result<DirPage> {
+        if !dir.is_directory() {
+            return Err(Refusal::NotDirectory.into());
+        }
+        match self.driver().with(|core| core.cached_page(dir, after)) {
+            Some(page) => Ok(page),
+            None => self.driver().ask(Op::ReadDir { dir, after }).await?.page(after),
+        }
+    }
+
+    /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
+    pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
+        let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
+        match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
+            Some(attr) => Ok(attr),
+            None => self.getattr(id).await,
+        }
+    }
+
+    /// Asks nobody, so it cannot fail. The file stays readable if it is unlinked from now on.
+    pub fn open(&self, id: Id, access: Access) -> File {
+        File::new(self.clone(), id, self.driver().with(|core| core.open(id, access)))
+    }
+
+    /// `fsync` without a handle.
+    pub async fn sync_file(&self, id: Id) -> Result<()> {
+        self.driver().settle(id).await?;
+        self.driver().with(|core| core.report_loss_of(id))
+    }
+
+    /// `syncfs`. Fails if any write has been lost since the last time.
+    pub async fn sync_all(&self) -> Result<()> {
+        let dirty = self.driver().with(|core| core.dirty_files());
+        try_join_all(dirty.into_iter().map(|id| self.driver().settle(id))).await?;
+        self.driver().with(|core| core.report_any_loss())
+    }
+
+    pub async fn statfs(&self) -> Result<Space> {
+        self.driver().host.space().await.map_err(|error| Error::Store(error.to_string()))
+    }
+
+    /// Flushes and releases everything, and tells the shards that nobody need wait for this
+    /// client again. It waits for as long as the cluster is down.
+    pub async fn shutdown(&self) -> Result<()> {
+        let synced = self.sync_all().await;
+        self.driver().end().await;
+        synced.and(self.driver().with(|core| core.report_any_loss()))
+    }
+
+    /// Stops as a crash would: the links close, and nothing more is flushed.
+    pub fn abandon(&self) {
+        self.driver().abandon();
+    }
+}

@@ -1,0 +1,280 @@
+//! Runs a [`Core`] on a [`Host`].
+//!
+//! There is no task that owns the core. Whoever has input for it takes the lock, steps it, and
+//! carries out its effects, so a request reaches the socket from the caller's own thread.
+
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
+use baton_protocol::message::ToShard;
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply};
+use baton_protocol::{BlockId, Id, Op, SessionId, Tick, block};
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{AbortHandle, abortable, select};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+use crate::{BlockCache, Error, Host, Options, Result};
+
+const BLOCK_CACHE_BYTES: usize = 64 << 20;
+/// A store that fails for this many write leases on end fails the call that needs it.
+const STORE_PATIENCE_LEASES: u32 = 3;
+const STORE_PAUSE_FIRST: Duration = Duration::from_millis(10);
+const STORE_PAUSE_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) struct Driver {
+    pub host: Arc<dyn Host>,
+    pub options: Options,
+    pub session: SessionId,
+    pub blocks: BlockCache,
+    pub blocks_fetched: AtomicU64,
+    state: Mutex<State>,
+    /// The core wants to be polled sooner than the timer is set for.
+    earlier: Notify,
+}
+
+struct State {
+    core: Core,
+    links: FxHashMap<LinkId, LinkEnd>,
+    callers: FxHashMap<Ticket, oneshot::Sender<Result<Answer>>>,
+    last_ticket: u64,
+    lock_waiters: FxHashMap<Id, Weak<Notify>>,
+    /// Whoever waits for the session to end.
+    ending: Vec<oneshot::Sender<()>>,
+    timer_set_for: Option<Tick>,
+    stopped: bool,
+}
+
+struct LinkEnd {
+    /// `None` while it is being dialled.
+    send: Option<Box<dyn FnMut(ToShard) -> bool + Send>>,
+    task: AbortHandle,
+}
+
+impl Drop for LinkEnd {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Driver {
+    pub fn start(host: Arc<dyn Host>, options: Options) -> Arc<Driver> {
+        let session = host.new_session();
+        let core = Core::new(Config {
+            session,
+            leases: host.leases(),
+            cached_facts: options.cached_facts,
+            dirty_bytes: options.dirty_bytes,
+            inline_bytes: options.inline_bytes,
+            write_through: options.write_through,
+            has_upper_cache: options.upper_cache.is_some(),
+        });
+        let state = State {
+            core,
+            links: FxHashMap::default(),
+            callers: FxHashMap::default(),
+            last_ticket: 0,
+            lock_waiters: FxHashMap::default(),
+            ending: Vec::new(),
+            timer_set_for: None,
+            stopped: false,
+        };
+        let driver = Arc::new(Driver {
+            blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
+            blocks_fetched: AtomicU64::new(0),
+            state: Mutex::new(state),
+            earlier: Notify::new(),
+            host,
+            options,
+            session,
+        });
+        driver.host.spawn(driver.clone().keep_time().boxed());
+        driver
+    }
+
+    pub fn with<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core) -> T) -> T {
+        self.with_state(|state| act(&mut state.core))
+    }
+
+    /// Starts a call at once. The future only waits for its answer, and may be dropped.
+    pub fn begin<T, F: FnOnce(&mut Core, Ticket) -> T>(
+        self: &Arc<Self>,
+        call: F,
+    ) -> (T, impl Future<Output = Result<Answer>> + use<T, F>) {
+        let (sender, answer) = oneshot::channel();
+        let begun = self.with_state(|state| {
+            state.last_ticket += 1;
+            state.callers.insert(Ticket(state.last_ticket), sender);
+            call(&mut state.core, Ticket(state.last_ticket))
+        });
+        (begun, answer.map(|answer| answer.unwrap_or(Err(Error::ShutDown))))
+    }
+
+    pub async fn ask(self: &Arc<Self>, op: Op) -> Result<Answer> {
+        self.begin(|core, ticket| core.call(ticket, op)).1.await
+    }
+
+    /// Returns once every write to the file that has returned is committed or lost.
+    pub async fn settle(self: &Arc<Self>, id: Id) -> Result<()> {
+        self.begin(|core, ticket| core.settle(ticket, id)).1.await.map(drop)
+    }
+
+    /// Notified whenever a lock on the file may have come free.
+    pub fn unlocks_of(&self, id: Id) -> Arc<Notify> {
+        let waiters = &mut self.state.lock().lock_waiters;
+        waiters.retain(|_, notify| notify.strong_count() > 0);
+        let notify = waiters.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        waiters.insert(id, Arc::downgrade(&notify));
+        notify
+    }
+
+    /// Starts to end the session in good order. The future ends when it has.
+    pub fn end(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let (sender, ended) = oneshot::channel();
+        self.with_state(|state| state.ending.push(sender));
+        ended.map(drop)
+    }
+
+    pub fn abandon(self: &Arc<Self>) {
+        self.with_state(|state| state.stopped = true);
+    }
+
+    fn with_state<T>(self: &Arc<Self>, act: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state.lock();
+        // Read under the lock, so that a caller who had to wait for it cannot use an old lease.
+        state.core.at(self.host.now());
+        let result = act(state);
+        let ended = !state.ending.is_empty() && !state.stopped && state.core.wind_down();
+        while let effects = state.core.effects()
+            && !effects.is_empty()
+            && !state.stopped
+        {
+            effects.into_iter().for_each(|effect| self.carry_out(state, effect));
+        }
+        state.stopped |= ended;
+        if state.stopped {
+            state.links.clear();
+            state.callers.clear();
+            state.ending.clear();
+            self.earlier.notify_one();
+        } else if let Some(wake) = state.core.wake()
+            && state.timer_set_for.is_none_or(|set_for| wake < set_for)
+        {
+            state.timer_set_for = Some(wake);
+            self.earlier.notify_one();
+        }
+        result
+    }
+
+    fn carry_out(self: &Arc<Self>, state: &mut State, effect: Effect) {
+        match effect {
+            Effect::Dial(link) => {
+                let (run, task) = abortable(self.clone().run_link(link));
+                state.links.insert(link, LinkEnd { send: None, task });
+                self.host.spawn(run.map(drop).boxed());
+            }
+            Effect::Send(link, message) => {
+                let send = state.links.get_mut(&link).and_then(|end| end.send.as_mut());
+                if send.is_some_and(|send| !send(message)) {
+                    // Nothing may follow a message that was lost.
+                    state.links.remove(&link);
+                    state.core.unlinked(link);
+                }
+            }
+            Effect::Close(link) => drop(state.links.remove(&link)),
+            Effect::Done(ticket, result) => {
+                if let Some(caller) = state.callers.remove(&ticket) {
+                    let _ = caller.send(result);
+                }
+            }
+            Effect::Upload { file, block, pieces } => {
+                self.host.spawn(self.clone().upload(file, block, pieces).boxed());
+            }
+            Effect::Forget { number, stale } => {
+                let driver = self.clone();
+                self.host.spawn(Box::pin(async move {
+                    if let Some(upper) = &driver.options.upper_cache {
+                        upper.forget(stale).await;
+                    }
+                    driver.with(|core| core.forgotten(number));
+                }));
+            }
+            Effect::Unlocked(id) => {
+                if let Some(notify) = state.lock_waiters.get(&id).and_then(Weak::upgrade) {
+                    notify.notify_waiters();
+                }
+            }
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            let (stopped, wake) = self.with_state(|state| {
+                if state.core.wake().is_some_and(|wake| wake <= self.host.now()) {
+                    state.core.poll();
+                }
+                state.timer_set_for = state.core.wake();
+                (state.stopped, state.timer_set_for)
+            });
+            let earlier = pin!(self.earlier.notified());
+            match wake {
+                _ if stopped => return,
+                Some(wake) => drop(select(earlier, self.host.sleep(wake - self.host.now())).await),
+                None => earlier.await,
+            }
+        }
+    }
+
+    async fn run_link(self: Arc<Self>, id: LinkId) {
+        match self.host.dial(id.shard, self.session, &self.options.name).await {
+            Ok(mut link) => {
+                if let Some(end) = self.state.lock().links.get_mut(&id) {
+                    end.send = Some(link.send);
+                }
+                while let Some(message) = link.receive.next().await {
+                    self.with(|core| core.receive(id, message));
+                }
+            }
+            Err(why) => {
+                tracing::warn!("cannot reach shard {}, and will keep trying: {why}", id.shard)
+            }
+        }
+        self.with(|core| core.unlinked(id));
+    }
+
+    async fn upload(self: Arc<Self>, file: Id, block: BlockId, pieces: Vec<Bytes>) {
+        let key = block.key(file);
+        let body = block::encode_pieces(&key, &pieces);
+        drop(pieces);
+        let result = self.store(StoreOp::Put { key, body, when: Condition::Always }).await;
+        self.with(|core| core.uploaded(file, block, result.map(drop)));
+    }
+
+    /// Blocks are immutable and their names are ours alone, so trying again is always safe.
+    pub async fn store(&self, op: StoreOp) -> Result<StoreReply> {
+        let mut patience = self.host.leases().write * STORE_PATIENCE_LEASES;
+        let mut pause = STORE_PAUSE_FIRST;
+        loop {
+            let began = self.host.now();
+            let error = match self.host.store(op.clone()).await {
+                Ok(reply) => return Ok(reply),
+                Err(StoreError::Full) => return Err(Error::StoreFull),
+                Err(error) => error,
+            };
+            // One long attempt may only mean that this process was frozen.
+            let spent = (self.host.now() - began).min(self.host.leases().write / 2) + pause;
+            patience = patience.saturating_sub(spent);
+            if patience.is_zero() || self.state.lock().stopped {
+                return Err(Error::Store(error.to_string()));
+            }
+            self.host.sleep(pause).await;
+            pause = STORE_PAUSE_MAX.min(pause * 2);
+        }
+    }
+}

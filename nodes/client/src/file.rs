@@ -1,0 +1,151 @@
+//! An open file: writing, syncing and locking. Reading is in [`crate::read`].
+
+use std::pin::pin;
+
+use baton_client_core::{Handle, Ticket, Write};
+use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, Op, Outcome};
+use bytes::Bytes;
+use futures::future::select;
+use parking_lot::Mutex;
+
+use crate::read::Habits;
+use crate::{Attr, Client, Error, Leased, Result};
+
+/// Dropping it is `close`: what is still buffered is flushed in the background.
+pub struct File {
+    pub(crate) client: Client,
+    pub(crate) id: Id,
+    pub(crate) handle: Handle,
+    pub(crate) habits: Mutex<Habits>,
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        self.client.driver().with(|core| core.close(self.handle));
+    }
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "File({})", self.id)
+    }
+}
+
+impl File {
+    pub(crate) fn new(client: Client, id: Id, handle: Handle) -> File {
+        File { client, id, handle, habits: Mutex::default() }
+    }
+
+    pub fn id(&self) -> Id {
+        self.id
+    }
+
+    pub async fn attr(&self) -> Result<Leased<Attr>> {
+        self.client.getattr(self.id).await
+    }
+
+    /// Every client sees it once this returns. Each 4 MiB of it is atomic.
+    pub async fn write(&self, mut offset: u64, mut data: Bytes) -> Result<()> {
+        while !data.is_empty() {
+            let part = data.split_to(data.len().min(Write::AT_MAX));
+            let len = part.len() as u64;
+            self.change(Write::At(offset, part)).await?;
+            offset += len;
+        }
+        Ok(())
+    }
+
+    /// Returns where it landed. Up to 1 MiB lands in one piece, whoever else is appending.
+    pub async fn append(&self, mut data: Bytes) -> Result<u64> {
+        let mut first = None;
+        while !data.is_empty() {
+            let part = data.split_to(data.len().min(Write::APPEND_MAX));
+            first.get_or_insert(self.change(Write::Append(part)).await?);
+        }
+        match first {
+            Some(offset) => Ok(offset),
+            None => Ok(self.attr().await?.value.size),
+        }
+    }
+
+    /// Makes the file at least this long. No space is set aside, since no block is ever rewritten.
+    pub async fn allocate(&self, end: u64) -> Result<()> {
+        self.change(Write::ExtendTo(end)).await.map(drop)
+    }
+
+    /// Never changes the size.
+    pub async fn punch_hole(&self, offset: u64, len: u64) -> Result<()> {
+        let hole = offset..offset.saturating_add(len).min(FILE_SIZE_MAX);
+        if hole.is_empty() { Ok(()) } else { self.change(Write::Punch(hole)).await.map(drop) }
+    }
+
+    async fn change(&self, write: Write) -> Result<u64> {
+        let driver = self.client.driver();
+        let mtime = driver.host.wall();
+        let ((), done) = driver.begin(|core, ticket| core.write(ticket, self.handle, write, mtime));
+        Ok(done.await?.offset)
+    }
+
+    /// `fsync`. Fails if a write to the file has been lost since the last time.
+    pub async fn sync(&self) -> Result<()> {
+        self.client.driver().settle(self.id).await?;
+        self.client.driver().with(|core| core.report_loss(self.handle))
+    }
+
+    /// For `close`: fails if a loss is already known, and waits for nothing.
+    pub fn check(&self) -> Result<()> {
+        self.client.driver().with(|core| core.check_writes(self.handle))
+    }
+
+    /// Without `wait`, a conflict is `Refused(Locked)`. If the future is dropped, the lock is not
+    /// taken. All of a client's locks on a file go when it closes its last handle.
+    pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
+        if !wait {
+            return self.try_lock(lock).await;
+        }
+        let driver = self.client.driver();
+        let unlocks = driver.unlocks_of(self.id);
+        loop {
+            let unlocked = pin!(unlocks.notified());
+            match self.try_lock(lock).await {
+                Err(Error::Refused(Refusal::Locked)) => {}
+                outcome => return outcome,
+            }
+            // The notice does not survive a takeover.
+            select(unlocked, driver.host.sleep(driver.host.leases().read / 4)).await;
+        }
+    }
+
+    async fn try_lock(&self, lock: Lock) -> Result<()> {
+        let (ticket, answer) = self.client.driver().begin(|core, ticket| {
+            core.lock(ticket, self.handle, lock);
+            ticket
+        });
+        let mut attempt = Attempt { file: self, unanswered: Some(ticket) };
+        let answer = answer.await;
+        attempt.unanswered = None;
+        answer.map(drop)
+    }
+
+    /// A lock that would be in the way.
+    pub async fn test_lock(&self, lock: Lock) -> Result<Option<Lock>> {
+        match self.client.driver().ask(Op::TestLock { id: self.id, lock }).await?.outcome {
+            Outcome::Conflict(conflict) => Ok(conflict),
+            _ => Err(Error::BadAnswer),
+        }
+    }
+}
+
+/// Takes a lock back if its caller leaves before hearing that it got it.
+struct Attempt<'a> {
+    file: &'a File,
+    unanswered: Option<Ticket>,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.unanswered {
+            self.file.client.driver().with(|core| core.cancel_lock(ticket, self.file.id));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! All that a client knows of the world.
+
+use std::time::Duration;
+
+use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::store::{StoreError, StoreOp, StoreResult};
+use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+
+use crate::Stale;
+
+/// Given the same answers in the same order, a client does the same things. No method may call
+/// back into the client, or poll a task, before it returns.
+pub trait Host: Send + Sync + 'static {
+    /// A steady clock that counts suspend.
+    fn now(&self) -> Tick;
+
+    fn wall(&self) -> Timestamp;
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    fn leases(&self) -> Leases;
+
+    /// Random, and never zero.
+    fn new_session(&self) -> SessionId;
+
+    /// One attempt. The client tries again, with backoff.
+    fn dial(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        name: &str,
+    ) -> BoxFuture<'static, Result<Link, String>>;
+
+    /// Only ever for file blocks.
+    fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
+
+    fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>>;
+}
+
+/// One connection to one shard. The client closes it by dropping both halves.
+pub struct Link {
+    /// Never blocks. Returns false if the link is broken, or too far behind.
+    pub send: Box<dyn FnMut(ToShard) -> bool + Send>,
+    /// Must end when the shard is taken over or the path to it dies, since a client never gives
+    /// up on a link for being quiet.
+    pub receive: BoxStream<'static, ToClient>,
+}
+
+/// The room for file data, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub total: u64,
+    pub available: u64,
+}
+
+/// Whoever keeps a client's [leased](crate::Leased) answers, as the kernel does for a mount.
+pub trait UpperCache: Send + Sync + 'static {
+    /// Runs in a task of its own, after the client has stopped giving these answers. A revocation
+    /// is acknowledged when the future ends; nothing else waits for it.
+    ///
+    /// It is also called when the client drops something for its own reasons, and for each open
+    /// file when a lease lapses. It is not called for a name or attribute that this client has
+    /// just changed, if the call that changed it gave the new answer.
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()>;
+}

@@ -1,0 +1,49 @@
+//! The batonfs client as a library. Mounts, benchmarks and the simulator all run this code.
+//!
+//! ```no_run
+//! use baton_client::{Client, Options, RealHost};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let host = RealHost::connect(&["10.0.0.1:7420".into()]).await?;
+//! let client = Client::new(host, Options::default());
+//! let paths = client.paths();
+//!
+//! paths.mkdir_all("/shows/a/shot010").await?;
+//! let frame = paths.create("/shows/a/shot010/0001.tmp").await?;
+//! frame.write(0, "pixels".into()).await?;
+//! frame.sync().await?;
+//! paths.rename("/shows/a/shot010/0001.tmp", "/shows/a/shot010/0001.exr").await?;
+//! client.shutdown().await?;
+//! # Ok(()) }
+//! ```
+//!
+//! - A [`Client`] has its own session, links and cache, and no thread. It works by id, as a mount
+//!   needs; [`Paths`] works by path. Neither checks permissions.
+//! - An answer from the cache is ready on the first poll, from any thread.
+//! - Calls wait out any outage of the servers. Dropping a future is safe: a change that was begun
+//!   is seen through, except that a wait for a lock is cancelled.
+//! - Changes to names and attributes are durable when they return; data is after [`File::sync`].
+//!   Every client sees both at once.
+//! - All contact with the world goes through a [`Host`].
+
+mod admin;
+mod blocks;
+mod client;
+mod driver;
+mod file;
+mod host;
+mod names;
+mod paths;
+mod read;
+mod real;
+
+pub use baton_client_core::{Access, Attr, DirPage, Error, Leased, Stale, Stats};
+pub use blocks::BlockCache;
+pub use client::{Client, Options};
+pub use file::File;
+pub use host::{Host, Link, Space, UpperCache};
+pub use names::{Created, RenameMode};
+pub use paths::Paths;
+pub use real::{ConnectError, RealHost};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,213 @@
+//! The calls that change names.
+//!
+//! A request says what it expects each name to lead to, so that the shard knows at once which
+//! inodes it touches. If another client got in between, the answer is `Raced` and we look again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client_core::Answer;
+use baton_protocol::{
+    Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
+};
+
+use crate::{Attr, Client, Error, File, Leased, Result};
+
+const PROMPT_RETRIES: u32 = 2;
+const RETRY_PAUSE: Duration = Duration::from_millis(1);
+
+/// A new name, and what it leads to.
+#[derive(Clone, Debug)]
+pub struct Created {
+    pub entry: Leased<Entry>,
+    pub attr: Leased<Attr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+impl Client {
+    /// `mkdir`, `symlink` and `mknod`. Fails if the name exists.
+    pub async fn create(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
+        let op = Op::Create { dir, name: name.clone(), new, write: false };
+        let answer = self.driver().ask(op).await?;
+        Ok(self.named(dir, name, created_entry(&answer)?, &answer).await)
+    }
+
+    /// Creates a file, opens it, and gets the right to buffer writes, all in one request.
+    pub async fn create_open(
+        &self,
+        dir: Id,
+        name: &Name,
+        new: NewInode,
+    ) -> Result<(Created, File)> {
+        let op = Op::Create { dir, name: name.clone(), new, write: true };
+        let (handle, answer) = self.driver().begin(|core, ticket| core.create_open(ticket, op));
+        // Made before its id is known, so that the handle is closed even if this future is dropped.
+        let mut file = File::new(self.clone(), dir, handle);
+        let answer = answer.await?;
+        let entry = created_entry(&answer)?;
+        file.id = entry.id;
+        Ok((self.named(dir, name, entry, &answer).await, file))
+    }
+
+    pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<Created> {
+        if entry.kind == Kind::Directory {
+            return Err(Refusal::Denied.into());
+        }
+        self.driver().settle(entry.id).await?;
+        let answer = self.driver().ask(Op::Link { dir, name: name.clone(), entry }).await?;
+        Ok(self.named(dir, name, entry, &answer).await)
+    }
+
+    /// The change has been made, so this must not fail, even if somebody has undone it already.
+    async fn named(&self, dir: Id, name: &Name, entry: Entry, answer: &Answer) -> Created {
+        let attr = match self.cached_attr(entry.id).or(answer.attr(entry.id).map(Leased::uncached))
+        {
+            Some(attr) => attr,
+            None => self.getattr(entry.id).await.unwrap_or_else(|_| {
+                let gone = Inode { ino: entry.ino, kind: entry.kind, ..Inode::default() };
+                Leased::uncached(Arc::new(gone))
+            }),
+        };
+        let cached = self.cached_name(dir, name).filter(|cached| cached.value == Some(entry));
+        let valid_for = cached.map_or(Duration::ZERO, |cached| cached.valid_for);
+        Created { entry: Leased { value: entry, valid_for }, attr }
+    }
+
+    pub async fn unlink(&self, dir: Id, name: &Name) -> Result<()> {
+        self.unraced(|| self.try_remove(dir, name, false)).await
+    }
+
+    pub async fn rmdir(&self, dir: Id, name: &Name) -> Result<()> {
+        self.unraced(|| self.try_remove(dir, name, true)).await
+    }
+
+    async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
+        let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
+        check_kind(entry, directory)?;
+        self.driver().ask(Op::Unlink { dir, name: name.clone(), entry }).await.map(drop)
+    }
+
+    /// Atomic to every observer. What this client has written to the file is committed first.
+    pub async fn rename(
+        &self,
+        from_dir: Id,
+        from: &Name,
+        to_dir: Id,
+        to: &Name,
+        mode: RenameMode,
+    ) -> Result<()> {
+        self.unraced(|| self.try_rename((from_dir, from), (to_dir, to), mode)).await
+    }
+
+    async fn try_rename(
+        &self,
+        (from_dir, from): (Id, &Name),
+        (to_dir, to): (Id, &Name),
+        mode: RenameMode,
+    ) -> Result<()> {
+        let source = async {
+            let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
+            self.driver().settle(entry.id).await.map(|()| entry)
+        };
+        let (entry, replaced) = futures::future::join(source, self.lookup(to_dir, to)).await;
+        let (entry, replaced) = (entry?, replaced?.value);
+        let exchange = mode == RenameMode::Exchange;
+
+        let moves_directory =
+            entry.id.is_directory() || exchange && replaced.is_some_and(|it| it.id.is_directory());
+        let ancestry = match from_dir != to_dir && moves_directory {
+            true => self.ancestry(from_dir, to_dir).await?,
+            false => Vec::new(),
+        };
+        let is_above = |entry: Entry| ancestry.iter().any(|(dir, _)| *dir == entry.id);
+        let verdict = match replaced {
+            None if exchange => Some(Err(Refusal::NotFound)),
+            Some(_) if mode == RenameMode::NoReplace => Some(Err(Refusal::Exists)),
+            Some(other) if other == entry => Some(Ok(())),
+            _ if is_above(entry) => Some(Err(Refusal::Invalid)),
+            Some(other) if is_above(other) && exchange => Some(Err(Refusal::Invalid)),
+            Some(other) if is_above(other) => Some(Err(Refusal::NotEmpty)),
+            Some(other) if !exchange => check_kind(other, entry.id.is_directory()).err().map(Err),
+            _ => None,
+        };
+        if let Some(verdict) = verdict {
+            // The names were read one at a time, and may never have been so together.
+            let unchanged = self.lookup(from_dir, from).await?.value == Some(entry)
+                && self.lookup(to_dir, to).await?.value == replaced;
+            return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
+        }
+        if let Some(other) = replaced.filter(|_| exchange) {
+            self.driver().settle(other.id).await?;
+        }
+        let (from_name, to_name) = (from.clone(), to.clone());
+        let rename =
+            Rename { from_dir, from_name, entry, to_dir, to_name, replaced, exchange, ancestry };
+        self.driver().ask(Op::Rename(Box::new(rename))).await.map(drop)
+    }
+
+    /// (directory, parent) for each step from either up to their lowest common ancestor.
+    async fn ancestry(&self, one: Id, other: Id) -> Result<Vec<(Id, Id)>> {
+        let (mut one, mut other) =
+            (self.steps_to_root(one).await?, self.steps_to_root(other).await?);
+        while one.last().is_some() && one.last() == other.last() {
+            one.pop();
+            other.pop();
+        }
+        one.append(&mut other);
+        Ok(one)
+    }
+
+    async fn steps_to_root(&self, start: Id) -> Result<Vec<(Id, Id)>> {
+        let (mut steps, mut dir) = (Vec::new(), start);
+        while dir != Id::ROOT {
+            let parent = match self.getattr(dir).await {
+                Ok(attr) => attr.value.parent.filter(|_| attr.value.nlink > 0),
+                Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => None,
+                Err(error) => return Err(error),
+            };
+            let gone = if dir == start { Refusal::NotFound } else { Refusal::Raced };
+            steps.push((dir, parent.ok_or(gone)?));
+            dir = parent.ok_or(gone)?;
+            if steps.iter().any(|(visited, _)| *visited == dir) {
+                return Err(Refusal::Raced.into());
+            }
+        }
+        Ok(steps)
+    }
+
+    async fn unraced<F: Future<Output = Result<()>>>(&self, attempt: impl Fn() -> F) -> Result<()> {
+        let mut races: u32 = 0;
+        loop {
+            match attempt().await {
+                Err(Error::Refused(Refusal::Raced)) => races += 1,
+                outcome => return outcome,
+            }
+            if let Some(more) = races.checked_sub(PROMPT_RETRIES) {
+                // Scaled by the session, so that two racers fall out of step.
+                let percent = 50 + (self.session().0 % 100) as u32;
+                self.driver().host.sleep(RETRY_PAUSE * (1 << more.min(7)) * percent / 100).await;
+            }
+        }
+    }
+}
+
+fn created_entry(answer: &Answer) -> Result<Entry> {
+    match answer.outcome {
+        Outcome::Created { entry, .. } => Ok(entry),
+        _ => Err(Error::BadAnswer),
+    }
+}
+
+fn check_kind(entry: Entry, directory: bool) -> Result<(), Refusal> {
+    match (entry.kind == Kind::Directory, directory) {
+        (true, false) => Err(Refusal::IsDirectory),
+        (false, true) => Err(Refusal::NotDirectory),
+        _ => Ok(()),
+    }
+}

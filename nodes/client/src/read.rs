@@ -1,0 +1,231 @@
+//! Reading: a view of one version of the file, then the blocks that it names.
+
+use std::ops::Range;
+
+use baton_client_core::View;
+use baton_protocol::{BlockId, Op, Source, WINDOW, block};
+use bytes::Bytes;
+
+use crate::blocks::{Fault, Stripe};
+use crate::{Error, File, Result};
+
+static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
+/// How much of a layout to ask for, when it is likely to be cached.
+const LAYOUT_SPAN: u64 = 64 * WINDOW;
+/// The kernel's own read-ahead arrives out of order by about this much.
+const REORDERING: u64 = 1 << 20;
+const AHEAD_MAX: u64 = 8 * WINDOW;
+/// A read that takes several layouts starts again this often if the file changes between them.
+const RESTARTS_MAX: u32 = 8;
+
+/// How a handle has been read so far.
+#[derive(Default)]
+pub(crate) struct Habits {
+    next: u64,
+    /// Bytes read in order, up to `next`.
+    streak: u64,
+    fetched_to: u64,
+    /// The last layout could not be cached.
+    contended: bool,
+}
+
+impl Habits {
+    /// What to fetch ahead of this read. It comes in large steps, which make large requests.
+    fn ahead_of(&mut self, read: Range<u64>, limit: u64) -> Option<Range<u64>> {
+        if read.start.abs_diff(self.next) > self.streak.min(REORDERING) {
+            *self = Habits { contended: self.contended, ..Habits::default() };
+        }
+        self.next = self.next.max(read.end);
+        self.streak += read.end - read.start;
+        // A lone tile is no reason to fetch more, but the first part of a file is.
+        let in_order = read.start == 0 || self.streak > read.end - read.start;
+        let window = self.streak.saturating_mul(4).min(limit);
+        let due = self.fetched_to.saturating_sub(self.next) <= window / 2;
+        (in_order && due && self.streak >= block::STRIPE).then(|| {
+            let start = self.fetched_to.max(self.next);
+            self.fetched_to = self.next + window;
+            start..self.fetched_to
+        })
+    }
+}
+
+enum Piece {
+    Bytes(Bytes),
+    Zeros(u64),
+    Stripe(Stripe, Range<usize>),
+}
+
+impl File {
+    /// Short only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let mut pieces = self.read_pieces(offset, len).await?;
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// Like [`File::read`], without copying.
+    pub async fn read_pieces(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+        let range = offset..offset.saturating_add(len as u64);
+        let mut missing: Option<BlockId> = None;
+        loop {
+            let view = self.whole_view(range.clone(), missing.is_some()).await?;
+            let pieces = self.claim(&view);
+            self.read_ahead(&view);
+            match gather(pieces).await {
+                Ok(pieces) => return Ok(pieces),
+                Err(Fault::Failed(error)) => return Err(error),
+                // Compaction or another writer has replaced it since we got the layout.
+                Err(Fault::Missing(block)) if missing.replace(block) != Some(block) => {}
+                Err(Fault::Missing(block)) => {
+                    return Err(Error::Store(format!("{} is missing", block.key(self.id))));
+                }
+            }
+        }
+    }
+
+    /// `SEEK_DATA`.
+    pub async fn seek_data(&self, mut offset: u64) -> Result<u64> {
+        loop {
+            let view = self.view(offset..u64::MAX, false).await?;
+            match view.extents.first() {
+                Some(extent) => return Ok(extent.offset),
+                None if view.range.is_empty() => return Err(Error::NoData),
+                None => offset = view.range.end,
+            }
+        }
+    }
+
+    /// `SEEK_HOLE`. The end of the file counts as one.
+    pub async fn seek_hole(&self, start: u64) -> Result<u64> {
+        let mut offset = start;
+        loop {
+            let view = self.view(offset..u64::MAX, false).await?;
+            if view.size <= start {
+                return Err(Error::NoData);
+            }
+            for extent in &view.extents {
+                if extent.offset == offset {
+                    offset = extent.end();
+                }
+            }
+            if offset < view.range.end || offset >= view.size {
+                return Ok(offset.min(view.size));
+            }
+        }
+    }
+
+    async fn whole_view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
+        let mut view = self.view(range.clone(), afresh).await?;
+        let mut restarts = 0;
+        while view.range.end < range.end.min(view.size) {
+            let more = self.view(view.range.end..range.end, afresh).await?;
+            if more.data_version != view.data_version && restarts < RESTARTS_MAX {
+                restarts += 1;
+                view = self.view(range.clone(), afresh).await?;
+            } else {
+                view.extents.extend(more.extents);
+                (view.range.end, view.size) = (more.range.end, more.size);
+            }
+        }
+        Ok(view)
+    }
+
+    /// May end before `range` does. With `afresh`, the cached layout is not to be believed.
+    async fn view(&self, range: Range<u64>, afresh: bool) -> Result<View> {
+        let (driver, id) = (self.client.driver(), self.id);
+        let cached = || {
+            driver.with(|core| {
+                core.check_open(self.handle)?;
+                Ok::<_, Error>(if afresh { None } else { core.cached_view(id, range.clone()) })
+            })
+        };
+        if let Some(view) = cached()? {
+            return Ok(view);
+        }
+        // A shard's answer would lack what we have buffered.
+        driver.settle(id).await?;
+        if let Some(view) = cached()? {
+            return Ok(view);
+        }
+        let span = if self.habits.lock().contended { 1 } else { LAYOUT_SPAN };
+        let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
+        let answer = driver.ask(Op::Layout { id, offset: range.start, len }).await?;
+        let view = cached()?;
+        self.habits.lock().contended = view.is_none();
+        view.map_or_else(|| answer.view(id, range), Ok)
+    }
+
+    /// Starts every fetch that the view needs.
+    fn claim(&self, view: &View) -> Vec<Piece> {
+        let driver = self.client.driver();
+        let (mut pieces, mut position) = (Vec::new(), view.range.start);
+        for extent in &view.extents {
+            pieces
+                .extend((position < extent.offset).then(|| Piece::Zeros(extent.offset - position)));
+            position = extent.end();
+            match extent.source {
+                Source::Inline(ref bytes) => pieces.push(Piece::Bytes(bytes.clone())),
+                Source::Hole => pieces.push(Piece::Zeros(extent.len)),
+                Source::Block { block, at, block_len } => {
+                    let wanted = u64::from(at)..u64::from(at) + extent.len;
+                    let numbers = block::stripes(wanted.clone());
+                    let stripes =
+                        driver.blocks.claim(driver, (self.id, block, block_len), numbers.clone());
+                    pieces.extend(numbers.zip(stripes).map(|(number, stripe)| {
+                        let start = number * block::STRIPE;
+                        let end = (wanted.end - start).min(block::STRIPE);
+                        Piece::Stripe(stripe, wanted.start.saturating_sub(start) as _..end as _)
+                    }));
+                }
+            }
+        }
+        pieces.extend((position < view.range.end).then(|| Piece::Zeros(view.range.end - position)));
+        pieces
+    }
+
+    fn read_ahead(&self, read: &View) {
+        let driver = self.client.driver();
+        let limit = AHEAD_MAX.min(driver.blocks.capacity() as u64 / 4);
+        let ahead = self.habits.lock().ahead_of(read.range.clone(), limit);
+        if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
+            && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
+        {
+            self.claim(&view);
+        }
+    }
+}
+
+async fn gather(pieces: Vec<Piece>) -> Result<Vec<Bytes>, Fault> {
+    let mut gathered = Vec::with_capacity(pieces.len());
+    for piece in pieces {
+        match piece {
+            Piece::Bytes(bytes) => gathered.push(bytes),
+            Piece::Zeros(len) => gathered.extend((0..len).step_by(ZEROS.len()).map(|done| {
+                Bytes::from_static(&ZEROS[..(len - done).min(ZEROS.len() as u64) as usize])
+            })),
+            Piece::Stripe(stripe, part) => {
+                let stripe = stripe.bytes().await?;
+                if part.end > stripe.len() {
+                    return Err(Fault::Failed(Error::BadAnswer));
+                }
+                gathered.push(stripe.slice(part));
+            }
+        }
+    }
+    Ok(gathered)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const K: u64 = 1024;
+
+    #[test]
+    fn a_stream_is_fetched_ahead_and_a_tile_is_not() {
+        let mut habits = Habits::default();
+        assert_eq!(habits.ahead_of(9000 * K..9128 * K, AHEAD_MAX), None);
+        assert_eq!(habits.ahead_of(0..128 * K, AHEAD_MAX), Some(128 * K..640 * K));
+        assert_eq!(habits.ahead_of(128 * K..256 * K, AHEAD_MAX), Some(640 * K..1280 * K));
+        assert_eq!(habits.ahead_of(5000 * K..5128 * K, AHEAD_MAX), None);
+    }
+}

@@ -1,0 +1,109 @@
+//! The [`Host`] of real clocks, sockets and stores, on Tokio.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::{Dialer, clock};
+use baton_protocol::store::{StoreError, StoreOp, StoreResult};
+use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use baton_store::Store;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use tokio::runtime::Handle;
+
+use crate::{Host, Link, Space};
+
+/// One is enough for all the clients of a process.
+pub struct RealHost {
+    dialer: Dialer,
+    store: Arc<dyn Store>,
+    runtime: Handle,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Cluster(#[from] baton_net::Error),
+    #[error("clients read and write file data in the store themselves, but: {0}")]
+    Store(#[from] baton_store::OpenError),
+}
+
+impl RealHost {
+    /// Finds the cluster through any of the `addresses`, each `HOST:PORT`, and opens its store.
+    pub async fn connect(addresses: &[String]) -> Result<Arc<RealHost>, ConnectError> {
+        let dialer = Dialer::connect(addresses).await?;
+        let store = baton_store::open(&dialer.cluster().data_url).await?;
+        Ok(RealHost::new(dialer, store))
+    }
+
+    /// Its clients' tasks run on the calling runtime.
+    pub fn new(dialer: Dialer, store: Arc<dyn Store>) -> Arc<RealHost> {
+        Arc::new(RealHost { dialer, store, runtime: Handle::current() })
+    }
+
+    pub fn dialer(&self) -> &Dialer {
+        &self.dialer
+    }
+}
+
+impl Host for RealHost {
+    fn now(&self) -> Tick {
+        clock::tick()
+    }
+
+    fn wall(&self) -> Timestamp {
+        clock::wall()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _context = self.runtime.enter();
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn leases(&self) -> Leases {
+        self.dialer.cluster().leases
+    }
+
+    fn new_session(&self) -> SessionId {
+        // The standard library keys this hasher from the operating system's randomness.
+        use std::hash::{BuildHasher, RandomState};
+        SessionId(RandomState::new().hash_one(clock::wall().0).max(1))
+    }
+
+    fn dial(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        name: &str,
+    ) -> BoxFuture<'static, Result<Link, String>> {
+        let (dialer, name) = (self.dialer.clone(), name.to_owned());
+        Box::pin(async move {
+            let dialled = dialer.dial(shard, session, &name).await;
+            let (sender, mut receiver) = dialled.map_err(|error| error.to_string())?;
+            let send = Box::new(move |message| {
+                sender.send(&message);
+                true
+            });
+            let receive =
+                futures::stream::poll_fn(move |cx| receiver.poll_recv(cx).map(Result::ok));
+            Ok(Link { send, receive: receive.boxed() })
+        })
+    }
+
+    fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        let store = self.store.clone();
+        Box::pin(async move { store.execute(op).await })
+    }
+
+    fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
+        let store = self.store.clone();
+        Box::pin(async move {
+            let usage = store.usage().await?;
+            Ok(Space { total: usage.total, available: usage.available })
+        })
+    }
+}
