@@ -55,7 +55,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             cache_bytes: 1 << 30,
-            page_bytes: 256 << 10,
+            page_bytes: 128 << 10,
             dirty_bytes: 32 << 20,
             dirty_age: Duration::from_secs(10),
             log_records: 1000,
@@ -76,26 +76,52 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug)]
 pub enum Input {
     /// A client connected. It may do so while the shard is still replaying.
-    Linked { link: LinkId, session: SessionId, name: String, rights: Rights },
-    Client { link: LinkId, message: ToShard },
+    Linked {
+        link: LinkId,
+        session: SessionId,
+        name: String,
+        rights: Rights,
+    },
+    Client {
+        link: LinkId,
+        message: ToShard,
+    },
     /// Also when the driver broke the link itself, because its queue to the client was full.
     Unlinked(LinkId),
-    Peer { from: ShardId, message: PeerMessage },
+    Peer {
+        from: ShardId,
+        message: PeerMessage,
+    },
     /// Exactly once for each [`Effect::Store`], if only to say that it timed out.
-    Stored { ticket: Ticket, result: StoreResult },
+    Stored {
+        ticket: Ticket,
+        result: StoreResult,
+    },
     /// The balancer's wish. It is dropped if it cannot be met now.
-    Move { dir: Id, to: ShardId },
+    Move {
+        dir: Id,
+        to: ShardId,
+    },
     /// Ends the session's holds and its link.
     Evict(SessionId),
 }
 
 #[derive(Clone, Debug)]
 pub enum Effect {
-    Send { link: LinkId, message: ToClient },
+    Send {
+        link: LinkId,
+        message: ToClient,
+    },
     Close(LinkId),
     /// To whoever hosts that shard. It may be lost, repeated or overtaken, and may be 64 MB long.
-    Peer { to: ShardId, message: PeerMessage },
-    Store { ticket: Ticket, op: StoreOp },
+    Peer {
+        to: ShardId,
+        message: PeerMessage,
+    },
+    Store {
+        ticket: Ticket,
+        op: StoreOp,
+    },
     Report(Event),
     /// The shard is finished: close its links and drop it.
     Stop(Stop),
@@ -112,23 +138,65 @@ pub enum Stop {
 /// For logs, metrics and the simulator's counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    Serving { term: u64, replayed: u64, took: Duration },
-    MoveDropped { dir: Id, to: ShardId },
+    Serving {
+        term: u64,
+        replayed: u64,
+        took: Duration,
+    },
+    MoveDropped {
+        dir: Id,
+        to: ShardId,
+    },
     /// The export record is durable.
-    Exported { dir: Id, to: ShardId },
-    Imported { dir: Id, from: ShardId },
+    Exported {
+        dir: Id,
+        to: ShardId,
+    },
+    Imported {
+        dir: Id,
+        from: ShardId,
+    },
     /// The importer has logged the bundle. The subtree was unserved for at most `pause`.
-    Moved { dir: Id, to: ShardId, pause: Duration, bytes: u64 },
-    Expired { session: SessionId, file: Id },
+    Moved {
+        dir: Id,
+        to: ShardId,
+        pause: Duration,
+        bytes: u64,
+    },
+    Expired {
+        session: SessionId,
+        file: Id,
+    },
     /// A revocation had to wait out this reader's lease.
-    SlowReader { session: SessionId, home: Id },
-    Checkpointed { position: u64, bytes: u64 },
-    Split { dir: Id, pages: u64 },
-    Compacted { file: Id, extents: u64 },
-    Reaped { id: Id },
-    Transacted { committed: bool },
-    Damaged { key: String, why: String },
-    StoreFailed { why: String },
+    SlowReader {
+        session: SessionId,
+        home: Id,
+    },
+    Checkpointed {
+        position: u64,
+        bytes: u64,
+    },
+    Split {
+        dir: Id,
+        pages: u64,
+    },
+    Compacted {
+        file: Id,
+        extents: u64,
+    },
+    Reaped {
+        id: Id,
+    },
+    Transacted {
+        committed: bool,
+    },
+    Damaged {
+        key: String,
+        why: String,
+    },
+    StoreFailed {
+        why: String,
+    },
 }
 
 /// Who runs a shard, as the store has it under [`Claim::key`], sealed. Its owner rewrites it with

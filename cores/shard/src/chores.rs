@@ -1,0 +1,205 @@
+//! What a shard does unasked: writing pages back, expiring holds, and giving space back.
+
+use std::collections::BTreeSet;
+use std::mem::discriminant;
+use std::time::Duration;
+
+use baton_protocol::message::Cap;
+use baton_protocol::{BlockId, Id, SessionId};
+
+use crate::compaction::Window;
+use crate::io::Purpose;
+use crate::state::{Served, Stamp};
+use crate::waiting::{Halt, Wait, Work};
+use crate::{Event, Shard};
+
+/// How long a silent session's watermark and completion records are kept. A change that was first
+/// sent more than half as long ago is refused, so none can be applied twice.
+pub const SESSION_MEMORY: Duration = Duration::from_secs(3600);
+
+const DELETES_IN_FLIGHT: usize = 32;
+/// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
+const ROUND: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    WriteBack(Id),
+    Expire(Id, SessionId),
+    Reap(Id),
+    Compact(Window),
+}
+
+impl Chore {
+    fn subject(&self) -> Id {
+        match *self {
+            Chore::WriteBack(id) | Chore::Expire(id, _) | Chore::Reap(id) => id,
+            Chore::Compact(window) => window.file,
+        }
+    }
+
+    /// How many of its kind may be under way.
+    fn limit(&self) -> usize {
+        match self {
+            Chore::WriteBack(_) => 16,
+            Chore::Compact(_) => 4,
+            Chore::Expire(..) | Chore::Reap(_) => 4 * ROUND,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Chores {
+    started: BTreeSet<Chore>,
+    /// Where the round of dirty directories goes on.
+    next_dirty: Option<Id>,
+    /// The garbage as it was at this stamp, to be deleted once the log is durable that far.
+    condemned: (Stamp, Vec<(Id, BlockId)>),
+    deleting: usize,
+}
+
+impl Shard {
+    pub(crate) fn start_chores(&mut self, chores: impl Iterator<Item = Chore>) {
+        let mut room = None;
+        for chore in chores {
+            let room = room.get_or_insert_with(|| {
+                let started = self.chores.started.iter();
+                let alike = started.filter(|it| discriminant(*it) == discriminant(&chore)).count();
+                chore.limit().saturating_sub(alike)
+            });
+            if *room > 0 && self.chores.started.insert(chore) {
+                *room -= 1;
+                self.waiting.ready.push_back(Work::Chore(chore));
+            }
+        }
+    }
+
+    pub(crate) fn do_chore(&mut self, chore: Chore) -> Result<(), Wait> {
+        let done = match chore {
+            _ if !self.state.ownership.owns(chore.subject()) => Ok(()),
+            _ if !self.is_serving() => Err(Wait::Log.into()),
+            Chore::WriteBack(home) if self.write_back.is_writing(home) => Ok(()),
+            Chore::WriteBack(home) => self.write_back(home),
+            Chore::Expire(id, session) => self.expire(id, session),
+            Chore::Reap(id) => self.reap(id),
+            Chore::Compact(window) => self.compact(window),
+        };
+        if let Err(Halt::Wait(wait)) = done {
+            return Err(wait);
+        }
+        // What a damaged page has stopped is still due, and will be started again.
+        self.chores.started.remove(&chore);
+        Ok(())
+    }
+
+    pub(crate) fn write_back_some(&mut self) {
+        let (dirty, limits) = (&self.state.own.dirty, &self.config.limits);
+        let age =
+            if dirty.bytes() > limits.dirty_bytes / 4 { Duration::ZERO } else { limits.dirty_age };
+        let mut room =
+            Chore::WriteBack(Id::ROOT).limit().saturating_sub(self.write_back.in_flight());
+        let mut round = dirty.homes.range(self.chores.next_dirty.unwrap_or(Id::ROOT)..);
+        let mut due = Vec::new();
+        for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {
+            if self.served.since(dirty.since) >= age && !self.write_back.is_writing(*home) {
+                due.push(Chore::WriteBack(*home));
+                room -= 1;
+                if room == 0 {
+                    break;
+                }
+            }
+        }
+        self.chores.next_dirty = round.next().map(|(home, _)| *home);
+        self.start_chores(due.into_iter());
+    }
+
+    pub(crate) fn start_what_is_due(&mut self) {
+        let holds = self.state.own.holds.keys().filter(|(id, of)| self.has_expired(*id, *of));
+        let expired: Vec<_> = holds.map(|(id, session)| Chore::Expire(*id, *session)).collect();
+        self.start_chores(expired.into_iter());
+
+        let orphans = self.state.own.orphans.keys().filter(|id| self.may_reap(**id));
+        let unwanted: Vec<_> = orphans.take(4 * ROUND).map(|id| Chore::Reap(*id)).collect();
+        self.start_chores(unwanted.into_iter());
+
+        let rest = self.config.leases.read * 2;
+        let worn = self.compaction.due(self.served, rest, &self.config.limits);
+        self.start_chores(worn.into_iter());
+
+        let served = self.served;
+        self.state.own.sessions.retain(|_, session| served.since(session.heard) < SESSION_MEMORY);
+    }
+
+    pub(crate) fn evict(&mut self, session: SessionId) {
+        let holds = self.state.own.holds.iter_mut().filter(|((_, of), _)| *of == session);
+        holds.for_each(|(_, hold)| hold.heard = Served::default());
+        self.readers.close(session, &mut self.io);
+        self.start_what_is_due();
+    }
+
+    fn has_expired(&self, id: Id, session: SessionId) -> bool {
+        let hold = self.state.own.holds.get(&(id, session));
+        hold.is_some_and(|hold| self.served.since(hold.heard) >= self.config.leases.write)
+    }
+
+    fn expire(&mut self, id: Id, session: SessionId) -> Result<(), Halt> {
+        if self.has_expired(id, session) {
+            self.may_change()?;
+            let mut draft = self.draft();
+            if self.state.own.holds[&(id, session)].buffers() {
+                // Should it wake, this is what stops it buffering and makes it ask.
+                draft.end(Cap::Inode(id));
+            }
+            draft.set_hold(id, session, None);
+            self.commit(draft.change, session, |_| None)?;
+            self.io.report(Event::Expired { session, file: id });
+        }
+        Ok(())
+    }
+
+    /// Long enough for any client that has it open, and is within its lease, to have taken a hold.
+    fn may_reap(&self, id: Id) -> bool {
+        let (own, leases) = (&self.state.own, self.config.leases);
+        own.orphans.get(&id).is_some_and(|at| self.served.since(*at) >= leases.write + leases.read)
+            && own.holds_on(id).next().is_none()
+    }
+
+    fn reap(&mut self, id: Id) -> Result<(), Halt> {
+        if self.may_reap(id) {
+            self.may_change()?;
+            let mut draft = self.draft();
+            let is_gone = draft.reap(id)?;
+            self.commit(draft.change, SessionId(0), |_| None)?;
+            if is_gone {
+                self.io.report(Event::Reaped { id });
+            }
+            // Nobody can name it any more, so only this keeps it from staying in the map for ever.
+            if self.state.ownership.boundary(id) == id
+                && let Some((_, shard)) = id.birthplace().and_then(|parent| self.route(parent))
+            {
+                self.offer(id, shard);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn collect_garbage(&mut self) {
+        let Chores { condemned: (stamp, blocks), deleting, .. } = &mut self.chores;
+        if blocks.is_empty() && *deleting == 0 {
+            *stamp = self.log.latest;
+            blocks.extend(self.state.garbage.iter().take(4 * ROUND));
+        }
+        while *stamp <= self.log.durable
+            && *deleting < DELETES_IN_FLIGHT
+            && let Some((file, block)) = blocks.pop()
+        {
+            *deleting += 1;
+            self.io.delete(Purpose::Collect(file, block), block.key(file));
+        }
+    }
+
+    pub(crate) fn collected(&mut self, file: Id, block: BlockId) {
+        self.state.garbage.remove(&(file, block));
+        self.chores.deleting -= 1;
+        self.collect_garbage();
+    }
+}

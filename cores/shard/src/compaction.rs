@@ -1,0 +1,255 @@
+//! Rewrites the small pieces of a worn window as one block.
+//!
+//! It changes no byte, so it revokes nothing and holds nobody up. Writers go on meanwhile, and only
+//! the extents that are still as they were get replaced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::store::Condition;
+use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, block};
+use bytes::Bytes;
+
+use crate::chores::Chore;
+use crate::io::{Answer, Purpose};
+use crate::namespace::{Wear, Written, window_range};
+use crate::state::{Edit, Served};
+use crate::waiting::{Halt, Wait};
+use crate::{Event, Limits, Shard};
+
+/// A window that is at rest keeps this much in the directory's pages.
+const INLINE_KEPT: u64 = 16 << 10;
+/// One that is being written keeps this much.
+const INLINE_TOLERATED: u64 = 256 << 10;
+const SMALL_EXTENT: u64 = 64 << 10;
+const WINDOWS_TRACKED: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Window {
+    pub file: Id,
+    number: u64,
+}
+
+struct Job {
+    old: Vec<Extent>,
+    /// The payloads of the old blocks, as they arrive.
+    fetched: BTreeMap<BlockId, Option<Bytes>>,
+    block: BlockId,
+    stage: Stage,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Copying,
+    Written,
+    Failed,
+}
+
+#[derive(Default)]
+pub struct Compaction {
+    /// Lost in a move or a takeover. The next write to the window finds all of its wear again.
+    worn: BTreeMap<Window, (Wear, Served)>,
+    jobs: BTreeMap<Window, Job>,
+    blocks_made: u64,
+}
+
+impl Compaction {
+    pub fn note(&mut self, file: Id, written: Written, now: Served) {
+        for (number, new) in written {
+            let window = Window { file, number };
+            if self.worn.len() < WINDOWS_TRACKED || self.worn.contains_key(&window) {
+                let (wear, last) = self.worn.entry(window).or_default();
+                wear.extents += new.extents;
+                wear.inline_bytes += new.inline_bytes;
+                wear.frayed |= new.frayed;
+                *last = now;
+            }
+        }
+    }
+
+    pub fn due(&mut self, now: Served, rest: Duration, limits: &Limits) -> Vec<Chore> {
+        let mut due = Vec::new();
+        self.worn.retain(|window, (wear, last)| {
+            let is_at_rest = now.since(*last) >= rest;
+            let is_due = wear.extents >= limits.fragments
+                || wear.inline_bytes >= INLINE_TOLERATED
+                || (is_at_rest && (wear.extents > 4 || wear.inline_bytes > INLINE_KEPT))
+                || (is_at_rest && wear.frayed);
+            due.extend(is_due.then_some(Chore::Compact(*window)));
+            is_due || !is_at_rest
+        });
+        due
+    }
+
+    pub fn is_writing(&self, block: &BlockId) -> bool {
+        self.jobs.values().any(|job| job.block == *block)
+    }
+
+    pub fn forget(&mut self, region: &Region) {
+        self.worn.retain(|window, _| !region.contains(&window.file));
+        self.jobs.retain(|window, _| !region.contains(&window.file));
+    }
+}
+
+impl Shard {
+    pub(crate) fn compact(&mut self, window: Window) -> Result<(), Halt> {
+        self.may_change()?;
+        let file = window.file;
+        let mut draft = self.draft();
+        let current = draft.extents(file, window_range(window.number))?;
+        let (old, new) = match self.compaction.jobs.get(&window) {
+            Some(job) if job.stage == Stage::Copying => return Err(Wait::File(file).into()),
+            Some(job) if job.stage == Stage::Written => job.replacements(&current),
+            Some(_) => (Vec::new(), Vec::new()),
+            None => {
+                let old = worth_rewriting(current, &self.config.limits);
+                let bytes: u64 = old.iter().map(|extent| extent.len).sum();
+                if bytes > INLINE_KEPT || old.iter().any(|extent| extent.block().is_some()) {
+                    self.start_rewriting(window, old);
+                    return Err(Wait::File(file).into());
+                }
+                (old.clone(), joined(old))
+            }
+        };
+        if old != new {
+            draft.replace_extents(file, &old, &new)?;
+        }
+        let mut change = draft.change;
+        match self.compaction.jobs.remove(&window) {
+            Some(job) if new.is_empty() => {
+                change.edits.push(Edit::Garbage { file, block: job.block })
+            }
+            Some(_) => {}
+            None => _ = self.compaction.worn.remove(&window),
+        }
+        if old != new {
+            self.io.report(Event::Compacted { file, extents: old.len() as u64 });
+        }
+        Ok(self.commit(change, SessionId(0), |_| None)?)
+    }
+
+    fn start_rewriting(&mut self, window: Window, old: Vec<Extent>) {
+        self.compaction.worn.remove(&window);
+        self.compaction.blocks_made += 1;
+        // No client has session zero, and no other start of any shard has this token.
+        let token = Token(self.log.term << 16 | u64::from(self.config.id.0));
+        let block = BlockId { session: SessionId(0), token, number: self.compaction.blocks_made };
+        let fetched: BTreeMap<_, _> =
+            old.iter().filter_map(|it| Some((it.block()?, None))).collect();
+        for source in fetched.keys() {
+            self.io.get(Purpose::Fetch(window, *source), source.key(window.file));
+        }
+        self.compaction.jobs.insert(window, Job { old, fetched, block, stage: Stage::Copying });
+        self.rewrite_once_fetched(window);
+    }
+
+    pub(crate) fn fetched(&mut self, window: Window, source: BlockId, answer: Answer) {
+        let Some(job) = self.compaction.jobs.get_mut(&window) else { return };
+        let key = source.key(window.file);
+        let len = job.old.iter().find_map(|extent| match extent.source {
+            Source::Block { block, block_len, .. } if block == source => Some(block_len),
+            _ => None,
+        });
+        // A block that is missing was overwritten since, and collected.
+        if let (Answer::Found(object, _), Some(len), Stage::Copying) = (answer, len, &job.stage) {
+            match block::decode(&key, block::stripes(0..len.into()), len, object) {
+                Ok(stripes) => {
+                    job.fetched.insert(source, Some(stripes.concat().into()));
+                    return self.rewrite_once_fetched(window);
+                }
+                Err(why) => self.io.report(Event::Damaged { key, why: why.to_string() }),
+            }
+        }
+        self.io.cancel(|purpose| matches!(purpose, Purpose::Fetch(of, _) if *of == window));
+        self.end_rewriting(window, Stage::Failed);
+    }
+
+    fn rewrite_once_fetched(&mut self, window: Window) {
+        let job = &self.compaction.jobs[&window];
+        if job.fetched.values().any(Option::is_none) {
+            return;
+        }
+        let pieces = job.old.iter().map(|extent| match &extent.source {
+            Source::Inline(bytes) => Some(&bytes[..]),
+            Source::Block { block, at, .. } => {
+                job.fetched[block].as_ref()?.get(*at as usize..)?.get(..extent.len as usize)
+            }
+            Source::Hole => None,
+        });
+        let Some(pieces) = pieces.collect::<Option<Vec<_>>>() else {
+            return self.end_rewriting(window, Stage::Failed);
+        };
+        let key = job.block.key(window.file);
+        let body = block::encode(&key, &pieces.concat());
+        self.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
+    }
+
+    pub(crate) fn rewritten(&mut self, window: Window) {
+        self.end_rewriting(window, Stage::Written);
+    }
+
+    fn end_rewriting(&mut self, window: Window, stage: Stage) {
+        if let Some(job) = self.compaction.jobs.get_mut(&window) {
+            job.stage = stage;
+            self.waiting.wake(Wait::File(window.file));
+        }
+    }
+}
+
+impl Job {
+    /// The extents that are still as they were, and the same bytes in the new block.
+    fn replacements(&self, current: &[Extent]) -> (Vec<Extent>, Vec<Extent>) {
+        let block_len = self.old.iter().map(|extent| extent.len as u32).sum();
+        let (mut old, mut new, mut at) = (Vec::new(), Vec::new(), 0);
+        for extent in &self.old {
+            let found = current.binary_search_by_key(&extent.offset, |it| it.offset);
+            if found.is_ok_and(|place| current[place] == *extent) {
+                let source = Source::Block { block: self.block, at, block_len };
+                old.push(extent.clone());
+                new.push(Extent { source, ..*extent });
+            }
+            at += extent.len as u32;
+        }
+        (old, joined(new))
+    }
+}
+
+/// Small extents, and those that keep a mostly dead block alive; or all, if there are very many.
+fn worth_rewriting(mut extents: Vec<Extent>, limits: &Limits) -> Vec<Extent> {
+    let mut used = BTreeMap::new();
+    extents.iter().for_each(|it| *used.entry(it.block()).or_insert(0) += it.len);
+    let is_wasteful = |extent: &Extent| match extent.source {
+        Source::Block { block, block_len, .. } => 2 * used[&Some(block)] < block_len.into(),
+        _ => false,
+    };
+    let is_small = |extent: &Extent| extent.len < SMALL_EXTENT || extent.block().is_none();
+    let scattered = extents.windows(2).filter(|pair| pair[0].end() != pair[1].offset).count();
+    if extents.iter().filter(|it| !is_small(it)).count() + scattered < limits.fragments / 4 {
+        extents.retain(|extent| is_small(extent) || is_wasteful(extent));
+    }
+    let is_one_sound_block = extents.first().and_then(Extent::block).is_some_and(|block| {
+        extents.iter().all(|extent| extent.block() == Some(block) && !is_wasteful(extent))
+    });
+    if is_one_sound_block { Vec::new() } else { extents }
+}
+
+/// The same bytes, with neighbours that run on from one another made one.
+fn joined(extents: Vec<Extent>) -> Vec<Extent> {
+    let mut joined: Vec<Extent> = Vec::new();
+    for next in extents {
+        match (joined.last_mut().filter(|last| last.end() == next.offset), &next.source) {
+            (Some(Extent { source: Source::Inline(bytes), len, .. }), Source::Inline(more)) => {
+                *bytes = [&bytes[..], more].concat().into();
+                *len += next.len;
+            }
+            (
+                Some(Extent { source: Source::Block { block, at, .. }, len, .. }),
+                &Source::Block { block: same, at: then, .. },
+            ) if *block == same && u64::from(*at) + *len == u64::from(then) => {
+                *len += next.len;
+            }
+            _ => joined.push(next),
+        }
+    }
+    joined
+}

@@ -1,0 +1,210 @@
+//! What a reply tells a client, and which of it the client may cache.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::codec::encode;
+use baton_protocol::message::{Cap, Fact, Listing};
+use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
+use bytes::Bytes;
+
+use crate::draft::{Draft, read};
+use crate::namespace::layout_weight;
+use crate::pages::Key;
+use crate::readers::{ReaderId, Readers};
+use crate::state::{Stamp, ids_in};
+use crate::waiting::Halt;
+
+/// The most that an unasked-for layout may add to an inode.
+const SMALL_LAYOUT: u64 = 20 << 10;
+const LISTING_NAMES: usize = 4096;
+const LISTING_LEAVES: usize = 24;
+const LISTING_BYTES: u64 = 1 << 20;
+const LISTINGS_KEPT: Duration = Duration::from_secs(10);
+const LISTINGS_BYTES: usize = 64 << 20;
+
+struct Encoded {
+    bytes: Bytes,
+    /// The serials of the files that were not quiet.
+    left_out: Vec<u64>,
+    seen: Stamp,
+}
+
+/// Listings as last encoded, or `None` for a directory that is too large. A launch wave asks for
+/// the same ones a thousand times.
+#[derive(Default)]
+pub struct Listings {
+    by_dir: BTreeMap<Id, (Tick, Option<Encoded>)>,
+    bytes: usize,
+}
+
+impl Listings {
+    pub fn forget(&mut self, dir: Id) {
+        if let Some((_, Some(encoded))) = self.by_dir.remove(&dir) {
+            self.bytes -= encoded.bytes.len();
+        }
+    }
+
+    pub fn forget_region(&mut self, region: &Region) {
+        ids_in(&self.by_dir, region).into_iter().for_each(|dir| self.forget(dir));
+    }
+
+    pub fn forget_old(&mut self, now: Tick) {
+        self.by_dir.retain(|_, (made, _)| now - *made < LISTINGS_KEPT);
+        self.bytes = self.by_dir.values().flat_map(|(_, it)| it).map(|it| it.bytes.len()).sum();
+    }
+}
+
+/// Gathers the facts of one reply. They are granted only once the reply is complete, so that a
+/// request that has to wait leaves no capability behind.
+pub struct Facts<'a> {
+    pub view: Draft<'a>,
+    pub readers: &'a mut Readers,
+    pub listings: &'a mut Listings,
+    pub reader: ReaderId,
+    pub session: SessionId,
+    pub now: Tick,
+    pub told: Vec<Fact>,
+}
+
+impl Facts<'_> {
+    /// Whether somebody else may have writes to it that the shard has not seen.
+    pub fn is_buffered_elsewhere(&self, id: Id) -> bool {
+        self.view.own.buffering(id).is_some_and(|(writer, _)| writer != self.session)
+    }
+
+    pub fn name(&mut self, dir: Id, name: &Name) -> Result<Option<Entry>, Halt> {
+        let found = self.view.name(dir, name.hashed())?;
+        let collides = found.as_ref().is_some_and(|(other, _)| other != name);
+        let entry = found.filter(|_| !collides).map(|(_, entry)| entry);
+        self.known_name(dir, name.clone(), entry, !collides);
+        Ok(entry)
+    }
+
+    pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
+        let granted = worth_it
+            && (entry.is_some() || !self.readers.is_busy(dir, self.now))
+            && self.readers.may_grant(Cap::Name(dir, name.hashed()), self.now);
+        self.told.push(Fact::Name { dir, name, entry, granted });
+    }
+
+    pub fn inode(&mut self, id: Id) -> Result<(), Halt> {
+        let inode = self.view.inode(id)?;
+        let layout = self.view.small_layout((id, &inode), SMALL_LAYOUT).unwrap_or(None);
+        self.known_inode(id, inode, layout);
+        Ok(())
+    }
+
+    /// Says nothing where that would take a page, a prod or a wait.
+    pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
+        if is_owned && !self.is_buffered_elsewhere(id) {
+            _ = self.inode(id);
+        }
+    }
+
+    pub fn known_inode(&mut self, id: Id, inode: Inode, layout: Option<Layout>) {
+        let (cap, now) = (Cap::Inode(id), self.now);
+        let granted = match self.view.own.buffering(id) {
+            Some((writer, _)) => writer == self.session && !self.readers.is_wanted(cap, now),
+            // A client that caches an open file takes no hold on it, and this one would need to.
+            None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
+                false
+            }
+            None => self.readers.may_grant(cap, now),
+        };
+        let times_granted = granted
+            && id.is_directory()
+            && !self.readers.is_busy(id, now)
+            && self.readers.may_grant(Cap::Times(id), now);
+        self.told.push(Fact::Inode { id, inode, layout, granted, times_granted });
+    }
+
+    /// Whether the directory was small and quiet enough to be told whole.
+    pub fn listing(&mut self, dir: Id) -> Result<bool, Halt> {
+        if !dir.is_directory()
+            || !self.readers.is_quiet(dir, self.now)
+            || self.view.own.intents_on(dir).next().is_some()
+            || self.view.cache.leaf_count(dir)? > LISTING_LEAVES
+        {
+            return Ok(false);
+        }
+        if !self.listings.by_dir.contains_key(&dir) {
+            let encoded = self.encode_listing(dir)?;
+            if self.listings.bytes > LISTINGS_BYTES {
+                *self.listings = Listings::default();
+            }
+            self.listings.bytes += encoded.as_ref().map_or(0, |it| it.bytes.len());
+            self.listings.by_dir.insert(dir, (self.now, encoded));
+        }
+        let Some(encoded) = &self.listings.by_dir[&dir].1 else { return Ok(false) };
+        self.view.saw(encoded.seen);
+        self.told.push(Fact::Listing { dir, listing: encoded.bytes.clone(), granted: true });
+        Ok(true)
+    }
+
+    pub fn empty_listing(&mut self, dir: Id) {
+        let listing = encode(&Listing::default()).into();
+        self.told.push(Fact::Listing { dir, listing, granted: true });
+    }
+
+    fn encode_listing(&self, dir: Id) -> Result<Option<Encoded>, Halt> {
+        let names = self.view.names(dir, NameHash(0), LISTING_NAMES + 1)?;
+        if names.len() > LISTING_NAMES {
+            return Ok(None);
+        }
+        let mut inodes = Vec::new();
+        self.view.scan(dir, Key::FIRST_FILE..Key::END, |key, value| {
+            if let Key::File { end: 0, .. } = key {
+                inodes.push(read::<Inode>(value)?);
+            }
+            Ok(inodes.len() < LISTING_NAMES)
+        })?;
+        let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), LISTING_BYTES);
+        for inode in inodes {
+            let (id, own) = (dir.file(inode.ino), self.view.own);
+            let xattrs = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
+            let weight = (xattrs.sum::<usize>() + inode.target.len()) as u64;
+            if inode.nlink == 0
+                || weight > budget
+                || own.holds_on(id).any(|(_, hold)| hold.grant.is_some())
+                || own.intents_on(id).next().is_some()
+                || !self.readers.may_grant(Cap::Inode(id), self.now)
+            {
+                left_out.push(id.serial());
+                continue;
+            }
+            budget -= weight;
+            let layout = self.view.small_layout((id, &inode), SMALL_LAYOUT.min(budget))?;
+            budget -= layout.as_ref().map_or(0, layout_weight);
+            files.push((id, inode, layout));
+        }
+        files.sort_unstable_by_key(|(id, ..)| *id);
+        let bytes = encode(&Listing { names, files }).into();
+        Ok(Some(Encoded { bytes, left_out, seen: self.view.seen() }))
+    }
+
+    /// Records the grants. Returns the facts, and the last edit that they depend on.
+    pub fn grant(self) -> (Vec<Fact>, Stamp) {
+        let (reader, now) = (self.reader, self.now);
+        for fact in &self.told {
+            match fact {
+                Fact::Name { dir, name, granted: true, .. } => {
+                    self.readers.grant(Cap::Name(*dir, name.hashed()), reader, now);
+                }
+                &Fact::Inode { id, granted: true, times_granted, .. } => {
+                    self.readers.grant(Cap::Inode(id), reader, now);
+                    if times_granted {
+                        self.readers.grant(Cap::Times(id), reader, now);
+                    }
+                }
+                Fact::Listing { dir, .. } => {
+                    let encoded = self.listings.by_dir.get(dir).and_then(|(_, it)| it.as_ref());
+                    let left_out = encoded.map_or(&[][..], |it| &it.left_out);
+                    self.readers.grant_listing(*dir, left_out, reader, now);
+                }
+                _ => {}
+            }
+        }
+        (self.told, self.view.seen())
+    }
+}

@@ -1,0 +1,296 @@
+//! Moving a subtree to another shard.
+//!
+//! 1. **Prepare.** The exporter offers, and the importer accepts if it is healthy. Nothing is
+//!    frozen, and the move can simply be dropped.
+//! 2. **Export.** In one step the exporter stops serving the region and logs that. This is the
+//!    commit point: from here on the move only rolls forward, and it never waits for a client.
+//! 3. **Import.** The exporter, or its successor, sends the bundle until the importer has logged it.
+
+mod ownership;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
+
+use self::ownership::Hints;
+pub use self::ownership::{Ownership, Subtrees};
+use crate::chores::Chore;
+use crate::peer::Message;
+use crate::readers::Roll;
+use crate::state::{Consignment, Edit, Stamp, ids_in};
+use crate::waiting::{Halt, Wait};
+use crate::{Event, Shard};
+
+/// How many read leases an operator's move may wait for an importer that is not ready.
+const MOVE_PATIENCE: u32 = 8;
+
+struct Offer {
+    dir: Id,
+    made: Tick,
+    is_accepted: bool,
+}
+
+/// The part of an undelivered export that is not logged.
+struct Delivery {
+    /// The export record, and when it was made; `None` if a predecessor made it.
+    exported: Option<(Stamp, Tick)>,
+    /// With when it was taken.
+    roll: Option<(Arc<Roll>, Tick)>,
+    bytes: u64,
+    sent: u32,
+    resend_at: Tick,
+}
+
+#[derive(Default)]
+pub struct Handoff {
+    pub peers: Vec<ShardId>,
+    hints: Hints,
+    announcements: u64,
+    announce_at: Tick,
+    offers: BTreeMap<ShardId, Offer>,
+    deliveries: BTreeMap<ShardId, Delivery>,
+    /// Subtrees that were accepted, and until when their early requests are parked.
+    expected: BTreeMap<ShardId, (Id, Tick)>,
+    /// Bundles to acknowledge once the log is durable this far.
+    receipts: BTreeMap<ShardId, Stamp>,
+}
+
+impl Shard {
+    /// Where to send a request for an id that is not ours, or `None` to wait for news.
+    pub(crate) fn route(&self, id: Id) -> Option<(Id, ShardId)> {
+        let mut expected = self.handoff.expected.values();
+        let outbox = self.state.outbox.iter().filter(|(_, (_, it))| it.region.contains(&id));
+        let (subtree, shard) = match outbox.max_by_key(|(_, (number, _))| *number) {
+            _ if expected.any(|(dir, until)| id.is_under(dir) && self.now.tick < *until) => None,
+            Some((to, (_, it))) => Some((it.region.root, *to)),
+            None => self.handoff.hints.guess(id),
+        }?;
+        // A hint that is older than our own map may cover ids that are ours.
+        Some((subtree.max(self.state.ownership.boundary(id)), shard))
+    }
+
+    pub(crate) fn map(&self) -> Vec<(Id, ShardId)> {
+        let mut map = self.handoff.hints.map.clone();
+        map.extend(self.state.ownership.roots().into_iter().map(|root| (root, self.config.id)));
+        map.into_iter().collect()
+    }
+
+    pub(crate) fn moves_in_flight(&self) -> usize {
+        self.handoff.offers.len() + self.state.outbox.len()
+    }
+
+    /// An operator's request ends here only if we are its target: after the export it is redirected.
+    pub(crate) fn move_for(&mut self, dir: Id, to: ShardId, asked: Tick) -> Result<Outcome, Halt> {
+        if to == self.config.id {
+            Ok(Outcome::Done)
+        } else if !dir.is_subtree() {
+            Err(Error::Invalid.into())
+        } else if self.now.tick - asked > self.config.leases.read * MOVE_PATIENCE {
+            Err(Error::MoveRefused.into())
+        } else {
+            self.offer(dir, to);
+            Err(Wait::Move.into())
+        }
+    }
+
+    pub(crate) fn offer(&mut self, dir: Id, to: ShardId) {
+        if self.may_export(dir, to)
+            && self.handoff.peers.contains(&to)
+            && !self.handoff.offers.contains_key(&to)
+            && self.handoff.offers.values().all(|offer| offer.dir != dir)
+        {
+            self.handoff.offers.insert(to, Offer { dir, made: self.now.tick, is_accepted: false });
+            self.io.tell(to, Message::Offer { dir });
+        }
+    }
+
+    fn may_export(&self, dir: Id, to: ShardId) -> bool {
+        self.is_serving()
+            && self.now.tick >= self.grace_until
+            && dir.is_subtree()
+            && self.state.ownership.owns(dir)
+            && to != self.config.id
+            && !self.state.outbox.contains_key(&to)
+    }
+
+    pub(crate) fn hear(&mut self, from: ShardId, message: Message) {
+        let (now, lease) = (self.now.tick, self.config.leases.read);
+        match message {
+            Message::Owns(subtrees) => self.hear_of_subtrees(from, subtrees),
+            _ if !self.is_serving() => {}
+            Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
+            Message::Offer { dir } => {
+                let has_room = self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 2;
+                if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
+                    self.handoff.expected.insert(from, (dir, now + lease / 2));
+                    self.io.tell(from, Message::Accept { dir });
+                }
+            }
+            Message::Accept { dir } => {
+                if let Some(offer) = self.handoff.offers.get_mut(&from).filter(|it| it.dir == dir) {
+                    offer.is_accepted = true;
+                    self.advance_offers();
+                }
+            }
+            Message::Bundle { number, consignment, roll } => {
+                self.import(MoveId { exporter: from, number }, consignment, roll);
+            }
+            Message::Imported { number, owns } => {
+                self.hear_of_subtrees(from, owns);
+                self.delivered(from, number);
+            }
+        }
+    }
+
+    fn hear_of_subtrees(&mut self, from: ShardId, subtrees: Subtrees) {
+        if self.handoff.hints.hear(from, subtrees) {
+            self.waiting.wake(Wait::Move);
+        }
+    }
+
+    fn subtrees(&mut self) -> Subtrees {
+        self.handoff.announcements += 1;
+        let version = (self.log.term, self.handoff.announcements);
+        Subtrees { version, roots: self.state.ownership.roots() }
+    }
+
+    pub(crate) fn announce_soon(&mut self) {
+        self.handoff.announce_at = Tick(0);
+    }
+
+    pub(crate) fn announce(&mut self) {
+        if self.now.tick >= self.handoff.announce_at {
+            self.handoff.announce_at = self.now.tick + self.config.leases.read / 2;
+            let subtrees = self.subtrees();
+            for peer in self.handoff.peers.iter().filter(|peer| **peer != self.config.id) {
+                self.io.tell(*peer, Message::Owns(subtrees.clone()));
+            }
+        }
+    }
+
+    pub(crate) fn advance_offers(&mut self) {
+        let lease = self.config.leases.read;
+        for (to, offer) in std::mem::take(&mut self.handoff.offers) {
+            let (dir, waited) = (offer.dir, self.now.tick - offer.made);
+            if waited > lease / 2 || !self.may_export(dir, to) {
+                self.io.report(Event::MoveDropped { dir, to });
+                continue;
+            }
+            let (region, dirty) = (self.state.ownership.region(dir), &self.state.own.dirty);
+            // What is dirty travels in the bundle, and so sets the length of the pause.
+            let is_light = dirty.bytes_in(&region) <= self.config.limits.dirty_bytes / 32;
+            if offer.is_accepted && (is_light || waited > lease / 4) {
+                self.export(dir, to);
+                continue;
+            }
+            if !is_light {
+                self.start_chores(ids_in(&dirty.homes, &region).into_iter().map(Chore::WriteBack));
+            }
+            if !offer.is_accepted {
+                self.io.tell(to, Message::Offer { dir });
+            }
+            self.handoff.offers.insert(to, offer);
+        }
+    }
+
+    fn export(&mut self, dir: Id, to: ShardId) {
+        let region = self.state.ownership.region(dir);
+        let bytes = self.state.own.dirty.bytes_in(&region) as u64;
+        self.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
+        self.cache.forget(&region);
+        self.write_back.forget(&region);
+        self.compaction.forget(&region);
+        self.listings.forget_region(&region);
+        self.log_edit(Edit::Export { to, region });
+        let exported = Some((self.log.latest, self.now.tick));
+        let delivery = Delivery { exported, roll: None, bytes, sent: 0, resend_at: Tick(0) };
+        self.handoff.deliveries.insert(to, delivery);
+        self.io.counters.exports += 1;
+        // Whatever was waiting in the region goes on waiting at the importer.
+        self.waiting.wake_all();
+    }
+
+    /// Sends the bundles and receipts that the log has caught up with, or that are due again.
+    pub(crate) fn advance_deliveries(&mut self) {
+        let (now, durable) = (self.now.tick, self.log.durable);
+        for (&to, (number, consignment)) in &self.state.outbox {
+            let delivery = self.handoff.deliveries.entry(to).or_insert(Delivery {
+                exported: None,
+                roll: None,
+                bytes: consignment.cargo.dirty.bytes() as u64,
+                sent: 0,
+                // The region's readers died with the predecessor, so they must lapse first.
+                resend_at: self.grace_until,
+            });
+            if now < delivery.resend_at || delivery.exported.is_some_and(|it| it.0 > durable) {
+                continue;
+            }
+            let region = &consignment.region;
+            if delivery.exported.is_some() && delivery.roll.is_none() {
+                let id = MoveId { exporter: self.config.id, number: *number };
+                let writers = consignment.cargo.holds.keys().map(|(_, session)| *session);
+                let clocks = (now, self.served);
+                let roll = self.readers.export((id, region, to), writers, clocks, &mut self.io);
+                delivery.roll = Some((Arc::new(roll), now));
+                self.io.report(Event::Exported { dir: region.root, to });
+            }
+            delivery.resend_at = now + self.config.leases.read / 16 * (1 << delivery.sent.min(3));
+            delivery.sent += 1;
+            let aged = |(roll, taken): &(Arc<Roll>, Tick)| (roll.clone(), now - *taken);
+            let roll = delivery.roll.as_ref().map(aged);
+            let (number, consignment) = (*number, consignment.clone());
+            self.io.tell(to, Message::Bundle { number, consignment, roll });
+        }
+        let due = self.handoff.receipts.extract_if(.., |_, stamp| *stamp <= durable);
+        for (exporter, _) in due.collect::<Vec<_>>() {
+            let (number, owns) = (self.state.imported[&exporter], self.subtrees());
+            self.io.tell(exporter, Message::Imported { number, owns });
+        }
+    }
+
+    fn import(
+        &mut self,
+        id: MoveId,
+        consignment: Arc<Consignment>,
+        roll: Option<(Arc<Roll>, Duration)>,
+    ) {
+        let from = id.exporter;
+        if self.state.imported.get(&from).is_none_or(|last| *last < id.number) {
+            let region = consignment.region.clone();
+            let mut consignment = consignment;
+            if roll.is_none() {
+                // Its clocks come from a replay, which knows of no renewal.
+                let Consignment { served, cargo, .. } = Arc::make_mut(&mut consignment);
+                cargo.clocks().for_each(|clock| *clock = *served);
+            }
+            self.log_edit(Edit::Import { id, consignment });
+            if let Some((roll, age)) = roll {
+                let roll = (Arc::unwrap_or_clone(roll), shorten_for_drift(age));
+                let clocks = (self.now.tick, self.served);
+                self.readers.adopt((id, &region), roll, clocks, &mut self.io);
+            }
+            self.handoff.expected.remove(&from);
+            self.io.counters.imports += 1;
+            self.io.report(Event::Imported { dir: region.root, from });
+            self.waiting.wake(Wait::Move);
+            self.announce_soon();
+        }
+        self.handoff.receipts.insert(from, self.log.latest);
+    }
+
+    fn delivered(&mut self, to: ShardId, number: u64) {
+        let Some((_, consignment)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
+            return;
+        };
+        let dir = consignment.region.root;
+        let delivery = self.handoff.deliveries.remove(&to);
+        let exported = delivery.as_ref().and_then(|it| it.exported);
+        let pause = self.now.tick - exported.map_or(self.started, |(_, at)| at);
+        self.io.report(Event::Moved { dir, to, pause, bytes: delivery.map_or(0, |it| it.bytes) });
+        self.log_edit(Edit::Delivered { to });
+        self.waiting.wake(Wait::Move);
+        self.announce_soon();
+    }
+}

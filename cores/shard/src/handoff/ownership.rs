@@ -1,0 +1,129 @@
+//! Which ids a shard owns, which it knows for certain, and who owns the rest, which it only hears.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::{Id, Region, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// Only the prefixes where ownership flips, so a subtree that comes home leaves no trace.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Ownership(BTreeMap<Id, bool>);
+
+impl Ownership {
+    pub fn at_format(shard: ShardId) -> Ownership {
+        Ownership((shard == ShardId(0)).then_some((Id::ROOT, true)).into_iter().collect())
+    }
+
+    pub fn owns(&self, id: Id) -> bool {
+        longest_prefix(&self.0, id).is_some_and(|(_, is_owned)| is_owned)
+    }
+
+    /// The nearest prefix of `id` at which ownership flips.
+    pub fn boundary(&self, id: Id) -> Id {
+        longest_prefix(&self.0, id).map_or(Id::ROOT, |(prefix, _)| prefix)
+    }
+
+    pub fn roots(&self) -> Vec<Id> {
+        self.0.iter().filter(|(_, is_owned)| **is_owned).map(|(root, _)| *root).collect()
+    }
+
+    /// All that is owned from `root` down, as far as the first subtrees that are not.
+    pub fn region(&self, root: Id) -> Region {
+        let mut holes: Vec<Id> = Vec::new();
+        for (prefix, _) in self.0.range(root..).take_while(|(prefix, _)| prefix.is_under(&root)) {
+            if *prefix != root && !holes.last().is_some_and(|hole| prefix.is_under(hole)) {
+                holes.push(*prefix);
+            }
+        }
+        Region { root, holes }
+    }
+
+    pub fn assign(&mut self, region: &Region, is_owned: bool) {
+        let holes: Vec<_> = region.holes.iter().map(|hole| (*hole, self.owns(*hole))).collect();
+        self.0.retain(|prefix, _| !region.contains(prefix));
+        for (prefix, is_owned) in [(region.root, is_owned)].into_iter().chain(holes) {
+            self.0.remove(&prefix);
+            if self.owns(prefix) != is_owned {
+                self.0.insert(prefix, is_owned);
+            }
+        }
+    }
+}
+
+fn longest_prefix<V: Copy>(map: &BTreeMap<Id, V>, id: Id) -> Option<(Id, V)> {
+    // The nearest key at or before an id is usually a prefix of it, which ends the search at once.
+    let (nearest, value) = map.range(..=id).next_back()?;
+    if id.is_under(nearest) {
+        return Some((*nearest, *value));
+    }
+    id.lineage().find_map(|prefix| Some((prefix, *map.get(&prefix)?)))
+}
+
+/// One shard's word on what it owns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Subtrees {
+    /// Its term, and a count within the term.
+    pub version: (u64, u64),
+    pub roots: Vec<Id>,
+}
+
+/// The latest word from each other shard. Once all are current, the longest prefix is the owner.
+#[derive(Default)]
+pub struct Hints {
+    heard: BTreeMap<ShardId, Subtrees>,
+    pub map: BTreeMap<Id, ShardId>,
+}
+
+impl Hints {
+    /// Returns whether that was news.
+    pub fn hear(&mut self, from: ShardId, subtrees: Subtrees) -> bool {
+        let known = self.heard.entry(from).or_default();
+        if subtrees.version <= known.version {
+            return false;
+        }
+        let is_current = known.roots == subtrees.roots
+            && subtrees.roots.iter().all(|root| self.map.get(root) == Some(&from));
+        *known = subtrees;
+        if !is_current {
+            // Where two shards name the same root, the one heard last is the better guess.
+            let all = self.heard.iter().chain(self.heard.get_key_value(&from));
+            self.map =
+                all.flat_map(|(shard, it)| it.roots.iter().map(|id| (*id, *shard))).collect();
+        }
+        !is_current
+    }
+
+    pub fn guess(&self, id: Id) -> Option<(Id, ShardId)> {
+        longest_prefix(&self.map, id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Ino;
+
+    use super::*;
+
+    #[test]
+    fn nested_subtrees_that_leave_and_return_leave_no_trace() {
+        let show = Id::ROOT.subdirectory(1, Ino(2));
+        let shot = show.subdirectory(1, Ino(3));
+        let frames = shot.subdirectory(1, Ino(4));
+        let mut ours = Ownership::at_format(ShardId(0));
+
+        let the_frames = ours.region(frames);
+        let the_shot = Region { root: shot, holes: vec![frames] };
+        ours.assign(&ours.region(shot), false);
+        ours.assign(&the_frames, true);
+        let the_show = ours.region(show);
+        assert_eq!(the_show.holes, [shot]);
+
+        ours.assign(&the_show, false);
+        assert_eq!(ours.roots(), [Id::ROOT, frames]);
+        ours.assign(&the_shot, true);
+        assert_eq!(ours.roots(), [Id::ROOT, shot]);
+        assert!(ours.owns(frames.file(Ino(9))) && !ours.owns(show.file(Ino(8))));
+        ours.assign(&the_show, true);
+        assert_eq!(ours.0.len(), 1);
+    }
+}

@@ -1,0 +1,162 @@
+//! The way out of the core: effects, and store operations that are seen through to an answer.
+//!
+//! A conditional write can be won, lost or unknown. This module retries the unknown and reads back
+//! the lost, so that the rest of the core only ever learns that it won or that it lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::message::ToClient;
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use baton_protocol::{BlockId, Id, ShardId, Tick};
+use bytes::Bytes;
+
+use crate::compaction::Window;
+use crate::log::LogIo;
+use crate::pages::PageId;
+use crate::peer::Message;
+use crate::{Counters, Effect, Event, LinkId, PeerMessage, Stop, Ticket};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Log(LogIo),
+    Load(PageId),
+    WriteLeaf(Id),
+    WriteHead(Id),
+    Fetch(Window, BlockId),
+    Rewrite(Window),
+    Collect(Id, BlockId),
+    Discard,
+}
+
+impl Purpose {
+    /// The id whose ownership this operation depends on.
+    pub fn subject(&self) -> Option<Id> {
+        match self {
+            Purpose::Load(page) => Some(page.home),
+            Purpose::WriteLeaf(home) | Purpose::WriteHead(home) => Some(*home),
+            Purpose::Fetch(window, _) | Purpose::Rewrite(window) => Some(window.file),
+            Purpose::Log(_) | Purpose::Collect(..) | Purpose::Discard => None,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Found(Bytes, Version),
+    Missing,
+    Won(Version),
+    Lost,
+    Deleted,
+}
+
+struct Pending {
+    purpose: Purpose,
+    op: StoreOp,
+    reading_back: bool,
+    failures: u32,
+}
+
+#[derive(Default)]
+pub struct Io {
+    pub effects: Vec<Effect>,
+    pub counters: Counters,
+    pub stopped: bool,
+    tickets: u64,
+    pending: BTreeMap<Ticket, Pending>,
+    backing_off: Vec<(Tick, Pending)>,
+}
+
+impl Io {
+    pub fn send(&mut self, link: LinkId, message: ToClient) {
+        self.counters.messages += 1;
+        self.effects.push(Effect::Send { link, message });
+    }
+
+    pub fn tell(&mut self, to: ShardId, message: Message) {
+        self.counters.messages += 1;
+        self.effects.push(Effect::Peer { to, message: PeerMessage(message) });
+    }
+
+    pub fn report(&mut self, event: Event) {
+        self.effects.push(Effect::Report(event));
+    }
+
+    pub fn stop(&mut self, why: Stop) {
+        if !std::mem::replace(&mut self.stopped, true) {
+            self.effects.push(Effect::Stop(why));
+        }
+    }
+
+    pub fn get(&mut self, purpose: Purpose, key: String) {
+        self.store(purpose, StoreOp::Get { key });
+    }
+
+    pub fn put(&mut self, purpose: Purpose, key: String, body: Bytes, when: Condition) {
+        self.store(purpose, StoreOp::Put { key, body, when });
+    }
+
+    pub fn delete(&mut self, purpose: Purpose, key: String) {
+        self.store(purpose, StoreOp::Delete { key });
+    }
+
+    fn store(&mut self, purpose: Purpose, op: StoreOp) {
+        self.issue(Pending { purpose, op, reading_back: false, failures: 0 });
+    }
+
+    fn issue(&mut self, pending: Pending) {
+        self.tickets += 1;
+        let op = match &pending.op {
+            StoreOp::Put { key, .. } if pending.reading_back => StoreOp::Get { key: key.clone() },
+            op => op.clone(),
+        };
+        self.effects.push(Effect::Store { ticket: Ticket(self.tickets), op });
+        self.pending.insert(Ticket(self.tickets), pending);
+    }
+
+    /// Whatever is already on its way may still happen, but its answer is ignored.
+    pub fn cancel(&mut self, unwanted: impl Fn(&Purpose) -> bool) {
+        self.pending.retain(|_, pending| !unwanted(&pending.purpose));
+        self.backing_off.retain(|(_, pending)| !unwanted(&pending.purpose));
+    }
+
+    pub fn stored(
+        &mut self,
+        now: Tick,
+        ticket: Ticket,
+        result: StoreResult,
+    ) -> Option<(Purpose, Answer)> {
+        let mut pending = self.pending.remove(&ticket)?;
+        let answer = match (result, &pending.op) {
+            (Ok(StoreReply::Found { body, version }), StoreOp::Put { body: ours, .. }) => {
+                if body == ours { Answer::Won(version) } else { Answer::Lost }
+            }
+            (Ok(StoreReply::Missing), StoreOp::Put { .. }) => Answer::Lost,
+            (Ok(StoreReply::Found { body, version }), _) => Answer::Found(body, version),
+            (Ok(StoreReply::Missing), _) => Answer::Missing,
+            (Ok(StoreReply::Written(version)), _) => Answer::Won(version),
+            (Ok(StoreReply::Deleted), _) => Answer::Deleted,
+            (Err(StoreError::Lost), _) => {
+                self.issue(Pending { reading_back: true, ..pending });
+                return None;
+            }
+            (Err(error), _) => {
+                if pending.failures == 0 {
+                    self.report(Event::StoreFailed { why: error.to_string() });
+                }
+                let backoff = Duration::from_millis(5 << pending.failures.min(6));
+                pending.failures += 1;
+                self.backing_off.push((now + backoff, pending));
+                return None;
+            }
+        };
+        Some((pending.purpose, answer))
+    }
+
+    pub fn retry(&mut self, now: Tick) {
+        let due: Vec<_> = self.backing_off.extract_if(.., |(at, _)| *at <= now).collect();
+        for (_, pending) in due {
+            self.issue(pending);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeps replay short: write the state out, name it in the claim, then trim the log behind it.
+//! The state holds only what is not yet in pages, so its size does not follow the number of files.
+
+use baton_protocol::codec::{seal, unseal};
+use baton_protocol::store::{Condition, Version};
+use baton_protocol::{ShardId, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::{LogIo, record_key};
+use crate::io::{Answer, Io, Purpose};
+use crate::state::State;
+use crate::{Claim, Config, Event, Stop};
+
+const DELETES_IN_FLIGHT: usize = 8;
+
+pub fn checkpoint_key(shard: ShardId, (position, term): (u64, u64)) -> String {
+    format!("snap/{shard}/{position:016x}.{term}")
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trimmed {
+    records: std::ops::Range<u64>,
+    /// The records that must stay.
+    fences: Vec<u64>,
+    checkpoint: Option<(u64, u64)>,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Writing(u64),
+    /// The records that it covers may not all be durable yet.
+    Written(u64),
+    Claiming(Claim),
+}
+
+#[derive(Default)]
+pub struct Checkpoints {
+    claim: Claim,
+    claim_version: Option<Version>,
+    /// `None` while the claim is being read.
+    claim_read_due: Option<Tick>,
+    fences: Vec<u64>,
+    phase: Phase,
+    log_bytes: usize,
+    checkpoint_bytes: usize,
+    trimming: Trimmed,
+    deleting: usize,
+}
+
+impl Checkpoints {
+    pub fn new(claim: Claim, version: Option<Version>, fences: Vec<u64>) -> Checkpoints {
+        let trimming = claim.trimmed.clone();
+        let claim_read_due = Some(Tick(0));
+        let claim_version = version;
+        Checkpoints { claim, claim_version, claim_read_due, fences, trimming, ..Default::default() }
+    }
+
+    /// A busy owner would win every race for the next position, so it looks at the claim now and
+    /// then, and makes way for a successor. This is for progress only; safety is the fence's.
+    pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
+        match self.claim_read_due {
+            Some(Tick(0)) => self.claim_read_due = Some(now + config.leases.read / 8),
+            Some(due) if due <= now => {
+                self.claim_read_due = None;
+                io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn appended(
+        &mut self,
+        end: u64,
+        bytes: usize,
+        config: &Config,
+        state: &State,
+        io: &mut Io,
+    ) {
+        self.log_bytes += bytes;
+        let records = end - self.claim.replay_from();
+        let limits = &config.limits;
+        // A large state is written less often, so that checkpoints cost no more than the log.
+        let due = (records >= limits.log_records && self.log_bytes >= self.checkpoint_bytes)
+            || records >= 4 * limits.log_records
+            || self.log_bytes >= limits.dirty_bytes;
+        if due && matches!(self.phase, Phase::Idle) && self.trimming.records.is_empty() {
+            let key = checkpoint_key(config.id, (end, self.claim.term));
+            let body = seal(&key, state);
+            (self.log_bytes, self.checkpoint_bytes) = (0, body.len());
+            self.phase = Phase::Writing(end);
+            io.put(Purpose::Log(LogIo::WriteCheckpoint), key, body, Condition::Always);
+        }
+    }
+
+    pub fn answered(&mut self, what: LogIo, answer: Answer, config: &Config, io: &mut Io) {
+        match (what, answer, &self.phase) {
+            (LogIo::WriteCheckpoint, _, &Phase::Writing(end)) => self.phase = Phase::Written(end),
+            (LogIo::WriteClaim, Answer::Won(version), Phase::Claiming(claim)) => {
+                (self.claim, self.claim_version) = (claim.clone(), Some(version));
+                self.trimming = self.claim.trimmed.clone();
+                self.phase = Phase::Idle;
+                let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
+                io.report(Event::Checkpointed { position, bytes });
+            }
+            (LogIo::WriteClaim, ..) => io.stop(Stop::Deposed),
+            (LogIo::ReadClaim, answer, _) => {
+                self.claim_read_due = Some(Tick(0));
+                if let Answer::Found(body, _) = answer
+                    && let Ok(claim) = unseal::<Claim>(&Claim::key(config.id), &body)
+                    && claim.term > self.claim.term
+                {
+                    io.stop(Stop::Deposed);
+                }
+            }
+            (LogIo::Trim, ..) => self.deleting -= 1,
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, durable_below: u64, config: &Config, io: &mut Io) {
+        if let Phase::Written(end) = self.phase
+            && end <= durable_below
+        {
+            let trimmed = Trimmed {
+                records: self.claim.replay_from()..end,
+                fences: std::mem::take(&mut self.fences),
+                checkpoint: self.claim.checkpoint,
+            };
+            let checkpoint = Some((end, self.claim.term));
+            let claim = Claim { checkpoint, trimmed, ..self.claim.clone() };
+            let key = Claim::key(config.id);
+            let when = self.claim_version.clone().map_or(Condition::Absent, Condition::Matches);
+            io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &claim), when);
+            self.phase = Phase::Claiming(claim);
+        }
+        while self.deleting < DELETES_IN_FLIGHT
+            && let Some(key) = self.trimming.next_key(config.id)
+        {
+            self.deleting += 1;
+            io.delete(Purpose::Log(LogIo::Trim), key);
+        }
+    }
+}
+
+impl Trimmed {
+    fn next_key(&mut self, shard: ShardId) -> Option<String> {
+        if let Some(checkpoint) = self.checkpoint.take() {
+            return Some(checkpoint_key(shard, checkpoint));
+        }
+        let position = self.records.find(|position| !self.fences.contains(position))?;
+        Some(record_key(shard, position))
+    }
+}
+
+impl Claim {
+    pub(super) fn replay_from(&self) -> u64 {
+        self.checkpoint.map_or(0, |(position, _)| position)
+    }
+}

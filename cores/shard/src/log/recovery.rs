@@ -1,0 +1,270 @@
+//! Takeover, and every other start of a shard: claim, replay, fence, confirm.
+//!
+//! The claim picks one of several candidates and stops the old owner from trimming. The fence stops
+//! it from committing. The claim is read again after the fence, because a candidate that slept may
+//! have put its fence in a position that a later owner had already trimmed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::Tick;
+use baton_protocol::codec::{seal, unseal};
+use baton_protocol::store::{Condition, Version};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use super::checkpoint::{Checkpoints, checkpoint_key};
+use super::{Log, LogIo, Record, record_key};
+use crate::io::{Answer, Io, Purpose};
+use crate::state::{Edit, Served, Stamp, State};
+use crate::{Claim, Config, Stop};
+
+const READ_AHEAD: u64 = 64;
+
+enum Phase {
+    /// `log_exists` is known only once the claim has been found missing.
+    ReadingClaim {
+        log_exists: bool,
+    },
+    ProbingLog,
+    Claiming,
+    Replaying {
+        read: BTreeMap<u64, Option<Bytes>>,
+    },
+    Fencing {
+        started: Tick,
+    },
+    Confirming {
+        fence_started: Tick,
+        fenced: Tick,
+    },
+    /// An object is missing. That is damage, unless a later owner has trimmed it.
+    Missing {
+        key: String,
+    },
+}
+
+pub struct Recovery {
+    phase: Phase,
+    began: Tick,
+    last_answer: Tick,
+    claim: Claim,
+    claim_version: Option<Version>,
+    state: State,
+    position: u64,
+    fences: Vec<u64>,
+    /// A position that was missing although a later one was there.
+    gap: Option<u64>,
+}
+
+pub struct Recovered {
+    pub state: State,
+    pub log: Log,
+    /// When the fence was known to stand, unless it is the first record of the log.
+    pub fenced: Option<Tick>,
+    pub replayed: u64,
+    pub took: Duration,
+}
+
+impl Recovery {
+    pub fn begin(now: Tick, config: &Config, io: &mut Io) -> Recovery {
+        io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
+        Recovery {
+            phase: Phase::ReadingClaim { log_exists: false },
+            began: now,
+            last_answer: now,
+            claim: Claim::default(),
+            claim_version: None,
+            state: State::new(config.id),
+            position: 0,
+            fences: Vec::new(),
+            gap: None,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        if self.claim_version.is_some() { self.claim.term } else { 0 }
+    }
+
+    pub fn stalled_for(&self, now: Tick) -> Duration {
+        now - self.last_answer
+    }
+
+    pub fn answered(
+        &mut self,
+        now: Tick,
+        (what, answer): (LogIo, Answer),
+        config: &Config,
+        io: &mut Io,
+    ) -> Result<Option<Recovered>, Stop> {
+        self.last_answer = now;
+        let claim_key = Claim::key(config.id);
+        match (&mut self.phase, what, answer) {
+            (Phase::ReadingClaim { .. }, _, Answer::Found(body, version)) => {
+                self.stake(read(&claim_key, &body)?, Condition::Matches(version), config, io)?;
+            }
+            (Phase::ReadingClaim { log_exists: true }, ..) => return Err(missing(claim_key)),
+            (Phase::ReadingClaim { .. }, ..) => {
+                self.phase = Phase::ProbingLog;
+                io.get(Purpose::Log(LogIo::Read(0)), record_key(config.id, 0));
+            }
+            (Phase::ProbingLog, _, Answer::Missing) => {
+                self.stake(Claim::default(), Condition::Absent, config, io)?;
+            }
+            (Phase::ProbingLog, ..) => {
+                self.read_claim(Phase::ReadingClaim { log_exists: true }, config, io);
+            }
+            (Phase::Claiming, _, Answer::Won(version)) => {
+                self.claim_version = Some(version);
+                self.position = self.claim.replay_from();
+                match self.claim.checkpoint {
+                    Some(at) => {
+                        io.get(Purpose::Log(LogIo::ReadCheckpoint), checkpoint_key(config.id, at));
+                    }
+                    None => self.read_ahead(config, io),
+                }
+            }
+            (Phase::Claiming, LogIo::ReadCheckpoint, answer) => {
+                let key = checkpoint_key(config.id, self.claim.checkpoint.unwrap_or_default());
+                if let Answer::Found(body, _) = answer {
+                    self.state = read(&key, &body)?;
+                    self.read_ahead(config, io);
+                } else {
+                    self.read_claim(Phase::Missing { key }, config, io);
+                }
+            }
+            (Phase::Replaying { read }, LogIo::Read(position), answer) => {
+                let body = if let Answer::Found(body, _) = answer { Some(body) } else { None };
+                read.insert(position, body);
+                if read.len() as u64 == READ_AHEAD {
+                    let read = std::mem::take(read);
+                    self.replay(now, read, config, io)?;
+                }
+            }
+            (&mut Phase::Fencing { started }, _, Answer::Won(_)) => {
+                self.apply(self.fence());
+                let phase = Phase::Confirming { fence_started: started, fenced: now };
+                self.read_claim(phase, config, io);
+            }
+            (Phase::Fencing { .. }, ..) => self.read_ahead(config, io),
+            (phase, LogIo::ReadClaim, Answer::Found(body, _))
+                if read::<Claim>(&claim_key, &body)?.term == self.claim.term =>
+            {
+                return match *phase {
+                    Phase::Confirming { fence_started, fenced } => {
+                        Ok(Some(self.finish(now, fence_started, fenced, config)))
+                    }
+                    Phase::Missing { ref key } => Err(missing(key.clone())),
+                    _ => unreachable!("the claim is read in no other phase"),
+                };
+            }
+            _ => return Err(Stop::Deposed),
+        }
+        Ok(None)
+    }
+
+    fn read_claim(&mut self, phase: Phase, config: &Config, io: &mut Io) {
+        self.phase = phase;
+        io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
+    }
+
+    fn stake(
+        &mut self,
+        old: Claim,
+        when: Condition,
+        config: &Config,
+        io: &mut Io,
+    ) -> Result<(), Stop> {
+        if config.succeeds.is_some_and(|term| old.term > term) {
+            return Err(Stop::Deposed);
+        }
+        self.claim =
+            Claim { term: old.term + 1, host: config.host.clone(), nonce: config.nonce, ..old };
+        self.phase = Phase::Claiming;
+        let key = Claim::key(config.id);
+        io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &self.claim), when);
+        Ok(())
+    }
+
+    fn read_ahead(&mut self, config: &Config, io: &mut Io) {
+        self.phase = Phase::Replaying { read: BTreeMap::new() };
+        for position in self.position..self.position + READ_AHEAD {
+            io.get(Purpose::Log(LogIo::Read(position)), record_key(config.id, position));
+        }
+    }
+
+    fn replay(
+        &mut self,
+        now: Tick,
+        batch: BTreeMap<u64, Option<Bytes>>,
+        config: &Config,
+        io: &mut Io,
+    ) -> Result<(), Stop> {
+        for body in batch.values().map_while(Option::as_ref) {
+            let record: Record = read(&record_key(config.id, self.position), body)?;
+            if record.term >= self.claim.term {
+                return Err(Stop::Deposed);
+            }
+            self.apply(record);
+        }
+        let key = record_key(config.id, self.position);
+        if !batch.contains_key(&self.position) {
+            self.read_ahead(config, io);
+        } else if batch.range(self.position..).all(|(_, body)| body.is_none()) {
+            self.phase = Phase::Fencing { started: now };
+            let body = seal(&key, &self.fence());
+            io.put(Purpose::Log(LogIo::Append), key, body, Condition::Absent);
+        } else if self.gap.replace(self.position) != Some(self.position) {
+            // The reads may have raced with an owner that is still appending.
+            self.read_ahead(config, io);
+        } else {
+            self.read_claim(Phase::Missing { key }, config, io);
+        }
+        Ok(())
+    }
+
+    fn fence(&self) -> Record {
+        let inos_drawn = self.state.inos_drawn;
+        Record { term: self.claim.term, inos_drawn, edits: vec![Edit::Fence] }
+    }
+
+    fn apply(&mut self, record: Record) {
+        self.state.inos_drawn = record.inos_drawn;
+        for edit in record.edits {
+            if matches!(edit, Edit::Fence) {
+                self.fences.push(self.position);
+            }
+            self.state.apply(edit, Stamp::default(), Served::START);
+        }
+        self.position += 1;
+    }
+
+    fn finish(&mut self, now: Tick, started: Tick, fenced: Tick, config: &Config) -> Recovered {
+        let mut state = std::mem::take(&mut self.state);
+        state.own.clocks().for_each(|clock| *clock = Served::START);
+        let fences = std::mem::take(&mut self.fences);
+        let log = Log {
+            term: self.claim.term,
+            position: self.position,
+            durable_epoch: state.epoch,
+            promised_until: started + config.leases.read,
+            checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
+            ..Log::default()
+        };
+        Recovered {
+            state,
+            log,
+            fenced: (self.position > 1).then_some(fenced),
+            replayed: self.position - 1 - self.claim.replay_from(),
+            took: now - self.began,
+        }
+    }
+}
+
+fn read<T: DeserializeOwned>(key: &str, body: &[u8]) -> Result<T, Stop> {
+    unseal(key, body).map_err(|why| Stop::Damaged { key: key.into(), why: why.to_string() })
+}
+
+fn missing(key: String) -> Stop {
+    Stop::Damaged { key, why: "it is missing".into() }
+}

@@ -1,0 +1,152 @@
+//! What each operation does to names, inodes and extents, as functions over a [`Draft`].
+//! Nothing here knows of clients, leases, the log or other shards.
+
+mod data;
+mod steps;
+
+use baton_protocol::message::{Cap, Rights};
+use baton_protocol::{
+    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
+    XattrMode,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::data::{Wear, Written, layout_weight, window_range};
+pub use self::steps::{Plan, Step, plan};
+use crate::draft::Draft;
+use crate::pages::Key;
+use crate::state::Edit;
+use crate::waiting::Halt;
+
+const SYMLINK_MAX: usize = 4095;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Nursery {
+    subdirectories: u64,
+    /// Directories past the depth cap bear their files here, even after this one is removed.
+    has_deep_directories: bool,
+}
+
+impl Draft<'_> {
+    pub fn create(
+        &mut self,
+        dir: Id,
+        name: &Name,
+        new: &NewInode,
+        ino: Ino,
+    ) -> Result<Entry, Halt> {
+        if new.target.len() > SYMLINK_MAX {
+            return Err(Error::NameTooLong.into());
+        }
+        check_xattrs(&new.xattrs)?;
+        let is_directory = new.kind == Kind::Directory;
+        let id = if is_directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
+        let entry = Entry { id, ino, kind: new.kind };
+        let step =
+            Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
+        self.step(dir, &step)?;
+        let inode = Inode {
+            ino,
+            kind: new.kind,
+            mode: new.mode & 0o7777,
+            uid: new.uid,
+            gid: new.gid,
+            nlink: if is_directory { 2 } else { 1 },
+            rdev: new.rdev,
+            size: new.target.len() as u64,
+            atime: self.wall,
+            mtime: self.wall,
+            ctime: self.wall,
+            parent: is_directory.then_some(dir),
+            target: new.target.clone(),
+            xattrs: new.xattrs.clone(),
+            ..Inode::default()
+        };
+        self.put(id.home(), Key::inode(id), Some(&inode));
+        Ok(entry)
+    }
+
+    fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
+        let home = dir.nursery();
+        let mut nursery: Nursery = self.get(home, Key::Nursery)?.unwrap_or_default();
+        nursery.subdirectories += 1;
+        let id = dir.subdirectory(nursery.subdirectories, ino);
+        nursery.has_deep_directories |= !id.is_subtree();
+        self.put(home, Key::Nursery, Some(&nursery));
+        Ok(id)
+    }
+
+    pub fn set_attr(&mut self, id: Id, change: &AttrChange) -> Result<Written, Halt> {
+        let mut inode = self.inode(id)?;
+        let mut written = Written::default();
+        if let Some(size) = change.size {
+            match inode.kind {
+                Kind::File if size > FILE_SIZE_MAX => return Err(Error::TooLarge.into()),
+                Kind::File => written = self.truncate(id, &mut inode, size)?,
+                Kind::Directory => return Err(Error::IsDirectory.into()),
+                _ => return Err(Error::Invalid.into()),
+            }
+            inode.mtime = inode.mtime.raised_to(self.wall);
+        }
+        if let Some((name, value, mode)) = &change.xattr {
+            set_xattr(&mut inode.xattrs, name, value.as_ref(), *mode)?;
+        }
+        inode.mode = change.mode.map_or(inode.mode, |mode| mode & 0o7777);
+        inode.uid = change.uid.unwrap_or(inode.uid);
+        inode.gid = change.gid.unwrap_or(inode.gid);
+        inode.atime = change.atime.unwrap_or(inode.atime);
+        inode.mtime = change.mtime.unwrap_or(inode.mtime);
+        inode.ctime = inode.ctime.raised_to(self.wall);
+        self.set_inode(id, &inode);
+        Ok(written)
+    }
+
+    /// Removes an orphan. A large file takes several turns, and is out of reach after the first.
+    pub fn reap(&mut self, id: Id) -> Result<bool, Halt> {
+        let is_gone = if id.is_directory() {
+            if self.get::<Nursery>(id, Key::Nursery)?.is_some_and(|it| !it.has_deep_directories) {
+                self.remove(id, Key::Nursery);
+            }
+            true
+        } else {
+            self.discard_some_data(id)?
+        };
+        self.remove(id.home(), Key::inode(id));
+        self.end(Cap::Inode(id));
+        if is_gone {
+            self.change.edits.push(Edit::Orphan { id, is_orphan: false });
+        }
+        Ok(is_gone)
+    }
+}
+
+/// A client that may not be root can make nothing that would act as root on another machine.
+pub fn check_new_inode(new: &NewInode, rights: Rights) -> Result<(), Error> {
+    let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
+    if !rights.root && (new.uid == 0 || is_device) { Err(Error::Denied) } else { Ok(()) }
+}
+
+pub fn check_attr_change(change: &AttrChange, rights: Rights) -> Result<(), Error> {
+    if !rights.root && change.uid == Some(0) { Err(Error::Denied) } else { Ok(()) }
+}
+
+fn set_xattr(
+    xattrs: &mut Vec<(Bytes, Bytes)>,
+    name: &Bytes,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Result<(), Error> {
+    let existed = xattrs.extract_if(.., |(old, _)| old == name).count() > 0;
+    match mode {
+        XattrMode::MustBeNew if existed => return Err(Error::Exists),
+        XattrMode::MustExist if !existed => return Err(Error::NoAttribute),
+        _ => xattrs.extend(value.map(|value| (name.clone(), value.clone()))),
+    }
+    check_xattrs(xattrs)
+}
+
+fn check_xattrs(xattrs: &[(Bytes, Bytes)]) -> Result<(), Error> {
+    let bytes: usize = xattrs.iter().map(|(name, value)| name.len().max(1) + value.len()).sum();
+    if bytes > XATTR_BYTES_MAX { Err(Error::TooLarge) } else { Ok(()) }
+}

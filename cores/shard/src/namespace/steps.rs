@@ -1,0 +1,192 @@
+//! Links, unlinks and renames, as steps that each touch one id. If one shard owns all the ids it
+//! takes the steps in one draft; otherwise the same steps make a transaction.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
+use serde::{Deserialize, Serialize};
+
+use crate::draft::Draft;
+use crate::pages::Key;
+use crate::state::Edit;
+use crate::waiting::Halt;
+
+const ANCESTRY_MAX: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// In this directory, a name that leads to `from` comes to lead to `to`, `or` fails thus.
+    Name { name: Name, from: Option<Entry>, to: Option<Entry>, or: Error },
+    /// This file, as a name describes it, gains or loses a link, or is merely renamed.
+    Relink { entry: Entry, by: i8 },
+    /// This directory is now named in that one.
+    Reparent(Id),
+    /// This directory is empty, and loses its name.
+    Retire,
+    /// This directory is still named in that one.
+    Verify(Id),
+}
+
+impl Step {
+    /// What nobody may see while a transaction intends this step.
+    pub fn ends(&self, id: Id) -> Option<Cap> {
+        match self {
+            Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
+            Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
+            Step::Verify(_) => None,
+        }
+    }
+}
+
+/// In order of id, which is the order in which transactions take their intents.
+pub type Plan = BTreeMap<Id, Vec<Step>>;
+
+/// Needs no state: the client has said what it expects, and each step checks its share of that.
+pub fn plan(op: &Op) -> Result<Plan, Error> {
+    let name = |name: &Name, from, to, or| Step::Name { name: name.clone(), from, to, or };
+    let steps = match op {
+        Op::Link { entry, .. } if entry.id.is_directory() => return Err(Error::Denied),
+        Op::Link { dir, name: new, entry } => vec![
+            (*dir, name(new, None, Some(*entry), Error::Exists)),
+            (entry.id, Step::Relink { entry: *entry, by: 1 }),
+        ],
+        Op::Unlink { dir, name: old, entry } => {
+            vec![(*dir, name(old, Some(*entry), None, Error::Raced)), unnamed(*entry)]
+        }
+        Op::Rename(rename) => {
+            let Rename { from_dir, entry, to_dir, replaced, exchange, .. } = **rename;
+            let returning = replaced.filter(|_| exchange);
+            let mut steps = check_rename(rename)?;
+            steps.extend([
+                (from_dir, name(&rename.from_name, Some(entry), returning, Error::Raced)),
+                (to_dir, name(&rename.to_name, replaced, Some(entry), Error::Raced)),
+                renamed(entry, to_dir),
+            ]);
+            steps.extend(
+                replaced.map(|it| if exchange { renamed(it, from_dir) } else { unnamed(it) }),
+            );
+            steps
+        }
+        _ => return Err(Error::Invalid),
+    };
+    let mut plan = Plan::new();
+    steps.into_iter().for_each(|(id, step)| plan.entry(id).or_default().push(step));
+    Ok(plan)
+}
+
+fn renamed(entry: Entry, into: Id) -> (Id, Step) {
+    let is_directory = entry.id.is_directory();
+    (entry.id, if is_directory { Step::Reparent(into) } else { Step::Relink { entry, by: 0 } })
+}
+
+fn unnamed(entry: Entry) -> (Id, Step) {
+    (entry.id, if entry.id.is_directory() { Step::Retire } else { Step::Relink { entry, by: -1 } })
+}
+
+/// Returns the steps that keep the rename from making a cycle.
+fn check_rename(rename: &Rename) -> Result<Vec<(Id, Step)>, Error> {
+    let moves_directory = rename.entry.id.is_directory();
+    match rename.replaced.map(|replaced| replaced.id) {
+        Some(id) if id == rename.entry.id => return Err(Error::Invalid),
+        None if rename.exchange => return Err(Error::NotFound),
+        Some(id) if !rename.exchange && id.is_directory() != moves_directory => {
+            return Err(if moves_directory { Error::NotDirectory } else { Error::IsDirectory });
+        }
+        // Taken in order, the steps would empty it first.
+        Some(id) if !rename.exchange && id == rename.from_dir => return Err(Error::NotEmpty),
+        _ => {}
+    }
+    let returning = rename.replaced.filter(|it| rename.exchange && it.id.is_directory());
+    if rename.from_dir == rename.to_dir || !(moves_directory || returning.is_some()) {
+        return Ok(Vec::new());
+    }
+    let parents: BTreeMap<Id, Id> = rename.ancestry.iter().copied().take(ANCESTRY_MAX).collect();
+    let climb = |from: Id| -> Vec<Id> {
+        let upward = std::iter::successors(Some(from), |dir| parents.get(dir).copied());
+        upward.take(parents.len() + 2).collect()
+    };
+    let (from, to) = (climb(rename.from_dir), climb(rename.to_dir));
+    let is_sound = from.last() == to.last() && from.len() <= parents.len() + 1;
+    if !is_sound {
+        return Err(Error::Raced);
+    }
+    if to.contains(&rename.entry.id) || returning.is_some_and(|it| from.contains(&it.id)) {
+        return Err(Error::Invalid);
+    }
+    Ok(parents.into_iter().map(|(dir, parent)| (dir, Step::Verify(parent))).collect())
+}
+
+impl Draft<'_> {
+    /// Names are checked before the inodes they lead to, so that a race is reported as one.
+    pub fn steps(&mut self, plan: &Plan) -> Result<(), Halt> {
+        let all = || plan.iter().flat_map(|(id, steps)| steps.iter().map(move |step| (*id, step)));
+        let rank = |step: &Step| match step {
+            Step::Verify(_) => 0,
+            Step::Name { .. } => 1,
+            _ => 2,
+        };
+        (0..3).try_for_each(|turn| {
+            let mut due = all().filter(|(_, step)| rank(step) == turn);
+            due.try_for_each(|(id, step)| self.step(id, step))
+        })
+    }
+
+    pub fn step(&mut self, id: Id, step: &Step) -> Result<(), Halt> {
+        let is_wanted = matches!(step, Step::Name { .. } | Step::Relink { by: 1, .. });
+        let gone = if is_wanted { Error::NotFound } else { Error::Raced };
+        let mut inode = match self.inode(id) {
+            Ok(Inode { nlink: 0, .. }) | Err(Halt::Refuse(Error::Stale)) => Err(gone.into()),
+            other => other,
+        }?;
+        inode.ctime = inode.ctime.raised_to(self.wall);
+        match step {
+            Step::Name { name, from, to, or } => {
+                return self.rename_in(id, inode, name, (*from, *to), *or);
+            }
+            Step::Verify(parent) if inode.parent == Some(*parent) => return Ok(()),
+            Step::Verify(_) => return Err(Error::Raced.into()),
+            Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
+                return Err(Error::Raced.into());
+            }
+            Step::Relink { by, .. } => {
+                inode.nlink =
+                    inode.nlink.checked_add_signed((*by).into()).ok_or(Error::TooLarge)?;
+            }
+            Step::Reparent(parent) => inode.parent = Some(*parent),
+            Step::Retire if self.names(id, NameHash(0), 1)?.is_empty() => inode.nlink = 0,
+            Step::Retire => return Err(Error::NotEmpty.into()),
+        }
+        if inode.nlink == 0 {
+            self.change.edits.push(Edit::Orphan { id, is_orphan: true });
+        }
+        self.set_inode(id, &inode);
+        Ok(())
+    }
+
+    fn rename_in(
+        &mut self,
+        dir: Id,
+        mut inode: Inode,
+        name: &Name,
+        (from, to): (Option<Entry>, Option<Entry>),
+        or: Error,
+    ) -> Result<(), Halt> {
+        if inode.kind != Kind::Directory {
+            return Err(Error::NotDirectory.into());
+        }
+        let hash = name.hashed();
+        match self.name(dir, hash)? {
+            Some((other, _)) if other != *name => return Err(Error::NameCollides.into()),
+            found if found.as_ref().map(|(_, entry)| *entry) != from => return Err(or.into()),
+            _ => self.put(dir, Key::Name(hash), to.map(|entry| (name, entry)).as_ref()),
+        }
+        let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
+        inode.nlink = inode.nlink + u32::from(subdirectories(to)) - u32::from(subdirectories(from));
+        inode.mtime = inode.mtime.raised_to(self.wall);
+        self.put(dir, Key::Directory, Some(&inode));
+        self.end(Cap::Name(dir, hash));
+        self.end(Cap::Times(dir));
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Clean pages, loaded on demand and evicted by second chance.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::codec::unseal;
+use baton_protocol::store::Version;
+use baton_protocol::{Error, Id, Region, Tick};
+use rustc_hash::FxHashMap;
+
+use super::{Head, Key, LeafId, Page, PageId};
+use crate::Event;
+use crate::io::{Answer, Io, Purpose};
+use crate::state::ids_in;
+use crate::waiting::{Halt, Wait};
+
+const LOADS_IN_FLIGHT: usize = 256;
+/// After this a damaged page is read again, in case somebody has repaired it.
+const DAMAGE_REMEMBERED: Duration = Duration::from_secs(1);
+/// How far pages that waiting work still needs may push the cache over its limit.
+const OVERDRAFT: usize = 64 << 20;
+
+struct Cached<T> {
+    item: T,
+    bytes: usize,
+    /// Its place in the eviction queue, which may also hold entries of earlier copies.
+    turn: u64,
+    used: Cell<Tick>,
+}
+
+pub enum Loaded {
+    /// Whoever waited for the page can try again.
+    Settled,
+    /// So can those who waited for this one.
+    Also(PageId),
+}
+
+#[derive(Default)]
+pub struct Cache {
+    pub now: Tick,
+    bytes: usize,
+    /// With its version, if the store has it.
+    heads: BTreeMap<Id, Cached<(Head, Option<Version>)>>,
+    leaves: FxHashMap<LeafId, Cached<Page>>,
+    queue: VecDeque<(PageId, u64, Tick)>,
+    turns: u64,
+    loading: BTreeMap<PageId, Tick>,
+    /// Leaves found missing, whose heads are being read again.
+    vanished: BTreeMap<Id, LeafId>,
+    damaged: BTreeMap<PageId, Tick>,
+}
+
+impl Cache {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn head(&self, home: Id) -> Result<&(Head, Option<Version>), Halt> {
+        self.used(self.heads.get(&home), PageId::head(home))
+    }
+
+    pub fn leaf(&self, home: Id, leaf: LeafId) -> Result<&Page, Halt> {
+        self.used(self.leaves.get(&leaf), PageId::leaf(home, leaf))
+    }
+
+    pub fn leaf_count(&self, home: Id) -> Result<usize, Halt> {
+        Ok(self.head(home)?.0.leaves.len())
+    }
+
+    /// The page that a key belongs to, and the least key of the next page.
+    pub fn page(&self, home: Id, key: Key) -> Result<(&Page, Key), Halt> {
+        let (head, _) = self.head(home)?;
+        let at = head.leaf_of(key);
+        let Some((_, leaf)) = head.leaves.get(at) else { return Ok((&head.page, Key::END)) };
+        Ok((self.leaf(home, *leaf)?, head.leaves.get(at + 1).map_or(Key::END, |next| next.0)))
+    }
+
+    fn used<'a, T>(&self, cached: Option<&'a Cached<T>>, page: PageId) -> Result<&'a T, Halt> {
+        match cached {
+            Some(cached) => {
+                cached.used.set(self.now);
+                Ok(&cached.item)
+            }
+            None if self.damaged.contains_key(&page) => Err(Error::Corrupt.into()),
+            None => Err(Wait::Page(page).into()),
+        }
+    }
+
+    /// Whether the page is on its way. If not, too many others are.
+    pub fn load(&mut self, page: PageId, io: &mut Io) -> bool {
+        if self.loading.len() < LOADS_IN_FLIGHT && !self.loading.contains_key(&page) {
+            self.loading.insert(page, self.now);
+            io.counters.pages_loaded += 1;
+            io.get(Purpose::Load(page), page.key());
+        }
+        self.loading.contains_key(&page)
+    }
+
+    pub fn loaded(&mut self, page: PageId, answer: Answer, io: &mut Io) -> Loaded {
+        self.loading.remove(&page);
+        let (home, key) = (page.home, page.key());
+        let outcome = match (page.leaf, answer) {
+            (None, Answer::Found(body, version)) => {
+                unseal(&key, &body).map(|head| self.set_head(home, head, Some(version)))
+            }
+            (None, _) => {
+                self.set_head(home, Head::default(), None);
+                Ok(())
+            }
+            (Some(leaf), Answer::Found(body, _)) => {
+                unseal(&key, &body).map(|page| self.set_leaf(home, leaf, page))
+            }
+            (Some(leaf), _) => {
+                // The last owner's final write may have replaced it. Only a head that is read
+                // from now on can tell.
+                self.drop_head(home, io);
+                self.vanished.insert(home, leaf);
+                return Loaded::Also(PageId::head(home));
+            }
+        };
+        if let Err(why) = outcome {
+            self.damage(page, why.to_string(), io);
+        } else if page.leaf.is_none()
+            && let Some(leaf) = self.vanished.remove(&home)
+            && self.heads[&home].item.0.leaves.iter().any(|(_, listed)| *listed == leaf)
+        {
+            self.damage(PageId::leaf(home, leaf), "it is missing".into(), io);
+        }
+        Loaded::Settled
+    }
+
+    fn damage(&mut self, page: PageId, why: String, io: &mut Io) {
+        self.damaged.insert(page, self.now + DAMAGE_REMEMBERED);
+        io.report(Event::Damaged { key: page.key(), why });
+    }
+
+    /// Spares a new directory the read that would find nothing.
+    pub fn born(&mut self, home: Id) {
+        self.set_head(home, Head::default(), None);
+    }
+
+    pub(super) fn set_head(&mut self, home: Id, head: Head, version: Option<Version>) {
+        let bytes = head.page.bytes() + head.leaves.len() * size_of::<(Key, LeafId)>();
+        let cached = self.admit(PageId::head(home), (head, version), bytes);
+        self.bytes -= self.heads.insert(home, cached).map_or(0, |old| old.bytes);
+    }
+
+    pub(super) fn set_leaf(&mut self, home: Id, leaf: LeafId, page: Page) {
+        let bytes = page.bytes();
+        let cached = self.admit(PageId::leaf(home, leaf), page, bytes);
+        self.bytes -= self.leaves.insert(leaf, cached).map_or(0, |old| old.bytes);
+    }
+
+    fn admit<T>(&mut self, page: PageId, item: T, bytes: usize) -> Cached<T> {
+        let bytes = bytes + 320;
+        self.bytes += bytes;
+        self.turns += 1;
+        self.queue.push_back((page, self.turns, self.now));
+        Cached { item, bytes, turn: self.turns, used: Cell::new(self.now) }
+    }
+
+    /// Also abandons a read of it, which might bring back an older head than the store now has.
+    pub(super) fn drop_head(&mut self, home: Id, io: &mut Io) {
+        let page = PageId::head(home);
+        self.remove(page);
+        if self.loading.remove(&page).is_some() {
+            io.cancel(|purpose| *purpose == Purpose::Load(page));
+        }
+    }
+
+    pub(super) fn remove(&mut self, page: PageId) {
+        self.bytes -= match page.leaf {
+            None => self.heads.remove(&page.home).map_or(0, |old| old.bytes),
+            Some(leaf) => self.leaves.remove(&leaf).map_or(0, |old| old.bytes),
+        };
+    }
+
+    /// Leaves never change, so they may stay in case the region comes back.
+    pub fn forget(&mut self, region: &Region) {
+        for home in ids_in(&self.heads, region) {
+            self.remove(PageId::head(home));
+        }
+        self.loading.retain(|page, _| !region.contains(&page.home));
+        self.vanished.retain(|home, _| !region.contains(home));
+    }
+
+    pub fn evict(&mut self, limit: usize) {
+        let now = self.now;
+        self.damaged.retain(|_, until| now < *until);
+        // Work that waits for one page has just used its others, and must find them still here.
+        let needed_since = self.loading.values().min().copied().unwrap_or(now);
+        for _ in 0..self.queue.len() {
+            let pages = self.heads.len() + self.leaves.len();
+            if self.bytes <= limit && self.queue.len() <= 2 * pages {
+                break;
+            }
+            let Some((page, turn, queued)) = self.queue.pop_front() else { break };
+            let cached = match page.leaf {
+                None => self.heads.get(&page.home).map(|it| (it.turn, it.used.get())),
+                Some(leaf) => self.leaves.get(&leaf).map(|it| (it.turn, it.used.get())),
+            };
+            let Some((_, used)) = cached.filter(|(current, _)| *current == turn) else { continue };
+            let is_wanted = used > queued || used >= needed_since;
+            if self.bytes <= limit || (is_wanted && self.bytes <= limit + OVERDRAFT) {
+                self.queue.push_back((page, turn, now));
+            } else {
+                self.remove(page);
+            }
+        }
+    }
+}

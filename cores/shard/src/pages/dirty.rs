@@ -1,0 +1,105 @@
+//! The keys that have changed since their pages were written.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use baton_protocol::{Id, Region};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Key;
+use crate::state::{Served, Stamp, ids_in};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    #[serde(skip)]
+    pub stamp: Stamp,
+    pub value: Option<Bytes>,
+}
+
+impl Entry {
+    fn cost(&self) -> usize {
+        64 + self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DirtyHome {
+    pub entries: BTreeMap<Key, Entry>,
+    bytes: usize,
+    #[serde(skip)]
+    pub latest: Stamp,
+    #[serde(skip)]
+    pub since: Served,
+    /// A large directory is written a few leaves at a time. The next turn starts here.
+    #[serde(skip)]
+    pub resume: Key,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Dirty {
+    pub homes: BTreeMap<Id, DirtyHome>,
+    bytes: usize,
+}
+
+impl Dirty {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn bytes_in(&self, region: &Region) -> usize {
+        ids_in(&self.homes, region).iter().map(|home| self.homes[home].bytes).sum()
+    }
+
+    pub fn get(&self, home: Id, key: Key) -> Option<&Entry> {
+        self.homes.get(&home)?.entries.get(&key)
+    }
+
+    pub fn range(&self, home: Id, keys: Range<Key>) -> impl Iterator<Item = (Key, Option<&[u8]>)> {
+        let entries = self.homes.get(&home).map(|dirty| dirty.entries.range(keys));
+        entries.into_iter().flatten().map(|(key, entry)| (*key, entry.value.as_deref()))
+    }
+
+    pub fn put(&mut self, home: Id, key: Key, value: Option<Bytes>, stamp: Stamp, now: Served) {
+        let fresh = || DirtyHome { since: now, ..DirtyHome::default() };
+        let dirty = self.homes.entry(home).or_insert_with(fresh);
+        let entry = Entry { stamp, value };
+        let added = entry.cost();
+        let removed = dirty.entries.insert(key, entry).map_or(0, |old| old.cost());
+        dirty.latest = stamp;
+        dirty.bytes = dirty.bytes + added - removed;
+        self.bytes = self.bytes + added - removed;
+    }
+
+    /// These keys are now in the home's pages, as they were at stamp `as_of`.
+    pub fn written(&mut self, home: Id, keys: Range<Key>, as_of: Stamp, now: Served) {
+        let Some(dirty) = self.homes.get_mut(&home) else { return };
+        let clean = dirty.entries.extract_if(keys.clone(), |_, entry| entry.stamp <= as_of);
+        let freed: usize = clean.map(|(_, entry)| entry.cost()).sum();
+        dirty.bytes -= freed;
+        self.bytes -= freed;
+        dirty.resume = keys.end;
+        if dirty.entries.is_empty() {
+            self.homes.remove(&home);
+        } else if dirty.entries.range(keys.end..).next().is_none() {
+            (dirty.resume, dirty.since) = (Key::default(), now);
+        }
+    }
+
+    pub fn split_off(&mut self, region: &Region) -> Dirty {
+        let leaving = ids_in(&self.homes, region);
+        let homes: BTreeMap<_, _> =
+            leaving.iter().filter_map(|home| self.homes.remove_entry(home)).collect();
+        let bytes = homes.values().map(|dirty| dirty.bytes).sum();
+        self.bytes -= bytes;
+        Dirty { homes, bytes }
+    }
+
+    pub fn absorb(&mut self, arriving: Dirty, stamp: Stamp, now: Served) {
+        self.bytes += arriving.bytes;
+        for (home, mut dirty) in arriving.homes {
+            dirty.entries.values_mut().for_each(|entry| entry.stamp = stamp);
+            self.homes.insert(home, DirtyHome { latest: stamp, since: now, ..dirty });
+        }
+    }
+}

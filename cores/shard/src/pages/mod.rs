@@ -1,0 +1,91 @@
+//! Directory pages: a directory's own inode, its names, and the files born in it, as sorted keys.
+//!
+//! A small directory is one **head** object. A large one is a head that lists immutable **leaves**,
+//! so that one compare-and-swap changes any number of them. Changes collect in [`Dirty`], above
+//! the pages, and say what a key now is, never how it differs. Replay and import therefore read no
+//! page, and it does not matter which of the last owner's page writes landed.
+
+mod cache;
+mod dirty;
+mod page;
+mod write_back;
+
+use baton_protocol::codec::{encode, seal};
+use baton_protocol::store::{Condition, StoreOp};
+use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub use self::cache::{Cache, Loaded};
+pub use self::dirty::Dirty;
+pub use self::page::{Key, Page, merge};
+pub use self::write_back::WriteBack;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeafId {
+    shard: ShardId,
+    term: u64,
+    number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PageId {
+    pub home: Id,
+    /// `None` for the head.
+    pub leaf: Option<LeafId>,
+}
+
+impl PageId {
+    fn head(home: Id) -> PageId {
+        PageId { home, leaf: None }
+    }
+
+    fn leaf(home: Id, leaf: LeafId) -> PageId {
+        PageId { home, leaf: Some(leaf) }
+    }
+
+    fn key(&self) -> String {
+        match self.leaf {
+            None => format!("dir/{}", self.home),
+            Some(LeafId { shard, term, number }) => {
+                format!("leaf/{}.{shard}.{term}.{number}", self.home)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    /// Of the last writer. An owner with a lower one has been deposed.
+    epoch: u64,
+    /// Makes every state differ from all before it, for stores whose versions are content hashes.
+    writes: u64,
+    /// All the keys, unless there are leaves.
+    page: Page,
+    /// Each with the least key that belongs to it. The first also takes all the keys below.
+    leaves: Vec<(Key, LeafId)>,
+}
+
+impl Head {
+    /// The position of the leaf that a key belongs to.
+    fn leaf_of(&self, key: Key) -> usize {
+        self.leaves.partition_point(|(least, _)| *least <= key).saturating_sub(1)
+    }
+}
+
+/// The write that makes an empty file system.
+pub fn format(now: Timestamp) -> StoreOp {
+    let root = Inode {
+        ino: Ino::ROOT,
+        kind: Kind::Directory,
+        mode: 0o755,
+        nlink: 2,
+        atime: now,
+        mtime: now,
+        ctime: now,
+        ..Inode::default()
+    };
+    let page = Page::of(&[(Key::Directory, &encode(&root))]);
+    let key = PageId::head(Id::ROOT).key();
+    let body = seal(&key, &Head { page, ..Head::default() });
+    StoreOp::Put { key, body, when: Condition::Absent }
+}

@@ -1,0 +1,174 @@
+//! A page stays packed in memory just as it is stored, and is searched in place.
+
+use std::iter::Peekable;
+
+use baton_protocol::codec::Damaged;
+use baton_protocol::{Id, NameHash};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    /// The directory's own inode.
+    #[default]
+    Directory,
+    /// What it needs to give ids to its subdirectories.
+    Nursery,
+    Name(NameHash),
+    /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.
+    /// The first extent that overlaps an offset is then simply the next key.
+    File {
+        serial: u64,
+        end: u64,
+    },
+}
+
+impl Key {
+    pub const FIRST_FILE: Key = Key::File { serial: 0, end: 0 };
+    pub const END: Key = Key::File { serial: u64::MAX, end: u64::MAX };
+
+    pub fn inode(id: Id) -> Key {
+        if id.is_directory() { Key::Directory } else { Key::extent(id, 0) }
+    }
+
+    pub fn extent(file: Id, end: u64) -> Key {
+        Key::File { serial: file.serial(), end }
+    }
+
+    fn pack(self) -> u128 {
+        match self {
+            Key::Directory => 0,
+            Key::Nursery => 1,
+            Key::Name(hash) => 1 << 64 | u128::from(hash.0),
+            Key::File { serial, end } => {
+                u128::from(serial.saturating_add(2)) << 64 | u128::from(end)
+            }
+        }
+    }
+
+    fn unpack(packed: u128) -> Key {
+        match ((packed >> 64) as u64, packed as u64) {
+            (0, 0) => Key::Directory,
+            (0, _) => Key::Nursery,
+            (1, hash) => Key::Name(NameHash(hash)),
+            (serial, end) => Key::File { serial: serial - 2, end },
+        }
+    }
+}
+
+/// A key, and where its value ends.
+const SLOT: usize = 16 + 4;
+
+/// The values, then a slot for each, then how many there are. No bytes at all is an empty page.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+pub struct Page(Bytes);
+
+impl Page {
+    pub fn of(entries: &[(Key, &[u8])]) -> Page {
+        let size = entries.iter().map(|(_, value)| Page::cost(value)).sum::<usize>() + 4;
+        let mut bytes = Vec::with_capacity(size);
+        entries.iter().for_each(|(_, value)| bytes.extend_from_slice(value));
+        let mut end = 0;
+        for (key, value) in entries {
+            end += value.len() as u32;
+            bytes.extend(key.pack().to_le_bytes());
+            bytes.extend(end.to_le_bytes());
+        }
+        bytes.extend((entries.len() as u32).to_le_bytes());
+        Page(bytes.into())
+    }
+
+    pub fn cost(value: &[u8]) -> usize {
+        SLOT + value.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The entries from `first` on.
+    pub fn from(&self, first: Key) -> impl Iterator<Item = (Key, &[u8])> {
+        let slots = self.slots().unwrap_or_default();
+        let first = first.pack();
+        let start = slots.partition_point(|slot| read_slot(slot).0 < first);
+        let mut offset = start.checked_sub(1).map_or(0, |before| read_slot(&slots[before]).1);
+        slots[start..].iter().map(move |slot| {
+            let (key, end) = read_slot(slot);
+            (Key::unpack(key), &self.0[std::mem::replace(&mut offset, end)..end])
+        })
+    }
+
+    fn slots(&self) -> Option<&[[u8; SLOT]]> {
+        let (rest, count) = self.0.split_last_chunk()?;
+        let start = rest.len().checked_sub(u32::from_le_bytes(*count) as usize * SLOT)?;
+        Some(rest[start..].as_chunks().0)
+    }
+}
+
+fn read_slot(slot: &[u8; SLOT]) -> (u128, usize) {
+    let (key, end) = (slot.first_chunk().expect("16 of 20"), slot.last_chunk().expect("4 of 20"));
+    (u128::from_le_bytes(*key), u32::from_le_bytes(*end) as usize)
+}
+
+impl TryFrom<Bytes> for Page {
+    type Error = Damaged;
+
+    fn try_from(bytes: Bytes) -> Result<Page, Damaged> {
+        let page = Page(bytes);
+        let is_sound = page.0.is_empty()
+            || page.slots().is_some_and(|slots| {
+                let values = page.bytes() - 4 - slots.len() * SLOT;
+                slots.iter().map(read_slot).is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
+                    && slots.last().map_or(0, |last| read_slot(last).1) == values
+            });
+        is_sound.then_some(page).ok_or(Damaged::Malformed)
+    }
+}
+
+/// Two sorted runs as one, where `above` replaces, or with `None` removes, what is `below`.
+pub fn merge<'a>(
+    below: impl Iterator<Item = (Key, &'a [u8])>,
+    above: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
+) -> impl Iterator<Item = (Key, &'a [u8])> {
+    let (mut below, mut above): (Peekable<_>, Peekable<_>) = (below.peekable(), above.peekable());
+    std::iter::from_fn(move || {
+        loop {
+            let Some(&(key, value)) = above.peek() else { return below.next() };
+            if let Some(entry) = below.next_if(|(lower, _)| *lower < key) {
+                return Some(entry);
+            }
+            above.next();
+            below.next_if(|(lower, _)| *lower == key);
+            if let Some(value) = value {
+                return Some((key, value));
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn name(hash: u64) -> Key {
+        Key::Name(NameHash(hash))
+    }
+
+    #[test]
+    fn dirty_keys_replace_remove_and_add_to_a_page() {
+        let page = Page::of(&[(name(3), b"three"), (name(5), b"five"), (name(9), b"nine")]);
+        let page = Page::try_from(page.0).unwrap();
+        let dirty = [(name(4), Some(&b"four"[..])), (name(5), None), (name(9), Some(b"NINE"))];
+        let seen: Vec<_> = merge(page.from(name(4)), dirty.into_iter()).collect();
+        assert_eq!(seen, [(name(4), &b"four"[..]), (name(9), b"NINE")]);
+    }
+
+    #[test]
+    fn a_page_whose_slots_lie_is_refused() {
+        let page = Page::of(&[(name(3), b"three"), (name(5), b"five")]);
+        assert!(Page::try_from(page.0.slice(1..)).is_err());
+        let unsorted = Page::of(&[(name(5), b"five"), (name(3), b"three")]);
+        assert!(Page::try_from(unsorted.0).is_err());
+    }
+}

@@ -1,0 +1,194 @@
+//! Folds dirty keys into pages: new leaves first, then the head by compare-and-swap.
+//!
+//! Only keys that are durable in the log are written, so a page never knows more than a successor
+//! would. A key stays dirty until its head is known to be written.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use baton_protocol::codec::seal;
+use baton_protocol::store::{Condition, Version};
+use baton_protocol::{Id, Region};
+
+use super::{Head, Key, LeafId, Page, PageId, merge};
+use crate::io::{Answer, Purpose};
+use crate::state::Stamp;
+use crate::waiting::{Halt, Wait};
+use crate::{Event, Shard, Stop};
+
+/// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
+const LEAVES_PER_TURN: usize = 16;
+
+struct Job {
+    head: Head,
+    replaces: Option<Version>,
+    keys: Range<Key>,
+    as_of: Stamp,
+    new: Vec<(LeafId, Page)>,
+    unwritten: usize,
+    old: Vec<LeafId>,
+}
+
+#[derive(Default)]
+pub struct WriteBack {
+    jobs: BTreeMap<Id, Job>,
+    leaves_made: u64,
+}
+
+impl WriteBack {
+    pub fn in_flight(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn is_writing(&self, home: Id) -> bool {
+        self.jobs.contains_key(&home)
+    }
+
+    pub fn forget(&mut self, region: &Region) {
+        self.jobs.retain(|home, _| !region.contains(home));
+    }
+}
+
+impl Shard {
+    pub(crate) fn write_back(&mut self, home: Id) -> Result<(), Halt> {
+        let as_of = self.log.durable;
+        let Some(dirty) = self.state.own.dirty.homes.get(&home) else { return Ok(()) };
+        let durable = |keys: Range<Key>| {
+            let entries = dirty.entries.range(keys).filter(move |(_, entry)| entry.stamp <= as_of);
+            entries.map(|(key, entry)| (*key, entry.value.as_deref()))
+        };
+        let first_from = |key: Key| durable(key..Key::END).next().map(|(key, _)| key);
+        let Some(first) = first_from(dirty.resume).or(first_from(Key::default())) else {
+            return Ok(());
+        };
+        let (head, version) = self.cache.head(home)?;
+        if head.epoch > self.log.durable_epoch {
+            self.io.stop(Stop::Deposed);
+            return Ok(());
+        }
+
+        // Each old page with a change in it, and the keys that belong to it.
+        let bound = |at: usize| head.leaves.get(at).map_or(Key::END, |(least, _)| *least);
+        let keys_of = |at: usize| if at == 0 { Key::default() } else { bound(at) }..bound(at + 1);
+        let changed: Vec<usize> = std::iter::successors(Some(head.leaf_of(first)), |at| {
+            first_from(keys_of(*at).end).map(|key| head.leaf_of(key))
+        })
+        .take(LEAVES_PER_TURN)
+        .collect();
+        let pages: Vec<_> = (changed.iter().map(|at| head.leaves.get(*at)))
+            .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| self.cache.leaf(home, *leaf)))
+            .collect();
+        if let Some(&Err(halt)) = pages.iter().find(|page| page.is_err()) {
+            let wanted: Vec<Halt> = pages.into_iter().filter_map(Result::err).collect();
+            for halt in wanted {
+                if let Halt::Wait(Wait::Page(page)) = halt {
+                    self.cache.load(page, &mut self.io);
+                }
+            }
+            return Err(halt);
+        }
+
+        let mut job = Job {
+            head: Head { epoch: self.log.durable_epoch, writes: head.writes + 1, ..head.clone() },
+            replaces: version.clone(),
+            keys: keys_of(changed[0]).start..keys_of(changed[changed.len() - 1]).end,
+            as_of,
+            new: Vec::new(),
+            unwritten: 0,
+            old: changed.iter().filter_map(|at| Some(head.leaves.get(*at)?.1)).collect(),
+        };
+        job.head.page = Page::default();
+        for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
+            let entries: Vec<_> = merge(page.from(Key::default()), durable(keys_of(at))).collect();
+            let mut parts = split(&entries, self.config.limits.page_bytes);
+            if head.leaves.len() <= 1 && parts.len() <= 1 {
+                job.head.leaves.clear();
+                job.head.page = parts.pop().map_or_else(Page::default, |(_, page)| page);
+                break;
+            }
+            let listed = parts.into_iter().map(|(least, page)| {
+                self.write_back.leaves_made += 1;
+                let number = self.write_back.leaves_made;
+                let leaf = LeafId { shard: self.config.id, term: self.log.term, number };
+                job.new.push((leaf, page));
+                (least, leaf)
+            });
+            let listed: Vec<_> = listed.collect();
+            job.head.leaves.splice(at..head.leaves.len().min(at + 1), listed);
+        }
+        if job.head.leaves.len() > head.leaves.len() {
+            self.io.report(Event::Split { dir: home, pages: job.head.leaves.len() as u64 });
+        }
+
+        // With no key left, not even the directory's own, nothing can ever be born here again.
+        let is_dead = job.head.page.bytes() == 0
+            && job.head.leaves.is_empty()
+            && durable(job.keys.clone()).count() == dirty.entries.len();
+        for (leaf, page) in &job.new {
+            let key = PageId::leaf(home, *leaf).key();
+            let body = seal(&key, page);
+            self.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
+        }
+        job.unwritten = job.new.len();
+        self.io.counters.pages_written += 1 + job.new.len() as u64;
+        self.write_back.jobs.insert(home, job);
+        if is_dead {
+            self.io.delete(Purpose::WriteHead(home), PageId::head(home).key());
+        } else {
+            self.write_head_once_ready(home);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn leaf_written(&mut self, home: Id) {
+        if let Some(job) = self.write_back.jobs.get_mut(&home) {
+            job.unwritten -= 1;
+            self.write_head_once_ready(home);
+        }
+    }
+
+    fn write_head_once_ready(&mut self, home: Id) {
+        let job = &self.write_back.jobs[&home];
+        if job.unwritten == 0 {
+            let key = PageId::head(home).key();
+            let body = seal(&key, &job.head);
+            let when = job.replaces.clone().map_or(Condition::Absent, Condition::Matches);
+            self.io.put(Purpose::WriteHead(home), key, body, when);
+        }
+    }
+
+    pub(crate) fn head_written(&mut self, home: Id, answer: Answer) {
+        let Some(job) = self.write_back.jobs.remove(&home) else { return };
+        self.cache.drop_head(home, &mut self.io);
+        self.waiting.wake(Wait::Page(PageId::head(home)));
+        match answer {
+            Answer::Won(version) => self.cache.set_head(home, job.head, Some(version)),
+            Answer::Deleted => {}
+            // The last owner's final write came late. The next turn starts from that.
+            _ => return,
+        }
+        self.state.own.dirty.written(home, job.keys, job.as_of, self.served);
+        for (leaf, page) in job.new {
+            self.cache.set_leaf(home, leaf, page);
+        }
+        for leaf in job.old {
+            self.cache.remove(PageId::leaf(home, leaf));
+            self.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
+        }
+    }
+}
+
+/// Pages of about equal size, none much over the limit, each with its least key.
+fn split(entries: &[(Key, &[u8])], limit: usize) -> Vec<(Key, Page)> {
+    let total: usize = entries.iter().map(|(_, value)| Page::cost(value)).sum();
+    let share = total.div_ceil(total.div_ceil(limit).max(1));
+    let (mut pages, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (at, (_, value)) in entries.iter().enumerate() {
+        bytes += Page::cost(value);
+        if bytes >= share || at + 1 == entries.len() {
+            pages.push((entries[start].0, Page::of(&entries[start..=at])));
+            (start, bytes) = (at + 1, 0);
+        }
+    }
+    pages
+}

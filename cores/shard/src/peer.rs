@@ -1,0 +1,58 @@
+//! What shards say to each other. Any of it may be lost, repeated or overtaken.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::Id;
+use serde::{Deserialize, Serialize};
+
+use crate::handoff::Subtrees;
+use crate::readers::Roll;
+use crate::state::Consignment;
+use crate::transaction::Letter;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Owns(Subtrees),
+    Offer {
+        dir: Id,
+    },
+    Accept {
+        dir: Id,
+    },
+    /// The roll comes with its age. It is missing if the exporter was taken over, in which case
+    /// the successor has waited for the region's readers to lapse.
+    Bundle {
+        number: u64,
+        consignment: Arc<Consignment>,
+        roll: Option<(Arc<Roll>, Duration)>,
+    },
+    Imported {
+        number: u64,
+        owns: Subtrees,
+    },
+    Letter {
+        to: Id,
+        letter: Letter,
+        hops: u8,
+    },
+}
+
+impl PeerMessage {
+    /// For traces, and for tests that hold back one step of a protocol.
+    pub fn kind(&self) -> &'static str {
+        match &self.0 {
+            Message::Owns(_) => "owns",
+            Message::Offer { .. } => "offer",
+            Message::Accept { .. } => "accept",
+            Message::Bundle { .. } => "bundle",
+            Message::Imported { .. } => "imported",
+            Message::Letter { letter: Letter::Order(_), .. } => "order",
+            Message::Letter { letter: Letter::Prepared { .. }, .. } => "prepared",
+            Message::Letter { letter: Letter::Finished { .. }, .. } => "finished",
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! Clients as readers: their links, read leases and capabilities. None of it is logged; a successor
+//! waits out one read lease instead.
+//!
+//! A reader is one *link* of a session. When the link breaks, nobody can tell what it delivered, so
+//! its reader stays behind, unable to acknowledge anything, until its lease is over.
+
+mod revocation;
+mod roll;
+mod watch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, Fact, Reply, Rights, ToClient};
+use baton_protocol::{Id, Seq, SessionId, Tick};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::revocation::{Contention, Revocation};
+pub use self::roll::Roll;
+use self::watch::Watch;
+use crate::io::Io;
+use crate::state::{Served, Stamp};
+use crate::{ClientStatus, Effect, LinkId};
+
+/// Messages kept for an adopted reader that has not linked yet.
+const BACKLOG_MAX: usize = 256;
+/// How many read leases past the end of its own such a reader is waited for.
+const AWAITED_LEASES: u32 = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReaderId(u32);
+
+enum Link {
+    Up(LinkId),
+    /// It came with a move. Its backlog is delivered whole, or never.
+    Awaited(Vec<ToClient>),
+    Broken,
+}
+
+pub struct Reader {
+    pub session: SessionId,
+    pub name: String,
+    pub rights: Rights,
+    pub heard: Served,
+    pub requests: u64,
+    /// Its requests that are waiting, or whose replies are.
+    pub in_flight: Vec<Seq>,
+    link: Link,
+    lease_until: Tick,
+    /// A renewal that came when the shard could promise nothing.
+    owed: Option<u64>,
+    /// Replies that wait for the log.
+    held: Vec<(Stamp, Reply)>,
+    slow_revocations: u64,
+}
+
+pub struct Readers {
+    lease: Duration,
+    made: u32,
+    all: FxHashMap<ReaderId, Reader>,
+    by_link: FxHashMap<LinkId, ReaderId>,
+    by_session: FxHashMap<SessionId, ReaderId>,
+    held: BTreeSet<(Stamp, ReaderId)>,
+    watches: BTreeMap<Id, Watch>,
+    /// Where the search for watches that nobody needs goes on.
+    swept: Id,
+    capabilities: usize,
+    revocations: BTreeMap<Cap, Revocation>,
+    revocations_made: u64,
+    by_number: FxHashMap<u64, Cap>,
+    contended: BTreeMap<Cap, Contention>,
+}
+
+impl Reader {
+    pub fn send(&mut self, message: ToClient, io: &mut Io) {
+        match &mut self.link {
+            Link::Up(link) => io.send(*link, message),
+            Link::Awaited(backlog) if backlog.len() < BACKLOG_MAX => backlog.push(message),
+            Link::Awaited(_) | Link::Broken => self.link = Link::Broken,
+        }
+    }
+
+    pub fn is_linked(&self) -> bool {
+        matches!(self.link, Link::Up(_))
+    }
+
+    /// Answers a request, one way or another.
+    pub fn settle(&mut self, seq: Seq) {
+        self.in_flight.retain(|waiting| *waiting != seq);
+    }
+
+    fn renew(&mut self, now: Tick, until: Tick) -> Duration {
+        self.lease_until = self.lease_until.max(until);
+        until - now
+    }
+
+    fn reply(&mut self, mut reply: Reply, now: Tick, promised_until: Tick, io: &mut Io) {
+        self.settle(reply.seq);
+        if self.is_linked() {
+            reply.lease = self.renew(now, promised_until);
+            self.send(ToClient::Reply(reply), io);
+        }
+    }
+
+    /// A revocation overtakes the replies that wait for the log, so they must not grant it again.
+    fn withdraw(&mut self, cap: Cap) {
+        let home = cap.home();
+        for fact in self.held.iter_mut().flat_map(|(_, reply)| &mut reply.facts) {
+            match (fact, cap) {
+                (Fact::Inode { id, times_granted, .. }, Cap::Times(dir)) => {
+                    *times_granted &= *id != dir;
+                }
+                (Fact::Inode { id, granted, times_granted, .. }, _)
+                    if cap == Cap::Inode(*id) || cap == Cap::Home(id.home()) =>
+                {
+                    (*granted, *times_granted) = (false, false);
+                }
+                (Fact::Name { dir, name, granted, .. }, _) => {
+                    *granted &= cap != Cap::Name(*dir, name.hashed()) && cap != Cap::Home(*dir);
+                }
+                (Fact::Listing { dir, granted, .. }, _) => *granted &= *dir != home,
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Readers {
+    pub fn new(lease: Duration) -> Readers {
+        Readers {
+            lease,
+            made: 0,
+            all: FxHashMap::default(),
+            by_link: FxHashMap::default(),
+            by_session: FxHashMap::default(),
+            held: BTreeSet::new(),
+            watches: BTreeMap::new(),
+            swept: Id::ROOT,
+            capabilities: 0,
+            revocations: BTreeMap::new(),
+            revocations_made: 0,
+            by_number: FxHashMap::default(),
+            contended: BTreeMap::new(),
+        }
+    }
+
+    pub fn get(&self, id: ReaderId) -> Option<&Reader> {
+        self.all.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: ReaderId) -> Option<&mut Reader> {
+        self.all.get_mut(&id)
+    }
+
+    pub fn on_link(&self, link: LinkId) -> Option<ReaderId> {
+        self.by_link.get(&link).copied()
+    }
+
+    pub fn of_session(&mut self, session: SessionId) -> Option<&mut Reader> {
+        self.all.get_mut(self.by_session.get(&session)?)
+    }
+
+    pub fn latest(&self, session: SessionId) -> Option<&Reader> {
+        self.all.get(self.by_session.get(&session)?)
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.by_link.len()
+    }
+
+    pub fn capabilities(&self) -> usize {
+        self.capabilities
+    }
+
+    fn add(&mut self, session: SessionId, link: Link) -> ReaderId {
+        self.made += 1;
+        let reader = Reader {
+            session,
+            name: String::new(),
+            rights: Rights { write: false, root: false, admin: false },
+            heard: Served::default(),
+            requests: 0,
+            in_flight: Vec::new(),
+            link,
+            lease_until: Tick(0),
+            owed: None,
+            held: Vec::new(),
+            slow_revocations: 0,
+        };
+        self.all.insert(ReaderId(self.made), reader);
+        ReaderId(self.made)
+    }
+
+    /// Sends `greeting`, then whatever was kept for the session.
+    pub fn link(
+        &mut self,
+        link: LinkId,
+        session: SessionId,
+        greeting: ToClient,
+        io: &mut Io,
+    ) -> &mut Reader {
+        self.close(session, io);
+        let awaited = self.by_session.get(&session).copied();
+        let awaited = awaited.filter(|id| matches!(self.all[id].link, Link::Awaited(_)));
+        let id = awaited.unwrap_or_else(|| self.add(session, Link::Broken));
+        self.by_session.insert(session, id);
+        self.by_link.insert(link, id);
+        let reader = self.all.get_mut(&id).expect("just found or added");
+        io.send(link, greeting);
+        if let Link::Awaited(backlog) = std::mem::replace(&mut reader.link, Link::Up(link)) {
+            backlog.into_iter().for_each(|message| io.send(link, message));
+        }
+        reader
+    }
+
+    pub fn close(&mut self, session: SessionId, io: &mut Io) {
+        if let Some(&Reader { link: Link::Up(link), .. }) = self.latest(session) {
+            io.effects.push(Effect::Close(link));
+            self.unlink(link);
+        }
+    }
+
+    pub fn unlink(&mut self, link: LinkId) {
+        if let Some(reader) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
+            reader.link = Link::Broken;
+            reader.held.clear();
+        }
+    }
+
+    pub fn renew(&mut self, id: ReaderId, nonce: u64, now: Tick, until: Tick, io: &mut Io) {
+        let Some(reader) = self.all.get_mut(&id) else { return };
+        reader.owed = (until <= now).then_some(nonce);
+        if reader.owed.is_none() {
+            let lease = reader.renew(now, until);
+            reader.send(ToClient::Renewed { nonce, lease }, io);
+        }
+    }
+
+    pub fn renew_owed(&mut self, now: Tick, until: Tick, io: &mut Io) {
+        let linked = self.all.iter().filter(|(_, reader)| reader.is_linked());
+        let owed: Vec<_> = linked.filter_map(|(id, reader)| Some((*id, reader.owed?))).collect();
+        owed.into_iter().for_each(|(id, nonce)| self.renew(id, nonce, now, until, io));
+    }
+
+    /// Sends the reply at the next [`Readers::release`] that finds the log durable up to `after`.
+    pub fn hold(&mut self, id: ReaderId, reply: Reply, after: Stamp) {
+        if let Some(reader) = self.all.get_mut(&id) {
+            reader.held.push((after, reply));
+            self.held.insert((after, id));
+        }
+    }
+
+    pub fn reply(&mut self, id: ReaderId, reply: Reply, now: Tick, until: Tick, io: &mut Io) {
+        if let Some(reader) = self.all.get_mut(&id) {
+            reader.reply(reply, now, until, io);
+        }
+    }
+
+    pub fn release(&mut self, durable: Stamp, now: Tick, until: Tick, io: &mut Io) {
+        while let Some(&(after, id)) = self.held.first()
+            && after <= durable
+        {
+            self.held.pop_first();
+            let Some(reader) = self.all.get_mut(&id) else { continue };
+            while let Some(at) = reader.held.iter().position(|(after, _)| *after <= durable) {
+                let (_, reply) = reader.held.remove(at);
+                reader.reply(reply, now, until, io);
+            }
+        }
+    }
+
+    /// Forgets readers that can no longer be caching anything.
+    pub fn forget_departed(&mut self, now: Tick) {
+        let patience = self.lease * AWAITED_LEASES;
+        let departed = self.all.extract_if(|_, reader| match reader.link {
+            Link::Up(_) => false,
+            Link::Awaited(_) => now >= reader.lease_until + patience,
+            Link::Broken => now >= reader.lease_until + self.lease,
+        });
+        for (id, reader) in departed {
+            if self.by_session.get(&reader.session) == Some(&id) {
+                self.by_session.remove(&reader.session);
+            }
+        }
+    }
+
+    pub fn statuses(&self, now: Tick) -> Vec<ClientStatus> {
+        let linked = self.all.values().filter(|reader| reader.is_linked());
+        let status = |reader: &Reader| ClientStatus {
+            session: reader.session,
+            name: reader.name.clone(),
+            lease_left: reader.lease_until - now,
+            requests: reader.requests,
+            slow_revocations: reader.slow_revocations,
+        };
+        linked.map(status).collect()
+    }
+}

@@ -1,0 +1,195 @@
+//! Taking capabilities back. A change waits for each holder's answer, or for the end of the lease
+//! that the holder had when the revocation was sent, whichever comes first. Any later renewal is
+//! behind the revocation on the same link, so it cannot keep the capability alive.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, ToClient};
+use baton_protocol::{Id, SessionId, Tick};
+use rustc_hash::FxHashMap;
+
+use super::{Reader, ReaderId, Readers};
+use crate::Event;
+use crate::io::Io;
+use crate::waiting::Wait;
+
+/// A directory's times may lag, so a change waits for their holders only briefly, and only when
+/// they are few. That keeps them exact for a few workstations, and a slow one costs little.
+const TIMES_PATIENCE: Duration = Duration::from_millis(50);
+const TIMES_AUDIENCE: usize = 8;
+/// A capability revoked this often in quick succession is withheld until its changes pause.
+const STRIKES: u32 = 3;
+
+pub struct Revocation {
+    number: u64,
+    pub waiting: FxHashMap<ReaderId, Tick>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Contention {
+    /// A change is waiting for it, so new readers are served uncached and restart nothing.
+    wanted_until: Tick,
+    strikes: u32,
+    last: Tick,
+}
+
+impl Readers {
+    /// Begins to revoke whichever of `caps` anybody holds. `Ok` once nobody can be using them.
+    pub fn clear(
+        &mut self,
+        caps: &[Cap],
+        spare: impl Fn(Cap) -> Option<ReaderId>,
+        now: Tick,
+        io: &mut Io,
+    ) -> Result<(), Wait> {
+        for &cap in caps {
+            let mut is_contended = false;
+            for (dropped, holders) in self.strike(cap, spare(cap)) {
+                let patience = match cap {
+                    Cap::Times(_) if holders.len() <= TIMES_AUDIENCE => TIMES_PATIENCE,
+                    Cap::Times(_) => Duration::ZERO,
+                    _ => Duration::MAX,
+                };
+                let holders = holders.into_iter().map(|reader| (reader, now + patience));
+                is_contended |= self.revoke(dropped, holders.collect(), now, io);
+            }
+            if is_contended && !matches!(cap, Cap::Times(_)) {
+                let contention = self.contended.entry(cap).or_default();
+                (contention.strikes, contention.last) = (contention.strikes + 1, now);
+            }
+        }
+        let mut relevant = caps.iter().flat_map(|cap| [*cap, Cap::Home(cap.home())]);
+        let Some(pending) = relevant.find(|cap| self.revocations.contains_key(cap)) else {
+            return Ok(());
+        };
+        // Waiting work is tried again far more often than this, which renews the mark.
+        let until = now + self.lease / 2;
+        for &cap in caps {
+            self.contended.entry(cap).or_default().wanted_until = until;
+            if let Cap::Name(dir, _) = cap {
+                self.name_changing(dir, now);
+            }
+        }
+        Err(Wait::Revocation(pending))
+    }
+
+    /// The change that needed these capabilities has been made.
+    pub fn changed(&mut self, caps: &[Cap], session: SessionId, now: Tick) {
+        for cap in caps {
+            if let Some(contention) = self.contended.get_mut(cap) {
+                contention.wanted_until = Tick(0);
+                if contention.strikes >= STRIKES {
+                    contention.last = now;
+                }
+            }
+            if let Cap::Name(dir, _) = cap {
+                self.name_changed(*dir, session, now);
+            }
+        }
+    }
+
+    /// Whether a grant would get in the way of a change that is waiting.
+    pub fn is_wanted(&self, cap: Cap, now: Tick) -> bool {
+        self.revocations.contains_key(&cap)
+            || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
+    }
+
+    pub fn may_grant(&self, cap: Cap, now: Tick) -> bool {
+        let is_hot = self.contended.get(&cap).is_some_and(|it| it.strikes >= STRIKES);
+        !is_hot && !self.is_wanted(cap, now)
+    }
+
+    /// Takes back everything of a home, to bound memory or the size of a bundle.
+    pub fn recall(&mut self, home: Id, now: Tick, io: &mut Io) {
+        _ = self.clear(&[Cap::Home(home)], |_| None, now, io);
+    }
+
+    /// Each holder is waited for until its lease ends, or the time beside it if that is sooner.
+    /// Returns whether any of them was still there.
+    pub(super) fn revoke(
+        &mut self,
+        cap: Cap,
+        mut holders: Vec<(ReaderId, Tick)>,
+        now: Tick,
+        io: &mut Io,
+    ) -> bool {
+        holders.retain(|(reader, _)| self.all.contains_key(reader));
+        if holders.is_empty() {
+            return false;
+        }
+        holders.sort_unstable();
+        holders.dedup();
+        // A new number, so that no answer to an earlier message can be taken for this one's. Those
+        // who were already being waited for are asked again.
+        self.revocations_made += 1;
+        let number = self.revocations_made;
+        let mut waiting = FxHashMap::default();
+        if let Some(earlier) = self.revocations.remove(&cap) {
+            self.by_number.remove(&earlier.number);
+            holders.extend(earlier.waiting);
+        }
+        for (id, limit) in holders {
+            let Some(reader) = self.all.get_mut(&id) else { continue };
+            reader.withdraw(cap);
+            reader.send(ToClient::Revoke { number, cap }, io);
+            io.counters.revocations += 1;
+            let deadline = reader.lease_until.min(limit);
+            if deadline > now {
+                let latest = waiting.entry(id).or_insert(deadline);
+                *latest = deadline.max(*latest);
+            }
+        }
+        if !waiting.is_empty() {
+            self.by_number.insert(number, cap);
+            self.revocations.insert(cap, Revocation { number, waiting });
+        }
+        true
+    }
+
+    /// Returns the capability if this was the last answer that its revocation needed.
+    pub fn revoked(&mut self, reader: ReaderId, number: u64) -> Option<Cap> {
+        let cap = *self.by_number.get(&number)?;
+        let revocation = self.revocations.get_mut(&cap)?;
+        revocation.waiting.remove(&reader);
+        revocation.waiting.is_empty().then(|| self.end_revocation(cap))?;
+        Some(cap)
+    }
+
+    pub(super) fn end_revocation(&mut self, cap: Cap) -> Option<Revocation> {
+        self.revocations.remove(&cap).inspect(|ended| _ = self.by_number.remove(&ended.number))
+    }
+
+    pub fn say_goodbye(&mut self, id: ReaderId) {
+        if let Some(reader) = self.all.get_mut(&id) {
+            reader.lease_until = Tick(0);
+            self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&id));
+        }
+    }
+
+    /// Returns the capabilities whose last holders' leases have just run out.
+    pub fn expire(&mut self, now: Tick, io: &mut Io) -> Vec<Cap> {
+        let calm = self.lease / 2;
+        self.contended.retain(|_, it| now < it.wanted_until || now < it.last + calm);
+        let mut over = Vec::new();
+        for (cap, revocation) in &mut self.revocations {
+            for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
+                if let Some(reader) = self.all.get_mut(&id)
+                    && !matches!(cap, Cap::Times(_))
+                {
+                    reader.slow_revocations += 1;
+                    io.report(Event::SlowReader { session: reader.session, home: cap.home() });
+                }
+            }
+            over.extend(revocation.waiting.is_empty().then_some(*cap));
+        }
+        over.iter().for_each(|cap| _ = self.end_revocation(*cap));
+        over
+    }
+
+    /// Who is being waited for, and until when.
+    pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (&Reader, Tick)> {
+        let revocations = [cap, Cap::Home(cap.home())].map(|cap| self.revocations.get(&cap));
+        let waiting = revocations.into_iter().flatten().flat_map(|it| &it.waiting);
+        waiting.filter_map(|(id, deadline)| Some((self.all.get(id)?, *deadline)))
+    }
+}

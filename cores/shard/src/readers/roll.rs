@@ -1,0 +1,139 @@
+//! The readers of a region, as they travel in a bundle: who holds what, what is left of each lease,
+//! and the revocations under way. A move neither shortens nor restarts any of them.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, ToClient};
+use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick, stretch_for_drift};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::watch::Watch;
+use super::{Link, ReaderId, Readers};
+use crate::io::Io;
+use crate::state::{Served, ids_in};
+
+/// A home with more separate capabilities than this is recalled rather than carried.
+const SLOTS_CARRIED: usize = 20_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Listed {
+    session: SessionId,
+    /// If not, it can acknowledge nothing, and must stay apart from its session's next link.
+    is_reachable: bool,
+    lease_left: Duration,
+    silent_for: Duration,
+}
+
+/// In it, a [`ReaderId`] is a position in `readers`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roll {
+    readers: Vec<Listed>,
+    /// With how long ago a name changed.
+    watches: Vec<(Id, Watch, Option<Duration>)>,
+    revocations: Vec<(Cap, Vec<(ReaderId, Duration)>)>,
+}
+
+impl Readers {
+    /// Takes the region's readers off the books, and tells them and the `writers` where it went.
+    /// The leases are read in the very step that sends the notices, so none can be renewed between.
+    pub fn export(
+        &mut self,
+        (id, region, to): (MoveId, &Region, ShardId),
+        writers: impl Iterator<Item = SessionId>,
+        (now, served): (Tick, Served),
+        io: &mut Io,
+    ) -> Roll {
+        let homes = ids_in(&self.watches, region);
+        for home in &homes {
+            if self.watches[home].slots.len() > SLOTS_CARRIED {
+                self.recall(*home, now, io);
+            }
+        }
+        let leaving = self.revocations.keys().filter(|cap| region.contains(&cap.home()));
+        let leaving: Vec<Cap> = leaving.copied().collect();
+        let revocations: Vec<_> =
+            leaving.into_iter().filter_map(|cap| Some((cap, self.end_revocation(cap)?))).collect();
+
+        let mut readers = Vec::new();
+        let mut places = FxHashMap::default();
+        let mut place = |reader: ReaderId| {
+            *places.entry(reader).or_insert_with(|| {
+                let reader = self.all.get_mut(&reader)?;
+                reader.send(ToClient::Moved { id, region: region.clone(), to }, io);
+                readers.push(Listed {
+                    session: reader.session,
+                    is_reachable: !matches!(reader.link, Link::Broken),
+                    lease_left: reader.lease_until - now,
+                    silent_for: served.since(reader.heard),
+                });
+                Some(ReaderId(readers.len() as u32 - 1))
+            })
+        };
+        let mut roll = Roll::default();
+        for (home, mut watch) in homes.iter().filter_map(|home| self.watches.remove_entry(home)) {
+            self.capabilities -= watch.capabilities;
+            for holders in watch.slots.values_mut() {
+                *holders = holders.iter().filter_map(|reader| place(*reader)).collect();
+            }
+            let changed = watch.changed.map(|changed| now - changed);
+            roll.watches.push((home, watch, changed));
+        }
+        for (cap, revocation) in revocations {
+            let waiting = revocation.waiting.into_iter();
+            let left = waiting.filter_map(|(reader, until)| Some((place(reader)?, until - now)));
+            roll.revocations.push((cap, left.collect()));
+        }
+        writers.filter_map(|it| self.by_session.get(&it)).for_each(|reader| _ = place(*reader));
+        Roll { readers, ..roll }
+    }
+
+    /// The roll was taken at least `age` ago.
+    pub fn adopt(
+        &mut self,
+        (id, region): (MoveId, &Region),
+        (roll, age): (Roll, Duration),
+        (now, served): (Tick, Served),
+        io: &mut Io,
+    ) {
+        let deadline = |left: Duration| now + stretch_for_drift(left.saturating_sub(age));
+        let mut adopted = Vec::new();
+        for listed in roll.readers {
+            let current = self.by_session.get(&listed.session).copied();
+            let reader_id = match current.filter(|it| !matches!(self.all[it].link, Link::Broken)) {
+                _ if !listed.is_reachable => self.add(listed.session, Link::Broken),
+                Some(current) => current,
+                None => {
+                    let awaited = self.add(listed.session, Link::Awaited(Vec::new()));
+                    self.by_session.insert(listed.session, awaited);
+                    awaited
+                }
+            };
+            let reader = self.all.get_mut(&reader_id).expect("just found or added");
+            reader.lease_until = reader.lease_until.max(deadline(listed.lease_left));
+            let silent_for = listed.silent_for.as_nanos() as u64;
+            reader.heard = reader.heard.max(Served(served.0.saturating_sub(silent_for)));
+            reader.send(ToClient::Adopted { id, region: region.clone() }, io);
+            adopted.push(reader_id);
+        }
+        let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();
+        for (home, mut watch, changed) in roll.watches {
+            watch.slots.retain(|_, holders| {
+                *holders = holders.iter().filter_map(ours).collect();
+                holders.sort_unstable();
+                !holders.is_empty()
+            });
+            watch.capabilities = watch.slots.values().map(Vec::len).sum();
+            watch.changed = changed.map(|ago| Tick(now.0.saturating_sub(ago.as_nanos() as u64)));
+            watch.granted = now;
+            self.capabilities += watch.capabilities;
+            self.capabilities -= self.watches.insert(home, watch).map_or(0, |old| old.capabilities);
+        }
+        // Their answers went to the exporter, so they are asked again, by the old deadline.
+        for (cap, waiting) in roll.revocations {
+            let waiting =
+                waiting.iter().filter_map(|(it, left)| Some((ours(it)?, deadline(*left))));
+            self.revoke(cap, waiting.collect(), now, io);
+        }
+    }
+}

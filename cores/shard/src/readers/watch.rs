@@ -1,0 +1,212 @@
+//! Who may cache what of one home. A capability costs four bytes, and a listing, which covers a
+//! whole directory, costs the same.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Id, NameHash, SessionId, Tick};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{ReaderId, Readers};
+
+/// After this many names have been revoked from a directory's listings, the listings go too.
+/// Otherwise each create in a directory that is being filled would revoke from all of them.
+const NAME_HOLES_MAX: usize = 4;
+const HOLES_MAX: usize = 256;
+/// This many changes of name in quick succession, not all by one session, make a directory busy.
+const BUSY_CHANGES: u32 = 8;
+const WATCHES_SWEPT: usize = 256;
+
+/// A capability, less its home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Slot {
+    Name(NameHash),
+    File(u64),
+    Directory,
+    Times,
+    Listing,
+}
+
+impl Slot {
+    fn of(cap: Cap) -> Slot {
+        match cap {
+            Cap::Name(_, hash) => Slot::Name(hash),
+            Cap::Inode(id) if id.is_directory() => Slot::Directory,
+            Cap::Inode(id) => Slot::File(id.serial()),
+            Cap::Times(_) => Slot::Times,
+            Cap::Home(_) => Slot::Listing,
+        }
+    }
+}
+
+/// Sorted. It may name readers that are long gone.
+pub type Holders = Vec<ReaderId>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Watch {
+    pub slots: FxHashMap<Slot, Holders>,
+    /// What no holder of the listing has by that grant.
+    holes: BTreeSet<Slot>,
+    pub capabilities: usize,
+    changes: u32,
+    changer: SessionId,
+    changers_differ: bool,
+    /// When a name last changed, or may still be about to.
+    #[serde(skip)]
+    pub changed: Option<Tick>,
+    #[serde(skip)]
+    pub granted: Tick,
+}
+
+impl Watch {
+    fn add(&mut self, slot: Slot, reader: ReaderId) -> usize {
+        let holders = self.slots.entry(slot).or_insert_with(|| Vec::with_capacity(1));
+        let Err(at) = holders.binary_search(&reader) else { return 0 };
+        holders.insert(at, reader);
+        self.capabilities += 1;
+        1
+    }
+
+    fn take(&mut self, slot: Slot) -> Holders {
+        let holders = self.slots.remove(&slot).unwrap_or_default();
+        self.capabilities -= holders.len();
+        holders
+    }
+
+    /// Those who have the slot by way of the listing.
+    fn listed(&self, slot: Slot) -> &[ReaderId] {
+        let is_listed =
+            matches!(slot, Slot::Name(_) | Slot::File(_)) && !self.holes.contains(&slot);
+        self.slots.get(&Slot::Listing).filter(|_| is_listed).map_or(&[], Vec::as_slice)
+    }
+
+    fn has_room_for_hole(&self, slot: Slot) -> bool {
+        let names = self.holes.iter().take_while(|hole| matches!(hole, Slot::Name(_))).count();
+        self.holes.len() < HOLES_MAX && (names < NAME_HOLES_MAX || !matches!(slot, Slot::Name(_)))
+    }
+
+    fn changed_within(&self, now: Tick, span: Duration) -> bool {
+        self.changed.is_some_and(|changed| now < changed + span)
+    }
+}
+
+impl Readers {
+    pub fn grant(&mut self, cap: Cap, reader: ReaderId, now: Tick) {
+        let watch = self.watches.entry(cap.home()).or_default();
+        watch.granted = now;
+        self.capabilities += watch.add(Slot::of(cap), reader);
+    }
+
+    /// Grants every name of the directory, and every file born in it but those `left_out`.
+    pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ReaderId, now: Tick) {
+        self.grant(Cap::Home(dir), reader, now);
+        let watch = self.watches.get_mut(&dir).expect("just granted");
+        watch.holes.retain(|hole| matches!(hole, Slot::File(serial) if left_out.contains(serial)));
+    }
+
+    /// No listing can hold a file that did not exist, so its first flush need revoke from none.
+    pub fn file_born(&mut self, file: Id, creator: ReaderId) {
+        let slot = Slot::of(Cap::Inode(file));
+        if let Some(watch) = self.watches.get_mut(&file.home())
+            && watch.listed(slot).iter().any(|reader| *reader != creator)
+            && watch.has_room_for_hole(slot)
+        {
+            watch.holes.insert(slot);
+        }
+    }
+
+    /// Strikes out all who hold `cap` except `spared`, and returns them with what each must drop.
+    pub(super) fn strike(&mut self, cap: Cap, spared: Option<ReaderId>) -> [(Cap, Holders); 2] {
+        let (home, slot) = (cap.home(), Slot::of(cap));
+        let (mut of_cap, mut of_home) = (Holders::new(), Holders::new());
+        if let Some(watch) = self.watches.get_mut(&home) {
+            let before = watch.capabilities;
+            if slot == Slot::Listing {
+                of_home = watch.slots.drain().flat_map(|(_, holders)| holders).collect();
+                watch.capabilities = 0;
+            } else {
+                of_cap = watch.take(slot);
+            }
+            if watch.listed(slot).iter().any(|reader| Some(*reader) != spared) {
+                if watch.has_room_for_hole(slot) {
+                    of_cap.extend(watch.listed(slot));
+                    watch.holes.insert(slot);
+                } else {
+                    of_home = watch.take(Slot::Listing);
+                }
+            }
+            if let Some(spared) = spared {
+                for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::Listing)] {
+                    if holders.extract_if(.., |reader| *reader == spared).count() > 0 {
+                        watch.add(slot, spared);
+                    }
+                }
+            }
+            self.capabilities = self.capabilities + watch.capabilities - before;
+        }
+        [(cap, of_cap), (Cap::Home(home), of_home)]
+    }
+
+    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&super::Reader, Tick)> {
+        let (watch, slot) = (self.watches.get(&cap.home()), Slot::of(cap));
+        let single = watch.and_then(|watch| watch.slots.get(&slot)).into_iter().flatten();
+        let ids = single.chain(watch.map_or(&[][..], |watch| watch.listed(slot)));
+        ids.filter_map(|id| self.all.get(id)).map(|reader| (reader, reader.lease_until))
+    }
+
+    /// A name in the directory has changed, or will at some time up to `until`.
+    pub(super) fn name_changing(&mut self, dir: Id, until: Tick) {
+        self.watches.entry(dir).or_default().changed = Some(until);
+    }
+
+    pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
+        let watch = self.watches.entry(dir).or_default();
+        if !watch.changed_within(now, self.lease) {
+            (watch.changes, watch.changer, watch.changers_differ) = (0, session, false);
+        }
+        watch.changes = watch.changes.saturating_add(1);
+        watch.changers_differ |= watch.changer != session;
+        watch.changed = Some(now);
+    }
+
+    /// Worth a listing.
+    pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
+        self.watches.get(&dir).is_none_or(|watch| !watch.changed_within(now, self.lease / 2))
+    }
+
+    /// Being filled by several clients: neither its times nor an absent name is worth granting.
+    pub fn is_busy(&self, dir: Id, now: Tick) -> bool {
+        self.watches.get(&dir).is_some_and(|watch| {
+            let is_crowded = watch.changers_differ && watch.changes >= BUSY_CHANGES;
+            is_crowded && watch.changed_within(now, self.lease)
+        })
+    }
+
+    /// Drops departed readers from a few watches, and returns the one that was granted longest ago.
+    pub fn sweep(&mut self, now: Tick) -> Option<Id> {
+        let mut turn = self.watches.range_mut(self.swept..);
+        let (mut coldest, mut unused) = (None, Vec::new());
+        for (home, watch) in turn.by_ref().take(WATCHES_SWEPT) {
+            // One that is in use is left to the recall, because visiting a large one takes time.
+            if now - watch.granted > self.lease && watch.capabilities <= 4096 {
+                watch.slots.retain(|_, holders| {
+                    holders.retain(|reader| self.all.contains_key(reader));
+                    !holders.is_empty()
+                });
+                self.capabilities -= watch.capabilities;
+                watch.capabilities = watch.slots.values().map(Vec::len).sum();
+                self.capabilities += watch.capabilities;
+            }
+            if watch.capabilities > 0 {
+                coldest = coldest.into_iter().chain([(watch.granted, *home)]).min();
+            } else if !watch.changed_within(now, self.lease) {
+                unused.push(*home);
+            }
+        }
+        self.swept = turn.next().map_or(Id::ROOT, |(home, _)| *home);
+        unused.iter().for_each(|home| _ = self.watches.remove(home));
+        coldest.map(|(_, home)| home)
+    }
+}

@@ -1,0 +1,182 @@
+//! Requests that change something. Each is logged together with its completion record, so a repeat
+//! gets the first answer wherever the file has moved meanwhile.
+
+use baton_protocol::message::{Cap, Fact, Request};
+use baton_protocol::{Error, Flush, Id, Ino, Kind, Op, Outcome, Token};
+
+use super::{Admitted, Answer};
+use crate::Shard;
+use crate::chores::SESSION_MEMORY;
+use crate::draft::Change;
+use crate::holds::Hold;
+use crate::namespace::{Written, check_attr_change, check_new_inode, plan};
+use crate::readers::ReaderId;
+use crate::state::{Completion, Edit, Progress};
+use crate::waiting::{Halt, Wait};
+
+impl Shard {
+    pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+        let Request { answered_below, age, ref op, ref handled, .. } = admitted.request;
+        let (call, id) = (admitted.call(), op.target());
+        match self.state.own.progress(call, None) {
+            Progress::Completed(record) => {
+                self.io.counters.repeats += 1;
+                return Ok(self.plainly(record.outcome.clone()));
+            }
+            Progress::Answered => return Err(Error::Forgotten.into()),
+            Progress::New if self.state.own.transactions.contains_key(&(id, call)) => {
+                return Err(Wait::File(id).into());
+            }
+            Progress::New if u64::from(age) > SESSION_MEMORY.as_secs() / 2 => {
+                return Err(Error::Forgotten.into());
+            }
+            Progress::New => self.may_change()?,
+        }
+        let answered_below = answered_below.min(call.seq);
+        let (outcome, written) = match self.draft_change(admitted) {
+            Ok((change, outcome, written)) => {
+                // Taking the right to buffer changes nothing that the taker caches.
+                let takes_hold = matches!(op, Op::Acquire { .. });
+                let is_spared = |cap| takes_hold || handled.contains(&cap);
+                self.commit(change, call.session, |cap| is_spared(cap).then_some(admitted.reader))?;
+                (Ok(outcome), written)
+            }
+            // A refusal is logged too, or a stray copy of the request could succeed later.
+            Err(Halt::Refuse(error)) => (Err(error), Written::new()),
+            Err(Halt::Wait(wait)) => return Err(wait.into()),
+        };
+        self.io.counters.changes += 1;
+        let record = Completion { id, outcome: outcome.clone() };
+        self.log_edit(Edit::Completed { call, part: None, answered_below, record });
+        self.compaction.note(id, written, self.served);
+        if let Ok(Outcome::Created { entry, .. }) = outcome {
+            self.born(entry.id, admitted.reader);
+        }
+        let mut answer = self.plainly(outcome);
+        match &answer.outcome {
+            Ok(outcome) => answer.facts = self.facts_after(admitted, outcome),
+            Err(Error::Locked) => self.await_unlock(id, admitted.reader),
+            Err(_) => {}
+        }
+        Ok(answer)
+    }
+
+    fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
+        let (session, op) = (admitted.session, &admitted.request.op);
+        let new_token = Token(admitted.request.seq.0);
+        match *op {
+            Op::SetAttr { id, ref change } if change.size.is_some() || change.mtime.is_some() => {
+                self.recall_buffer(id, session)?;
+            }
+            Op::Acquire { id, write_to: Some(_), token } => {
+                token.map(|token| self.draft().hold(id, session, token)).transpose()?;
+                self.recall_buffer(id, session)?;
+            }
+            _ => {}
+        }
+        let mut draft = self.draft();
+        let (mut outcome, mut written) = (Outcome::Done, Written::new());
+        match *op {
+            Op::Create { dir, ref name, ref new, write } => {
+                check_new_inode(new, admitted.rights)?;
+                if !dir.is_directory() {
+                    return Err(Error::NotDirectory.into());
+                }
+                let ino = Ino::drawn(self.config.id, self.state.inos_drawn + 1);
+                let entry = draft.create(dir, name, new, ino)?;
+                let mut hold = Hold::new(new_token);
+                if write && new.kind == Kind::File {
+                    hold.allow(0, true);
+                    draft.set_hold(entry.id, session, Some(hold.clone()));
+                }
+                outcome = Outcome::Created { entry, grant: hold.grant };
+            }
+            Op::SetAttr { id, ref change } => {
+                check_attr_change(change, admitted.rights)?;
+                written = draft.set_attr(id, change)?;
+            }
+            Op::Acquire { id, token, write_to } => {
+                let hold =
+                    token.map_or(Ok(Hold::new(new_token)), |it| draft.hold(id, session, it))?;
+                let token = hold.token;
+                outcome =
+                    Outcome::Held { token, grant: draft.acquire((id, session), hold, write_to)? };
+            }
+            Op::Release { id, token, release } => {
+                draft.set_hold(id, session, draft.hold(id, session, token)?.released(release));
+            }
+            Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
+                let hold = draft.hold(id, session, token)?;
+                let granted = hold.grant.ok_or(Error::PastGrant)?.size;
+                let (inode, offset, wear) = draft.flush(flush, session, granted)?;
+                if let Some(release) = then {
+                    draft.set_hold(id, session, hold.released(release));
+                }
+                let (size, mtime, data_version) = (inode.size, inode.mtime, inode.data_version);
+                (outcome, written) = (Outcome::Flushed { offset, size, mtime, data_version }, wear);
+            }
+            Op::Lock { lock, .. } if lock.first > lock.last => return Err(Error::Invalid.into()),
+            Op::Lock { id, token, lock } => {
+                let mut hold = draft.hold(id, session, token)?;
+                if draft.conflict(id, session, &lock).is_some() {
+                    return Err(Error::Locked.into());
+                }
+                hold.lock(lock)?;
+                draft.set_hold(id, session, Some(hold));
+            }
+            _ => {
+                let plan = plan(op)?;
+                if !plan.keys().all(|id| self.state.ownership.owns(*id)) {
+                    self.begin(op.target(), admitted.call(), admitted.request.answered_below, plan);
+                    return Err(Wait::File(op.target()).into());
+                }
+                draft.steps(&plan)?;
+            }
+        }
+        Ok((draft.change, outcome, written))
+    }
+
+    fn born(&mut self, id: Id, creator: ReaderId) {
+        // The count needs no edit of its own, because every log record carries it.
+        self.state.inos_drawn += 1;
+        if id.is_directory() { self.cache.born(id) } else { self.readers.file_born(id, creator) }
+    }
+
+    /// Saves the client from asking for what it is likely to want next.
+    fn facts_after(&mut self, admitted: &Admitted, outcome: &Outcome) -> Vec<Fact> {
+        let (mut facts, _) = self.facts(admitted);
+        let (names, inodes) = match (&admitted.request.op, outcome) {
+            (Op::Create { dir, name, .. }, Outcome::Created { entry, .. }) => {
+                if entry.id.is_directory() {
+                    facts.empty_listing(entry.id);
+                }
+                (vec![(*dir, name)], vec![*dir, entry.id])
+            }
+            (Op::Link { dir, name, entry }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
+            (Op::Unlink { dir, name, .. }, _) => (vec![(*dir, name)], vec![*dir]),
+            (Op::Rename(it), _) => {
+                let mut inodes = vec![it.from_dir, it.to_dir, it.entry.id];
+                inodes.dedup();
+                (vec![(it.from_dir, &it.from_name), (it.to_dir, &it.to_name)], inodes)
+            }
+            (Op::SetAttr { id, .. } | Op::Acquire { id, .. }, _) => (Vec::new(), vec![*id]),
+            (&Op::Flush(Flush { id, .. }), _) => {
+                // Only a buffering writer is sure to want it, and it knows the layout already.
+                if let Ok(inode) = facts.view.inode(id) {
+                    let is_kept = facts.view.own.buffering(id).is_some()
+                        && admitted.request.handled.contains(&Cap::Inode(id));
+                    if is_kept {
+                        facts.known_inode(id, inode, None);
+                    } else {
+                        facts.inode_if_at_hand(id, true);
+                    }
+                }
+                (Vec::new(), Vec::new())
+            }
+            _ => (Vec::new(), Vec::new()),
+        };
+        names.into_iter().for_each(|(dir, name)| _ = facts.name(dir, name));
+        inodes.into_iter().for_each(|id| facts.inode_if_at_hand(id, true));
+        facts.grant().0
+    }
+}

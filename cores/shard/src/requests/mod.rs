@@ -1,0 +1,137 @@
+//! A client's request, from its arrival to its reply.
+
+mod changes;
+mod reads;
+
+use std::time::Duration;
+
+use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, Rights, ToClient};
+use baton_protocol::{Error, LockMode, Op, Outcome, SessionId, Tick};
+
+use crate::Shard;
+use crate::draft::Draft;
+use crate::facts::Facts;
+use crate::readers::ReaderId;
+use crate::state::{Call, Served, Stamp};
+use crate::waiting::{Halt, Wait};
+
+/// Bounds the count of requests by directory that is kept for the balancer.
+const HOMES_COUNTED: usize = 1 << 16;
+
+pub struct Admitted {
+    pub reader: ReaderId,
+    pub session: SessionId,
+    pub rights: Rights,
+    pub request: Request,
+    /// Its place among all arrivals.
+    pub arrived: u64,
+    pub since: Tick,
+}
+
+impl Admitted {
+    fn call(&self) -> Call {
+        Call { session: self.session, seq: self.request.seq }
+    }
+
+    fn is_allowed(&self) -> Result<(), Error> {
+        let writes = match &self.request.op {
+            Op::Move { .. } | Op::FindGarbage { .. } | Op::Holders { .. } if !self.rights.admin => {
+                return Err(Error::Denied);
+            }
+            Op::Acquire { write_to, .. } => write_to.is_some(),
+            Op::Lock { lock, .. } => lock.mode == LockMode::Exclusive,
+            Op::Release { .. } => false,
+            op => op.is_change(),
+        };
+        if writes && !self.rights.write { Err(Error::ReadOnly) } else { Ok(()) }
+    }
+}
+
+/// A reply, and the last edit that must be durable before it leaves.
+pub struct Answer {
+    outcome: Result<Outcome, Error>,
+    facts: Vec<Fact>,
+    after: Stamp,
+}
+
+impl Shard {
+    pub(crate) fn admit(&mut self, id: ReaderId, request: Request) -> Option<Box<Admitted>> {
+        let reader = self.readers.get_mut(id)?;
+        let (session, rights, target) = (reader.session, reader.rights, request.op.target());
+        // Even a repeat of a request that is waiting shows that the holder is alive.
+        if let Some(token) = request.op.token()
+            && let Some(hold) = self.state.own.holds.get_mut(&(target, session))
+            && hold.token == token
+            && hold.heard != Served::default()
+        {
+            hold.heard = self.served;
+        }
+        if reader.in_flight.len() >= IN_FLIGHT_MAX || reader.in_flight.contains(&request.seq) {
+            return None;
+        }
+        reader.in_flight.push(request.seq);
+        reader.requests += 1;
+        self.io.counters.requests += 1;
+        if self.load.len() < HOMES_COUNTED || self.load.contains_key(&target.home()) {
+            *self.load.entry(target.home()).or_default() += 1;
+        }
+        self.nudges.arrivals += 1;
+        let (arrived, since) = (self.nudges.arrivals, self.now.tick);
+        Some(Box::new(Admitted { reader: id, session, rights, request, arrived, since }))
+    }
+
+    pub(crate) fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
+        if !self.readers.get(admitted.reader).is_some_and(|reader| reader.is_linked()) {
+            return Ok(());
+        }
+        // Past its own lease the shard may have been deposed, and a successor be changing things.
+        if !self.is_serving() {
+            return Err(Wait::Log);
+        }
+        let Request { seq, ref op, .. } = admitted.request;
+        if !self.state.ownership.owns(op.target()) {
+            let (subtree, shard) = self.route(op.target()).ok_or(Wait::Move)?;
+            let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
+            reader.settle(seq);
+            reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.io);
+            self.io.counters.redirects += 1;
+            return Ok(());
+        }
+        let answer = match admitted.is_allowed() {
+            Err(error) => Err(error.into()),
+            Ok(()) if op.is_change() => self.change(admitted),
+            Ok(()) => self.read(admitted),
+        };
+        let Answer { outcome, facts, after } = match answer {
+            Ok(answer) => answer,
+            Err(Halt::Refuse(error)) => self.plainly(Err(error)),
+            Err(Halt::Wait(wait)) => return Err(wait),
+        };
+        let reply = Reply { seq, outcome, facts, lease: Duration::ZERO };
+        if after <= self.log.durable {
+            let until = self.log.promised_until;
+            self.readers.reply(admitted.reader, reply, self.now.tick, until, &mut self.io);
+        } else {
+            self.readers.hold(admitted.reader, reply, after);
+        }
+        Ok(())
+    }
+
+    /// An answer that may depend on anything done so far.
+    fn plainly(&self, outcome: Result<Outcome, Error>) -> Answer {
+        Answer { outcome, facts: Vec::new(), after: self.log.latest }
+    }
+
+    fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &crate::handoff::Ownership) {
+        let facts = Facts {
+            view: Draft::new(&self.state.own, &self.cache, self.now.wall),
+            readers: &mut self.readers,
+            listings: &mut self.listings,
+            reader: admitted.reader,
+            session: admitted.session,
+            now: self.now.tick,
+            told: Vec::new(),
+        };
+        (facts, &self.state.ownership)
+    }
+}

@@ -1,0 +1,166 @@
+//! Requests that change nothing. Each waits for the log only if what it read is not durable yet.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::message::{Cap, Fact};
+use baton_protocol::{BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionId, Timestamp};
+
+use super::{Admitted, Answer};
+use crate::Shard;
+use crate::facts::Facts;
+use crate::handoff::Ownership;
+use crate::readers::Reader;
+use crate::waiting::{Halt, Wait, Work};
+
+const NAMES_PER_REPLY: usize = 1024;
+const LAYOUT_BYTES: u64 = 1 << 20;
+/// A file that changed this recently may be about to be renamed, so a lister is not granted it.
+const SETTLING_NANOS: i64 = 1_000_000_000;
+
+impl Shard {
+    pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+        let (session, op) = (admitted.session, &admitted.request.op);
+        let outcome = match *op {
+            Op::Locate { id } => {
+                Outcome::Owner { shard: self.config.id, subtree: self.state.ownership.boundary(id) }
+            }
+            Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
+            Op::TestLock { id, ref lock } => {
+                Outcome::Conflict(self.draft().conflict(id, session, lock))
+            }
+            Op::FindGarbage { id, ref blocks } => Outcome::Garbage(self.find_garbage(id, blocks)?),
+            Op::Holders { id } => Outcome::Holders(self.holders(id)),
+            _ => return self.read_namespace(admitted),
+        };
+        Ok(self.plainly(Ok(outcome)))
+    }
+
+    fn read_namespace(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+        let (session, op) = (admitted.session, &admitted.request.op);
+        match *op {
+            Op::GetAttr { id, .. } | Op::Layout { id, .. } => {
+                self.see_buffered_writes(id, (session, admitted.arrived))?;
+            }
+            // A buffering writer is asking for its capability back, and should not have to poll.
+            Op::Keep { id, token }
+                if self.draft().hold(id, session, token)?.buffers()
+                    && self.readers.is_wanted(Cap::Inode(id), self.now.tick) =>
+            {
+                return Err(Wait::File(id).into());
+            }
+            _ => {}
+        }
+        let latest = self.log.latest;
+        let (mut facts, ownership) = self.facts(admitted);
+        let mut outcome = Outcome::Done;
+        match *op {
+            Op::Lookup { dir, .. } | Op::ReadDir { dir, .. } if !dir.is_directory() => {
+                return Err(Error::NotDirectory.into());
+            }
+            Op::Lookup { dir, ref name, whole } => {
+                let entry = if whole && facts.listing(dir)? {
+                    let found = facts.view.name(dir, name.hashed())?;
+                    found.map(|(_, entry)| entry).filter(|entry| entry.id.home() != dir)
+                } else {
+                    facts.name(dir, name)?
+                };
+                if let Some(entry) = entry {
+                    facts.inode_if_at_hand(entry.id, ownership.owns(entry.id));
+                }
+            }
+            Op::GetAttr { id, whole } => {
+                facts.inode(id)?;
+                _ = whole && facts.listing(id)?;
+            }
+            Op::Layout { id, offset, len } => {
+                let inode = facts.view.inode(id)?;
+                let range = offset..offset.saturating_add(len);
+                let layout = facts.view.layout((id, &inode), range, LAYOUT_BYTES)?;
+                facts.known_inode(id, inode, Some(layout));
+            }
+            Op::ReadDir { dir, after } => outcome = read_dir(&mut facts, ownership, dir, after)?,
+            Op::Keep { id, token } => {
+                outcome =
+                    Outcome::Held { token, grant: facts.view.hold(id, session, token)?.grant };
+                facts.view.saw(latest);
+                if !facts.is_buffered_elsewhere(id) {
+                    facts.inode(id)?;
+                }
+            }
+            _ => return Err(Error::Invalid.into()),
+        }
+        let (facts, after) = facts.grant();
+        let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));
+        self.io.counters.listings += listings.count() as u64;
+        Ok(Answer { outcome: Ok(outcome), facts, after })
+    }
+
+    fn find_garbage(&self, id: Id, blocks: &[BlockId]) -> Result<Vec<BlockId>, Halt> {
+        let view = self.draft();
+        let is_past_committing = |block: &&BlockId| {
+            view.hold(id, block.session, block.token).is_err() && !self.compaction.is_writing(block)
+        };
+        view.unused(id, blocks.iter().filter(is_past_committing).copied().collect())
+    }
+
+    fn holders(&self, id: Id) -> Vec<Holder> {
+        let now = self.now.tick;
+        let mut holders = BTreeMap::new();
+        fn of<'a>(
+            holders: &'a mut BTreeMap<SessionId, Holder>,
+            session: SessionId,
+            reader: Option<&Reader>,
+        ) -> &'a mut Holder {
+            let name = reader.map(|reader| reader.name.clone()).unwrap_or_default();
+            holders.entry(session).or_insert(Holder { session, name, ..Holder::default() })
+        }
+        for (reader, until) in self.readers.holders(Cap::Inode(id)) {
+            of(&mut holders, reader.session, Some(reader)).caches_for = Some(until - now);
+        }
+        for (reader, until) in self.readers.awaited(Cap::Inode(id)) {
+            of(&mut holders, reader.session, Some(reader)).revoking_for = Some(until - now);
+        }
+        for (session, hold) in self.state.own.holds_on(id) {
+            let holder = of(&mut holders, session, self.readers.latest(session));
+            let silence = self.served.since(hold.heard);
+            holder.holds_for = Some(self.config.leases.write.saturating_sub(silence));
+            (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());
+        }
+        for work in self.waiting.iter() {
+            if let Work::Request(waiter) = work
+                && waiter.request.op.target() == id
+            {
+                let holder = of(&mut holders, waiter.session, self.readers.get(waiter.reader));
+                holder.waited = holder.waited.max(Some(now - waiter.since));
+            }
+        }
+        holders.into_values().collect()
+    }
+}
+
+fn read_dir(
+    facts: &mut Facts,
+    ownership: &Ownership,
+    dir: Id,
+    after: NameHash,
+) -> Result<Outcome, Halt> {
+    if after.0 < 3 && facts.listing(dir)? {
+        return Ok(Outcome::Listed);
+    }
+    let mut names = facts.view.names(dir, after, NAMES_PER_REPLY + 1)?;
+    let more = names.len() > NAMES_PER_REPLY;
+    names.truncate(NAMES_PER_REPLY);
+    let settled = Timestamp(facts.view.wall.0.saturating_sub(SETTLING_NANOS));
+    for (name, entry) in names.iter().filter(|(_, entry)| ownership.owns(entry.id)) {
+        if facts.view.own.holds_on(entry.id).next().is_none()
+            && let Ok(inode) = facts.view.inode(entry.id)
+            && inode.ctime < settled
+            && inode.xattrs.iter().map(|(_, value)| 64 + value.len()).sum::<usize>() <= 1024
+            && inode.target.len() <= 1024
+        {
+            facts.known_name(dir, name.clone(), Some(*entry), true);
+            facts.known_inode(entry.id, inode, None);
+        }
+    }
+    Ok(Outcome::Names { names, more })
+}

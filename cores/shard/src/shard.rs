@@ -1,0 +1,394 @@
+//! The shard itself: its inputs, its timers, and the one way in which its state changes.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::{Id, Now, SessionId, ShardId, Tick, stretch_for_drift};
+use rustc_hash::FxHashMap;
+
+use crate::chores::Chores;
+use crate::compaction::Compaction;
+use crate::draft::{Change, Draft};
+use crate::facts::Listings;
+use crate::handoff::Handoff;
+use crate::holds::Nudges;
+use crate::io::{Answer, Io, Purpose};
+use crate::log::{Log, LogIo, Recovered, Recovery};
+use crate::namespace::Step;
+use crate::pages::{Cache, Loaded, WriteBack};
+use crate::readers::{ReaderId, Readers};
+use crate::state::{Edit, Served, State};
+use crate::transaction::Post;
+use crate::waiting::{Wait, Waiting, Work};
+use crate::{ClientStatus, Config, Effect, Event, Input, LinkId, Status};
+
+/// Housekeeping runs this many times in a read lease, and every eighth time it does more.
+const TICKS_PER_LEASE: u32 = 64;
+
+pub struct Shard {
+    pub(crate) config: Config,
+    pub(crate) now: Now,
+    pub(crate) served: Served,
+    pub(crate) started: Tick,
+    /// Until then a predecessor's readers may be using what they cached.
+    pub(crate) grace_until: Tick,
+    pub(crate) io: Io,
+    pub(crate) log: Log,
+    pub(crate) state: State,
+    pub(crate) cache: Cache,
+    pub(crate) write_back: WriteBack,
+    pub(crate) readers: Readers,
+    pub(crate) listings: Listings,
+    pub(crate) nudges: Nudges,
+    pub(crate) waiting: Waiting,
+    pub(crate) post: Post,
+    pub(crate) handoff: Handoff,
+    pub(crate) chores: Chores,
+    pub(crate) compaction: Compaction,
+    pub(crate) load: FxHashMap<Id, u64>,
+    stage: Stage,
+    next_tick: Tick,
+    ticks: u64,
+}
+
+enum Stage {
+    New,
+    Recovering(Box<Recovery>),
+    Running,
+}
+
+impl Shard {
+    pub fn new(config: Config) -> Shard {
+        Shard {
+            now: Now::default(),
+            served: Served::START,
+            started: Tick(0),
+            grace_until: Tick(0),
+            io: Io::default(),
+            log: Log::default(),
+            state: State::default(),
+            cache: Cache::default(),
+            write_back: WriteBack::default(),
+            readers: Readers::new(config.leases.read),
+            listings: Listings::default(),
+            nudges: Nudges::default(),
+            waiting: Waiting::default(),
+            post: Post::default(),
+            handoff: Handoff::default(),
+            chores: Chores::default(),
+            compaction: Compaction::default(),
+            load: FxHashMap::default(),
+            stage: Stage::New,
+            next_tick: Tick(0),
+            ticks: 0,
+            config,
+        }
+    }
+
+    /// The shards that exist, to be told what this one owns and to be moved to.
+    pub fn set_peers(&mut self, peers: Vec<ShardId>) {
+        if self.handoff.peers != peers {
+            self.handoff.peers = peers;
+            self.announce_soon();
+        }
+    }
+
+    pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
+        if self.io.stopped {
+            return;
+        }
+        self.set_clocks(now);
+        match input {
+            Input::Linked { link, session, name, rights } => {
+                let map = ToClient::Map(self.map());
+                let reader = self.readers.link(link, session, map, &mut self.io);
+                (reader.name, reader.rights, reader.heard) = (name, rights, self.served);
+            }
+            Input::Client { link, message } => self.listen(link, message),
+            Input::Unlinked(link) => self.readers.unlink(link),
+            Input::Peer { from, message } => {
+                self.io.counters.messages += 1;
+                self.hear(from, message.0);
+            }
+            Input::Stored { ticket, result } => {
+                if let Some((purpose, answer)) = self.io.stored(now.tick, ticket, result) {
+                    self.stored(purpose, answer);
+                }
+            }
+            Input::Move { dir, to } => self.offer(dir, to),
+            Input::Evict(session) => self.evict(session),
+        }
+        self.run();
+        out.append(&mut self.io.effects);
+    }
+
+    /// Returns when to call it again, if no input comes first.
+    pub fn poll(&mut self, now: Now, out: &mut Vec<Effect>) -> Tick {
+        let interval = self.config.leases.read / TICKS_PER_LEASE;
+        if self.io.stopped {
+            return now.tick + interval;
+        }
+        self.set_clocks(now);
+        if now.tick >= self.next_tick {
+            self.next_tick = now.tick + interval;
+            self.io.retry(now.tick);
+            if matches!(self.stage, Stage::Running) {
+                self.keep_house();
+            }
+        }
+        if matches!(self.stage, Stage::Running) && !self.io.stopped {
+            self.advance_deliveries();
+            self.announce();
+            self.run();
+            self.log.poll(now.tick, &self.config, &self.state, &mut self.io);
+        }
+        out.append(&mut self.io.effects);
+        let is_in_grace = now.tick < self.grace_until;
+        if is_in_grace { self.next_tick.min(self.grace_until) } else { self.next_tick }
+    }
+
+    fn set_clocks(&mut self, now: Now) {
+        let before = std::mem::replace(&mut self.now, now).tick;
+        self.cache.now = now.tick;
+        if matches!(self.stage, Stage::New) {
+            self.started = now.tick;
+            let recovery = Recovery::begin(now.tick, &self.config, &mut self.io);
+            self.stage = Stage::Recovering(Box::new(recovery));
+        } else if self.is_serving() {
+            // A longer gap between two steps means that the process was not running.
+            self.served.0 += (now.tick - before).min(self.config.leases.read / 8).as_nanos() as u64;
+        }
+        if before < self.grace_until && self.grace_until <= now.tick {
+            self.waiting.wake(Wait::Grace);
+        }
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.now.tick < self.log.promised_until
+    }
+
+    fn listen(&mut self, link: LinkId, message: ToShard) {
+        let Some(id) = self.readers.on_link(link) else { return };
+        let Some(reader) = self.readers.get_mut(id) else { return };
+        reader.heard = self.served;
+        let session = reader.session;
+        self.io.counters.messages += 1;
+        match message {
+            ToShard::Request(request) => {
+                let admitted = self.admit(id, request);
+                self.waiting.ready.extend(admitted.map(Work::Request));
+            }
+            ToShard::Renew { nonce } => {
+                self.readers.renew(id, nonce, self.now.tick, self.log.promised_until, &mut self.io);
+            }
+            ToShard::Revoked { number } => {
+                if let Some(cap) = self.readers.revoked(id, number) {
+                    self.waiting.wake(Wait::Revocation(cap));
+                }
+            }
+            ToShard::Prodded { id, nonce } => self.prodded(id, session, nonce),
+            ToShard::Goodbye => {
+                self.readers.say_goodbye(id);
+                self.readers.close(session, &mut self.io);
+            }
+        }
+    }
+
+    fn stored(&mut self, purpose: Purpose, answer: Answer) {
+        match purpose {
+            Purpose::Log(what) => self.logged(what, answer),
+            Purpose::Load(page) => {
+                if let Loaded::Also(other) = self.cache.loaded(page, answer, &mut self.io) {
+                    self.waiting.wake(Wait::Page(other));
+                }
+                self.waiting.wake(Wait::Page(page));
+                self.waiting.wake_some(Wait::AnyPage, 2);
+            }
+            Purpose::WriteLeaf(home) => self.leaf_written(home),
+            Purpose::WriteHead(home) => {
+                self.head_written(home, answer);
+                self.waiting.wake(Wait::Log);
+                self.write_back_some();
+            }
+            Purpose::Fetch(window, block) => self.fetched(window, block, answer),
+            Purpose::Rewrite(window) => self.rewritten(window),
+            Purpose::Collect(file, block) => self.collected(file, block),
+            Purpose::Discard => {}
+        }
+    }
+
+    fn logged(&mut self, what: LogIo, answer: Answer) {
+        let (now, was_serving) = (self.now.tick, self.is_serving());
+        if let Stage::Recovering(recovery) = &mut self.stage {
+            match recovery.answered(now, (what, answer), &self.config, &mut self.io) {
+                Ok(Some(recovered)) => self.recovered(recovered),
+                Ok(None) => return,
+                Err(why) => return self.io.stop(why),
+            }
+        } else {
+            self.log.answered(what, answer, &self.config, &mut self.io);
+        }
+        let until = self.log.promised_until;
+        self.readers.release(self.log.durable, now, until, &mut self.io);
+        if !was_serving && self.is_serving() {
+            self.readers.renew_owed(now, until, &mut self.io);
+        }
+        self.waiting.wake(Wait::Log);
+    }
+
+    fn recovered(&mut self, Recovered { state, log, fenced, replayed, took }: Recovered) {
+        self.io.report(Event::Serving { term: log.term, replayed, took });
+        (self.state, self.log, self.stage) = (state, log, Stage::Running);
+        self.grace_until =
+            fenced.map_or(Tick(0), |at| at + stretch_for_drift(self.config.leases.read));
+    }
+
+    fn keep_house(&mut self) {
+        let now = self.now.tick;
+        self.ticks += 1;
+        for cap in self.readers.expire(now, &mut self.io) {
+            self.waiting.wake(Wait::Revocation(cap));
+        }
+        if self.is_serving() {
+            self.advance_offers();
+            self.repeat_orders();
+            self.write_back_some();
+            self.collect_garbage();
+        }
+        if self.ticks.is_multiple_of(8) {
+            self.start_what_is_due();
+            self.forget_old_nudges();
+            self.readers.forget_departed(now);
+            self.listings.forget_old(now);
+            self.readers.sweep(now);
+        }
+        if self.ticks.is_multiple_of(4) {
+            self.waiting.wake_all();
+        }
+        for _ in 0..16 {
+            if self.readers.capabilities() > self.config.limits.capabilities
+                && let Some(coldest) = self.readers.sweep(now)
+            {
+                self.readers.recall(coldest, now, &mut self.io);
+            }
+        }
+        self.run();
+        self.cache.evict(self.config.limits.cache_bytes);
+    }
+
+    /// Tries everything that is ready, and whatever that makes ready.
+    fn run(&mut self) {
+        while !self.io.stopped && (!self.waiting.ready.is_empty() || self.send_letters()) {
+            let Some(work) = self.waiting.ready.pop_front() else { continue };
+            let tried = match &work {
+                Work::Request(admitted) => self.serve(admitted),
+                Work::Part(call, part) => self.obey(*call, *part),
+                Work::Chore(chore) => self.do_chore(*chore),
+            };
+            match tried {
+                Ok(()) => {}
+                Err(Wait::Page(page)) if !self.cache.load(page, &mut self.io) => {
+                    self.waiting.park(Wait::AnyPage, work);
+                }
+                Err(wait) => self.waiting.park(wait, work),
+            }
+        }
+    }
+
+    pub(crate) fn draft(&self) -> Draft<'_> {
+        Draft::new(&self.state.own, &self.cache, self.now.wall)
+    }
+
+    pub(crate) fn may_change(&self) -> Result<(), Wait> {
+        let is_full = self.state.own.dirty.bytes() >= self.config.limits.dirty_bytes;
+        if self.now.tick < self.grace_until {
+            Err(Wait::Grace)
+        } else if is_full || self.log.is_backed_up(&self.config) || !self.is_serving() {
+            Err(Wait::Log)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes a drafted change, unless a transaction or a reader is still in its way.
+    pub(crate) fn commit(
+        &mut self,
+        change: Change,
+        session: SessionId,
+        spare: impl Fn(Cap) -> Option<ReaderId>,
+    ) -> Result<(), Wait> {
+        for cap in &change.ends {
+            if let Cap::Inode(id) = *cap
+                && self.state.own.intents_on(id).any(|step| matches!(step, Step::Verify(_)))
+            {
+                return Err(Wait::File(id));
+            }
+        }
+        self.clear_and_apply(change, session, spare)
+    }
+
+    pub(crate) fn clear_and_apply(
+        &mut self,
+        Change { puts, edits, ends }: Change,
+        session: SessionId,
+        spare: impl Fn(Cap) -> Option<ReaderId>,
+    ) -> Result<(), Wait> {
+        ends.iter().for_each(|cap| self.listings.forget(cap.home()));
+        self.readers.clear(&ends, spare, self.now.tick, &mut self.io)?;
+        self.readers.changed(&ends, session, self.now.tick);
+        let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
+        puts.chain(edits).for_each(|edit| self.log_edit(edit));
+        for cap in ends {
+            if let Cap::Inode(id) = cap {
+                self.waiting.wake(Wait::File(id));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn log_edit(&mut self, edit: Edit) {
+        match edit {
+            Edit::Put { home, .. } => self.listings.forget(home),
+            Edit::Hold { id, .. } => {
+                self.listings.forget(id.home());
+                self.hold_changed(id);
+            }
+            _ => {}
+        }
+        let stamp = self.log.push(edit.clone());
+        self.state.apply(edit, stamp, self.served);
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let (term, stalled_for) = match &self.stage {
+            Stage::New => (0, Duration::ZERO),
+            Stage::Recovering(recovery) => (recovery.term(), recovery.stalled_for(now.tick)),
+            Stage::Running => (self.log.term, self.log.stalled_for(now.tick)),
+        };
+        Status {
+            term,
+            serving: now.tick < self.log.promised_until && !self.io.stopped,
+            stalled_for,
+            log_position: self.log.position,
+            subtrees: self.state.ownership.roots(),
+            moves_in_flight: self.moves_in_flight() as u64,
+            clients: self.readers.link_count() as u64,
+            capabilities: self.readers.capabilities() as u64,
+            holds: self.state.own.holds.len() as u64,
+            waiting: self.waiting.iter().count() as u64,
+            cache_bytes: self.cache.bytes() as u64,
+            dirty_bytes: self.state.own.dirty.bytes() as u64,
+            counters: self.io.counters,
+        }
+    }
+
+    pub fn clients(&self, now: Now) -> Vec<ClientStatus> {
+        self.readers.statuses(now.tick)
+    }
+
+    /// Requests since the last call, by the directory that they were about.
+    pub fn take_load(&mut self) -> Vec<(Id, u64)> {
+        let ownership = &self.state.ownership;
+        self.load.drain().filter(|(home, _)| ownership.owns(*home)).collect()
+    }
+}

@@ -1,0 +1,296 @@
+//! All that a shard's log describes. It changes only by [`State::apply`], live and at replay alike.
+//!
+//! A checkpoint is this state written out, and a move's cargo is a part of it split off, so
+//! whatever is added to [`Cargo`] survives a takeover and follows a move with no further work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use baton_protocol::{BlockId, Error, Id, MoveId, Outcome, Region, Seq, SessionId, ShardId, Tick};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::handoff::Ownership;
+use crate::holds::Hold;
+use crate::namespace::Step;
+use crate::pages::{Dirty, Key};
+use crate::transaction::Transaction;
+
+/// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
+/// before the log is durable up to its stamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(pub u64);
+
+/// One change of one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Call {
+    pub session: SessionId,
+    pub seq: Seq,
+}
+
+/// Which share of a call a completion record is for: the whole, or one part of its transaction.
+pub type Part = Option<u16>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    Put {
+        home: Id,
+        key: Key,
+        value: Option<Bytes>,
+    },
+    Hold {
+        id: Id,
+        session: SessionId,
+        hold: Option<Hold>,
+    },
+    Completed {
+        call: Call,
+        part: Part,
+        answered_below: Seq,
+        record: Completion,
+    },
+    Orphan {
+        id: Id,
+        is_orphan: bool,
+    },
+    Garbage {
+        file: Id,
+        block: BlockId,
+    },
+    Transaction {
+        id: Id,
+        call: Call,
+        transaction: Option<Transaction>,
+    },
+    Intent {
+        id: Id,
+        call: Call,
+        steps: Option<Vec<Step>>,
+    },
+    /// The commit point of a move.
+    Export {
+        to: ShardId,
+        region: Region,
+    },
+    Delivered {
+        to: ShardId,
+    },
+    Import {
+        id: MoveId,
+        consignment: Arc<Consignment>,
+    },
+    Fence,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Completion {
+    /// The record moves with this id.
+    pub id: Id,
+    pub outcome: Result<Outcome, Error>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Session {
+    pub answered_below: Seq,
+    pub completed: BTreeMap<(Seq, Part), Completion>,
+    pub heard: Served,
+}
+
+/// Nanoseconds in which the shard could have taken a renewal. An outage does not count, so it
+/// expires nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Served(pub u64);
+
+impl Served {
+    /// Far enough from zero that an age from another shard can be subtracted.
+    pub const START: Served = Served(1 << 55);
+
+    pub fn since(self, earlier: Served) -> std::time::Duration {
+        Tick(self.0) - Tick(earlier.0)
+    }
+
+    /// The moment as long before `here` as this one was before `there`.
+    pub fn rebased(self, there: Served, here: Served) -> Served {
+        Served(here.0.saturating_sub(there.0.saturating_sub(self.0)))
+    }
+}
+
+/// The durable state that belongs to ids, and goes where they go.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cargo {
+    pub dirty: Dirty,
+    pub holds: BTreeMap<(Id, SessionId), Hold>,
+    pub sessions: BTreeMap<SessionId, Session>,
+    /// Unlinked, and not yet reaped.
+    pub orphans: BTreeMap<Id, Served>,
+    pub transactions: BTreeMap<(Id, Call), Transaction>,
+    pub intents: BTreeMap<(Id, Call), Vec<Step>>,
+}
+
+/// The durable half of a bundle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Consignment {
+    pub region: Region,
+    pub epoch: u64,
+    pub served: Served,
+    pub cargo: Cargo,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub own: Cargo,
+    pub ownership: Ownership,
+    /// Pages carry it. It rises past the last owner's with every takeover and import.
+    pub epoch: u64,
+    pub inos_drawn: u64,
+    /// Blocks to delete. They leave without an edit, since deleting twice does no harm.
+    pub garbage: BTreeSet<(Id, BlockId)>,
+    /// How many moves this shard has committed.
+    pub exports: u64,
+    /// At most one move to each shard is undelivered, so the last number tells every duplicate.
+    pub outbox: BTreeMap<ShardId, (u64, Arc<Consignment>)>,
+    pub imported: BTreeMap<ShardId, u64>,
+}
+
+impl State {
+    pub fn new(shard: ShardId) -> State {
+        State { ownership: Ownership::at_format(shard), ..State::default() }
+    }
+
+    pub fn apply(&mut self, edit: Edit, stamp: Stamp, now: Served) {
+        let own = &mut self.own;
+        match edit {
+            Edit::Put { home, key, value } => own.dirty.put(home, key, value, stamp, now),
+            Edit::Hold { id, session, hold } => {
+                set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
+            }
+            Edit::Completed { call, part, answered_below, record } => {
+                let session = own.sessions.entry(call.session).or_default();
+                session.completed.insert((call.seq, part), record);
+                session.advance(answered_below, now);
+            }
+            Edit::Orphan { id, is_orphan } => set(&mut own.orphans, id, is_orphan.then_some(now)),
+            Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
+            Edit::Transaction { id, call, transaction } => {
+                set(&mut own.transactions, (id, call), transaction);
+            }
+            Edit::Intent { id, call, steps } => set(&mut own.intents, (id, call), steps),
+            Edit::Export { to, region } => {
+                self.ownership.assign(&region, false);
+                self.exports += 1;
+                let cargo = own.split_off(&region);
+                let consignment = Consignment { region, epoch: self.epoch, served: now, cargo };
+                self.outbox.insert(to, (self.exports, Arc::new(consignment)));
+            }
+            Edit::Delivered { to } => _ = self.outbox.remove(&to),
+            Edit::Import { id, consignment } => {
+                let Consignment { region, epoch, served, mut cargo } =
+                    Arc::unwrap_or_clone(consignment);
+                self.ownership.assign(&region, true);
+                self.epoch = self.epoch.max(epoch) + 1;
+                self.imported.insert(id.exporter, id.number);
+                cargo.clocks().for_each(|clock| *clock = clock.rebased(served, now));
+                own.absorb(cargo, stamp, now);
+            }
+            Edit::Fence => self.epoch += 1,
+        }
+    }
+}
+
+impl Session {
+    fn advance(&mut self, answered_below: Seq, heard: Served) {
+        self.answered_below = self.answered_below.max(answered_below);
+        self.heard = self.heard.max(heard);
+        while let Some(oldest) = self.completed.first_entry()
+            && oldest.key().0 < self.answered_below
+        {
+            oldest.remove();
+        }
+    }
+}
+
+/// What is known of a call here.
+pub enum Progress<'a> {
+    New,
+    Completed(&'a Completion),
+    /// The client has had its answer, so this is a stray copy.
+    Answered,
+}
+
+impl Cargo {
+    pub fn progress(&self, call: Call, part: Part) -> Progress<'_> {
+        match self.sessions.get(&call.session) {
+            Some(session) if call.seq < session.answered_below => Progress::Answered,
+            Some(session) => {
+                session.completed.get(&(call.seq, part)).map_or(Progress::New, Progress::Completed)
+            }
+            None => Progress::New,
+        }
+    }
+
+    pub fn holds_on(&self, id: Id) -> impl Iterator<Item = (SessionId, &Hold)> {
+        let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
+        self.holds.range(all).map(|((_, session), hold)| (*session, hold))
+    }
+
+    /// Whoever may have writes to the file that the shard has not seen.
+    pub fn buffering(&self, id: Id) -> Option<(SessionId, &Hold)> {
+        self.holds_on(id).find(|(_, hold)| hold.buffers())
+    }
+
+    pub fn intents_on(&self, id: Id) -> impl Iterator<Item = &Step> {
+        let first = (id, Call { session: SessionId(0), seq: Seq(0) });
+        let intents = self.intents.range(first..).take_while(move |((of, _), _)| *of == id);
+        intents.flat_map(|(_, steps)| steps)
+    }
+
+    /// Renewals are not logged, so after a replay every one of these must start afresh.
+    pub fn clocks(&mut self) -> impl Iterator<Item = &mut Served> {
+        let holds = self.holds.values_mut().map(|hold| &mut hold.heard);
+        let sessions = self.sessions.values_mut().map(|session| &mut session.heard);
+        holds.chain(sessions).chain(self.orphans.values_mut())
+    }
+
+    fn split_off(&mut self, region: &Region) -> Cargo {
+        // Every watermark goes along, since any session's stray request may turn up there.
+        let sessions = self.sessions.iter_mut().map(|(id, session)| {
+            let leaving = session.completed.extract_if(.., |_, done| region.contains(&done.id));
+            let completed = leaving.collect();
+            (*id, Session { completed, ..*session })
+        });
+        Cargo {
+            sessions: sessions.collect(),
+            dirty: self.dirty.split_off(region),
+            holds: self.holds.extract_if(.., |(id, _), _| region.contains(id)).collect(),
+            orphans: self.orphans.extract_if(.., |id, _| region.contains(id)).collect(),
+            transactions: self.transactions.extract_if(.., |k, _| region.contains(&k.0)).collect(),
+            intents: self.intents.extract_if(.., |(id, _), _| region.contains(id)).collect(),
+        }
+    }
+
+    fn absorb(&mut self, cargo: Cargo, stamp: Stamp, now: Served) {
+        for (id, arriving) in cargo.sessions {
+            let session = self.sessions.entry(id).or_default();
+            session.completed.extend(arriving.completed);
+            session.advance(arriving.answered_below, arriving.heard);
+        }
+        self.dirty.absorb(cargo.dirty, stamp, now);
+        self.holds.extend(cargo.holds);
+        self.orphans.extend(cargo.orphans);
+        self.transactions.extend(cargo.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
+        self.intents.extend(cargo.intents);
+    }
+}
+
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
+/// The keys of a map of ids that lie in a region, found without visiting the rest.
+pub fn ids_in<V>(map: &BTreeMap<Id, V>, region: &Region) -> Vec<Id> {
+    let under = map.range(region.root..).map(|(id, _)| *id);
+    under.take_while(|id| id.is_under(&region.root)).filter(|id| region.contains(id)).collect()
+}

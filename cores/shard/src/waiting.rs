@@ -1,0 +1,88 @@
+//! Work that cannot go on yet, filed under what it waits for.
+//!
+//! Waking is only a hint: woken work starts again from the top, and all of it is woken now and then
+//! anyway. A missed wake-up therefore costs time, and can never hang a call.
+//!
+//! It is bounded by its sources: so many requests per link, one message per part of a transaction,
+//! and a few chores of each kind.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Error, Id};
+
+use crate::chores::Chore;
+use crate::pages::PageId;
+use crate::requests::Admitted;
+use crate::state::Call;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    Page(PageId),
+    /// For any load to finish, because too many are in flight.
+    AnyPage,
+    Revocation(Cap),
+    /// For a change in its holds, intents or transactions, or for its writer to answer a prod.
+    File(Id),
+    /// For the log to take more, or to renew the shard's own lease.
+    Log,
+    /// For a move to begin or end, or for news of who owns what.
+    Move,
+    /// For the readers that a predecessor may have had.
+    Grace,
+}
+
+/// Why a piece of work stopped short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Halt {
+    Wait(Wait),
+    Refuse(Error),
+}
+
+impl From<Wait> for Halt {
+    fn from(wait: Wait) -> Halt {
+        Halt::Wait(wait)
+    }
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Halt {
+        Halt::Refuse(error)
+    }
+}
+
+pub enum Work {
+    Request(Box<Admitted>),
+    Part(Call, u16),
+    Chore(Chore),
+}
+
+#[derive(Default)]
+pub struct Waiting {
+    parked: BTreeMap<Wait, VecDeque<Work>>,
+    pub ready: VecDeque<Work>,
+}
+
+impl Waiting {
+    pub fn park(&mut self, wait: Wait, work: Work) {
+        self.parked.entry(wait).or_default().push_back(work);
+    }
+
+    pub fn wake(&mut self, wait: Wait) {
+        self.ready.extend(self.parked.remove(&wait).into_iter().flatten());
+    }
+
+    pub fn wake_some(&mut self, wait: Wait, count: usize) {
+        if let Some(parked) = self.parked.get_mut(&wait) {
+            self.ready.extend(parked.drain(..count.min(parked.len())));
+        }
+    }
+
+    pub fn wake_all(&mut self) {
+        self.ready.extend(std::mem::take(&mut self.parked).into_values().flatten());
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Work> {
+        self.parked.values().flatten()
+    }
+}
