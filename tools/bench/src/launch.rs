@@ -1,0 +1,281 @@
+//! From a command line to a report: choose the driver, prepare, play, and add up.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{OptionFuture, join_all};
+use serde::{Deserialize, Serialize};
+
+use crate::Cluster;
+use crate::args::{Common, Scenario};
+use crate::fanout::Fanout;
+use crate::fs::mounts::Mounts;
+use crate::fs::{self, Driver, FileSystem};
+use crate::meter::Meter;
+use crate::night::Night;
+use crate::operator::Operator;
+use crate::rate::Rate;
+use crate::record::{Count, Record};
+use crate::report::Report;
+use crate::run::{Run, Settings, Workload};
+use crate::syncing::Syncing;
+use crate::workers::{Assignment, Workers};
+use crate::{plot, progress};
+
+/// Time for every process to make its clients before the clock starts.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+/// Evaluates `$body` with `$workload` bound to the scenario's own type.
+macro_rules! with_workload {
+    ($scenario:expr, $settings:expr, |$workload:ident| $body:expr) => {
+        match $scenario.clone() {
+            Scenario::Night(flags) => {
+                with_workload!($workload = Night::new(flags, $settings), $body)
+            }
+            Scenario::Rate(flags) => with_workload!($workload = Rate::new(flags, $settings), $body),
+            Scenario::Fanout(flags) => {
+                with_workload!($workload = Fanout::new(flags, $settings), $body)
+            }
+            Scenario::FlushMove(flags) => {
+                with_workload!($workload = Syncing::flush_move(flags, $settings), $body)
+            }
+            Scenario::Storm(flags) => {
+                with_workload!($workload = Syncing::storm(flags, $settings), $body)
+            }
+            Scenario::Failover(flags) => {
+                with_workload!($workload = Syncing::failover(flags, $settings), $body)
+            }
+        }
+    };
+    ($workload:ident = $made:expr, $body:expr) => {{
+        let $workload = Arc::new($made);
+        $body
+    }};
+}
+
+pub struct Launch {
+    scenario: Scenario,
+    common: Common,
+    settings: Settings,
+    directory: String,
+    /// Set in a process that another one started to play some of its clients.
+    assignment: Option<Assignment>,
+    operator: Operator,
+}
+
+impl Launch {
+    pub async fn new(
+        scenario: Scenario,
+        common: Common,
+        cluster: Option<Cluster>,
+    ) -> Result<Launch> {
+        let assignment = Assignment::of_this_process()?;
+        let assigned = assignment.as_ref().map(|assignment| assignment.directory.clone());
+        let directory = assigned.or(common.name.clone()).unwrap_or_else(|| {
+            let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+            format!("bench-{}-{now}", scenario.name())
+        });
+        let operator = Operator::new(cluster, common.peer.clone(), directory.clone()).await?;
+        let settings = common.settings(&scenario);
+        Ok(Launch { scenario, common, settings, directory, assignment, operator })
+    }
+
+    /// There is no report from a process that only prepares, or that plays only a part.
+    pub async fn run(&self) -> Result<Option<Report>> {
+        if !self.common.mounts.is_empty() {
+            return self.run_with(self.mounts()).await;
+        }
+        //LIBRARY
+        bail!("name a cluster with --cluster, or any file system with --mounts")
+    }
+
+    pub fn mounts(&self) -> Mounts {
+        Mounts {
+            points: self.common.mounts.clone(),
+            freezable: self.common.ailing_mounts.clone(),
+            directory: self.directory.clone(),
+        }
+    }
+
+    pub async fn run_with<D: Driver>(&self, driver: D) -> Result<Option<Report>> {
+        let driver = Arc::new(driver);
+        let everyone = 0..self.settings.clients;
+        let clients = self.common.share.map_or(everyone.clone(), |share| share.cut(&everyone));
+        let record = with_workload!(self.scenario, self.settings, |workload| {
+            if let Some(assignment) = &self.assignment {
+                return self.work(&workload, &driver, assignment).await.map(|()| None);
+            }
+            if !self.common.prepared {
+                self.make_directory(&*driver).await?;
+                workload.prepare(&*driver, &self.operator).await?;
+            }
+            if self.common.prepare {
+                return Ok(None);
+            }
+            self.lead(&workload, &driver, &clients).await?
+        });
+        let outcome = self.outcome(clients, record);
+        if let Some(path) = &self.common.result {
+            outcome.save(path)?;
+        }
+        Ok(self.common.share.is_none().then(|| outcome.report(Duration::ZERO)))
+    }
+
+    async fn make_directory<D: Driver>(&self, driver: &D) -> Result<()> {
+        let client = driver.client(self.settings.clients, None);
+        let made = fs::start(&client.clone(), async move {
+            client.mkdir("").await?;
+            client.leave().await
+        });
+        made.await.with_context(|| {
+            format!("cannot make {}; check the mounts, or give another --name", self.directory)
+        })
+    }
+
+    /// Plays this machine's clients, here or in workers.
+    async fn lead<W: Workload, D: Driver>(
+        &self,
+        workload: &Arc<W>,
+        driver: &Arc<D>,
+        clients: &Range<u32>,
+    ) -> Result<Record> {
+        let processes = self.processes(clients.len() as u32);
+        let mut workers = Workers::start(processes, clients, &self.directory).await?;
+        let start = match self.common.start_at {
+            Some(seconds) => UNIX_EPOCH + Duration::from_secs(seconds.into()),
+            None => SystemTime::now() + HEAD_START,
+        };
+        ensure!(start > SystemTime::now(), "the start has passed; give a later --start-at");
+        workers.go(start).await?;
+
+        let run = Run::new(self.settings, start);
+        let conducts = self.common.share.is_none_or(|share| share.index == 0);
+        let mut meter = Meter::new(conducts.then_some(&self.operator));
+        meter.watch(Count::ServerCpuMicros, &self.common.server_pids);
+        meter.watch(Count::StoreCpuMicros, &self.common.store_pids);
+        meter.watch(Count::ClientCpuMicros, &self.common.client_pids);
+        let alone = processes == 1;
+        if alone && self.common.mounts.is_empty() {
+            meter.watch(Count::ClientCpuMicros, &[std::process::id()]);
+        }
+        let players = async {
+            OptionFuture::from(alone.then(|| play(workload, driver, &run, clients))).await;
+            workers.finish().await
+        };
+        let conductor =
+            OptionFuture::from(conducts.then(|| workload.conduct(&run, &self.operator)));
+        let (shares, _) = tokio::select! {
+            both = async { tokio::join!(meter.during(&run, players), conductor) } => both,
+            () = progress::follow(&run, || workers.progress() + run.progress()) => unreachable!(),
+        };
+        self.operator.revive().await?;
+        let mut record = std::mem::take(&mut *run.record());
+        shares?.into_iter().for_each(|share| record.merge(share.record));
+        Ok(record)
+    }
+
+    async fn work<W: Workload, D: Driver>(
+        &self,
+        workload: &Arc<W>,
+        driver: &Arc<D>,
+        assignment: &Assignment,
+    ) -> Result<()> {
+        let run = Run::new(self.settings, assignment.await_start()?);
+        let mut meter = Meter::new(None);
+        if self.common.mounts.is_empty() {
+            meter.watch(Count::ClientCpuMicros, &[std::process::id()]);
+        }
+        tokio::select! {
+            () = meter.during(&run, play(workload, driver, &run, &assignment.clients)) => {}
+            () = assignment.tell_progress(&run) => bail!("the process that started this one has gone"),
+        }
+        let record = std::mem::take(&mut *run.record());
+        self.outcome(assignment.clients.clone(), record).save(&assignment.result)
+    }
+
+    /// Every library client may link to every server, and a process has only so many open files.
+    fn processes(&self, clients: u32) -> u32 {
+        let files = baton_net::raise_open_file_limit().min(20_000) as u32;
+        let each = (files * 4 / 5 / (self.operator.servers() as u32 + 2)).clamp(1, 1000);
+        let needed = if self.common.mounts.is_empty() { clients.div_ceil(each) } else { 1 };
+        self.common.processes.unwrap_or(needed).min(clients).max(1)
+    }
+
+    fn outcome(&self, clients: Range<u32>, record: Record) -> Outcome {
+        let (scenario, directory) = (self.scenario.clone(), self.directory.clone());
+        Outcome { scenario, settings: self.settings, directory, clients, record }
+    }
+}
+
+async fn play<W: Workload, D: Driver>(
+    workload: &Arc<W>,
+    driver: &Arc<D>,
+    run: &Arc<Run>,
+    clients: &Range<u32>,
+) {
+    let play = |number| tokio::spawn(workload.clone().play(run.clone(), driver.clone(), number));
+    for played in join_all(clients.clone().map(play)).await {
+        played.expect("a client of the benchmark panicked");
+    }
+}
+
+/// What some of a run's clients found. This is the format of a result file.
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    scenario: Scenario,
+    settings: Settings,
+    directory: String,
+    clients: Range<u32>,
+    record: Record,
+}
+
+impl Outcome {
+    fn save(&self, path: &Path) -> Result<()> {
+        let saved = std::fs::write(path, postcard::to_stdvec(self)?);
+        saved.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Outcome> {
+        let bytes =
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let loaded = postcard::from_bytes(&bytes);
+        loaded.with_context(|| format!("{} is no result of this release", path.display()))
+    }
+
+    /// Refuses a run with a part missing, since the part might be the one that went badly.
+    pub fn join(mut shares: Vec<Outcome>) -> Result<Outcome> {
+        shares.sort_by_key(|share| (share.clients.start, share.clients.end));
+        let mut shares = shares.into_iter();
+        let mut whole = shares.next().context("name at least one result")?;
+        let incomplete = "give the result of every share of the run, once each";
+        for share in shares {
+            ensure!(
+                (&share.scenario, share.settings, &share.directory)
+                    == (&whole.scenario, whole.settings, &whole.directory),
+                "these results are of different runs; give every share the same flags"
+            );
+            ensure!(share.clients.start == whole.clients.end, incomplete);
+            whole.clients.end = share.clients.end;
+            whole.record.merge(share.record);
+        }
+        ensure!(whole.clients == (0..whole.settings.clients), incomplete);
+        Ok(whole)
+    }
+
+    pub fn report(mut self, clock_error: Duration) -> Report {
+        let stale: Vec<_> = self.record.ledger.stale_reads(clock_error).collect();
+        stale.into_iter().for_each(|read| self.record.wrong(read));
+        let mut report = Report::new(self.scenario.name(), self.settings.clients, &self.record);
+        report.add("seconds", self.settings.measured.as_secs());
+        report.add("seed", self.settings.seed);
+        report.add("directory", format!("/{}", self.directory));
+        with_workload!(self.scenario, self.settings, |workload| {
+            workload.report(&self.record, &mut report);
+        });
+        report.plot = Some(plot::draw(self.scenario.name(), &self.settings, &self.record));
+        report
+    }
+}

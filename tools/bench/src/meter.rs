@@ -1,0 +1,121 @@
+//! What a run costs: the servers' requests and messages, and everybody's CPU time.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use baton_net::admin::Status;
+use baton_protocol::{Id, Timestamp};
+use tokio::process::Command;
+
+use crate::operator::{Operator, System, output_of};
+use crate::record::{Count, Phase, Timing};
+use crate::run::Run;
+
+/// A server that is killed takes its counters along, so they are read often.
+const POLL: Duration = Duration::from_secs(1);
+
+pub struct Meter<'a> {
+    operator: Option<&'a Operator>,
+    processes: Vec<(Count, u32)>,
+    /// By what is counted and who counts it. A source that is new has counted from zero.
+    last: HashMap<(Count, String), u64>,
+    moves: BTreeSet<(Timestamp, Id)>,
+}
+
+impl<'a> Meter<'a> {
+    /// Only one process of a run reads the servers.
+    pub fn new(operator: Option<&'a Operator>) -> Meter<'a> {
+        Meter { operator, processes: Vec::new(), last: HashMap::new(), moves: BTreeSet::new() }
+    }
+
+    pub fn watch(&mut self, count: Count, pids: &[u32]) {
+        self.processes.extend(pids.iter().map(|&pid| (count, pid)));
+    }
+
+    /// Measures until the run's end, or until `work` is done if that is sooner.
+    pub async fn during<T>(&mut self, run: &Run, work: impl Future<Output = T>) -> T {
+        let (done, mut is_done) = tokio::sync::watch::channel(false);
+        let work = async {
+            let result = work.await;
+            done.send_replace(true);
+            result
+        };
+        let measure = async {
+            let often = self.operator.is_some_and(|operator| operator.servers() > 0);
+            for phase in [Phase::WarmUp, Phase::Calm, Phase::Measured] {
+                let span = run.settings.span(phase);
+                let mut over = span.is_empty() && phase != Phase::WarmUp;
+                while !over {
+                    let next = if often { span.end.min(run.now() + POLL) } else { span.end };
+                    over = tokio::select! {
+                        () = run.sleep_until(next) => next == span.end,
+                        _ = is_done.wait_for(|&done| done) => true,
+                    };
+                    self.read(run, phase, over).await;
+                }
+            }
+        };
+        tokio::join!(work, measure).0
+    }
+
+    async fn read(&mut self, run: &Run, phase: Phase, last_of_phase: bool) {
+        let mut readings: Vec<_> = (self.processes.iter())
+            .filter_map(|&(count, pid)| Some((count, pid.to_string(), cpu_micros(pid)?)))
+            .collect();
+        match self.operator.map(|operator| &operator.system) {
+            Some(System::Peer(program)) => {
+                let told = output_of(Command::new(program).arg("requests")).await;
+                let requests = told.ok().and_then(|text| text.trim().parse().ok());
+                readings.extend(requests.map(|n| (Count::ServerRequests, String::new(), n)));
+            }
+            Some(System::Baton(dialer)) => {
+                let status = dialer.status().await.unwrap_or_default();
+                readings.extend(counters(&status));
+                let mut record = run.record();
+                for moved in status.moves.iter().filter(|it| self.moves.insert((it.at, it.dir))) {
+                    record.time(
+                        phase,
+                        Timing::Pause,
+                        Duration::from_secs_f64(moved.pause_ms / 1e3),
+                    );
+                }
+                for server in status.servers.iter().filter(|_| last_of_phase) {
+                    let subtrees = server.shards.iter().map(|shard| shard.subtrees.len() as u64);
+                    record.count(phase, Count::Subtrees, subtrees.sum());
+                    record.count(phase, Count::ServerResidentBytes, server.memory_bytes);
+                }
+            }
+            _ => {}
+        }
+        for (count, source, now) in readings {
+            let before = self.last.insert((count, source), now).unwrap_or_default();
+            run.record().count(phase, count, now.saturating_sub(before));
+        }
+    }
+}
+
+fn counters(status: &Status) -> Vec<(Count, String, u64)> {
+    let mut counters = Vec::new();
+    for server in status.servers.iter().filter(|server| server.up) {
+        let process = format!("{} {}", server.name, server.pid);
+        counters.push((Count::ServerCpuMicros, process.clone(), (server.cpu_s * 1e6) as u64));
+        counters.push((Count::ServerRequests, process, server.requests));
+        for shard in &server.shards {
+            let messages = shard.counters.get("messages").copied().unwrap_or_default();
+            counters.push((
+                Count::ServerMessages,
+                format!("{} {}", shard.id, shard.term),
+                messages,
+            ));
+        }
+    }
+    counters
+}
+
+/// User and system time: the 14th and 15th fields of `/proc/PID/stat`, counting the name as the 2nd.
+fn cpu_micros(pid: u32) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: u64 = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ticks * 1_000_000 / rustix::param::clock_ticks_per_second())
+}

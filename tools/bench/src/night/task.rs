@@ -1,0 +1,290 @@
+//! One render task: always the same 570 calls, of which 43 change something.
+//!
+//! | Step | Calls | |
+//! |---|---|---|
+//! | software | 384 | 32 modules, each missed in 8 places and then read |
+//! | scene | 35 | 3 published assets, the show's settings and 4 scene files, read whole |
+//! | textures | 103 | 13 textures, 4 tiles of each; 3 caches, mapped |
+//! | output | 48 | a log of 20 lines; 4 images, one of them synced and renamed |
+//!
+//! Its wait is the time inside those calls, plus however late it started.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use rand::Rng;
+use rand_distr::Zipf;
+use rand_pcg::Pcg64Mcg;
+
+use super::plan::Task;
+use super::studio::{self, Expected, LINE_BYTES, LOG_LINES, Studio};
+use super::workstation::{self, is_tailed};
+use crate::fs::{FileSystem, Open, PAGE};
+use crate::record::{Count, Record, Subject, Timing};
+use crate::run::Run;
+
+pub const CALLS: u64 = 570;
+/// The task computes for this long after each line of its log: a second in all.
+const THINK: Duration = Duration::from_millis(50);
+const TILE_BYTES: u64 = 16 << 10;
+const MAPPED_PAGES: usize = 16;
+const WRITE_BYTES: u64 = 32 << 10;
+
+pub struct Render<F: FileSystem> {
+    run: Arc<Run>,
+    fs: F,
+    studio: Studio,
+    task: Task,
+    /// An ailing client's wait is its own fault, and it may lose what it has not synced.
+    healthy: bool,
+    random: Pcg64Mcg,
+    watch: Stopwatch,
+    lines: u64,
+    record: Record,
+}
+
+#[derive(Default)]
+struct Stopwatch {
+    calls: u64,
+    changes: u64,
+    waited: Duration,
+}
+
+impl Stopwatch {
+    async fn call<T>(&mut self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let began = Instant::now();
+        let result = call.await;
+        self.waited += began.elapsed();
+        self.calls += 1;
+        result
+    }
+
+    async fn change<T>(&mut self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        self.changes += 1;
+        self.call(call).await
+    }
+}
+
+impl<F: FileSystem> Render<F> {
+    pub fn new(run: Arc<Run>, fs: F, studio: Studio, task: Task, healthy: bool) -> Self {
+        let random = run.settings.random("task", task.number);
+        let (watch, record) = Default::default();
+        Render { run, fs, studio, task, healthy, random, watch, lines: 0, record }
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        self.fs.sleep_until(self.run.instant(self.task.due)).await;
+        let lateness = self.run.now().saturating_sub(self.task.due);
+        let rendered = self.render().await;
+        let phase = self.run.settings.phase(self.task.due);
+        self.record.count(phase, Count::Calls, self.watch.calls);
+        self.record.count(phase, Count::Changes, self.watch.changes);
+        if rendered.is_ok() && self.healthy {
+            assert_eq!(self.watch.calls, CALLS, "the task is no longer the one that was frozen");
+            self.record.count(phase, Count::Done, 1);
+            self.record.time(phase, Timing::Lateness, lateness);
+            self.run.waited(&mut self.record, self.task.due, lateness + self.watch.waited);
+        }
+        self.run.record().merge(self.record);
+        rendered.with_context(|| format!("task {}", self.task.number))
+    }
+
+    async fn render(&mut self) -> Result<()> {
+        let log = self.studio.log(self.task.shot, self.task.number);
+        let file = self.watch.change(self.fs.open(&log.path, Open::New)).await.context("log")?;
+        let mut steps = [Duration::ZERO; 3];
+        self.say(&log, &file).await?;
+
+        let before = self.watch.waited;
+        for _ in 0..32 {
+            self.load_module().await?;
+        }
+        steps[0] = self.watch.waited - before;
+        self.say(&log, &file).await?;
+
+        let before = self.watch.waited;
+        self.load_scene().await?;
+        steps[1] = self.watch.waited - before;
+        self.say(&log, &file).await?;
+
+        for bucket in 0..16 {
+            let before = self.watch.waited;
+            if bucket < 3 {
+                self.map_cache().await?
+            } else {
+                self.read_tiles().await?
+            }
+            steps[2] += self.watch.waited - before;
+            self.say(&log, &file).await?;
+        }
+
+        for layer in 0..studio::LAYERS {
+            let image = self.studio.image(self.task.shot, self.task.number, layer);
+            self.write_image(&image, layer).await.context(image.path)?;
+        }
+        self.say(&log, &file).await?;
+        self.watch.call(self.fs.close(file)).await.context(log.path)?;
+
+        let output = self.watch.waited - steps.iter().sum();
+        for (timing, took) in
+            [Timing::Software, Timing::Scene, Timing::Textures].into_iter().zip(steps)
+        {
+            self.time(timing, took);
+        }
+        self.time(Timing::Output, output);
+        Ok(())
+    }
+
+    fn time(&mut self, timing: Timing, took: Duration) {
+        if self.healthy {
+            self.record.time(self.run.settings.phase(self.task.due), timing, took);
+        }
+    }
+
+    fn wrote(&mut self, subject: Subject, version: u32) {
+        if self.healthy {
+            self.record.ledger.wrote(subject, version, self.run.now());
+        }
+    }
+
+    fn popular(&mut self, among: u32) -> u32 {
+        let zipf = Zipf::new(f64::from(among), 1.0).expect("there is at least one of everything");
+        self.random.sample(zipf) as u32 - 1
+    }
+
+    /// Writes the next line of the log, and thinks.
+    async fn say(&mut self, log: &Expected, file: &F::File) -> Result<()> {
+        let offset = self.lines * LINE_BYTES;
+        let line = log.content.bytes(offset, LINE_BYTES);
+        self.watch.change(self.fs.write(file, offset, line)).await.context(log.path.clone())?;
+        self.lines += 1;
+        if is_tailed(self.task.number) {
+            self.wrote(Subject::Log { task: self.task.number }, (offset + LINE_BYTES) as u32 + 1);
+        }
+        if self.lines < LOG_LINES {
+            self.fs.sleep_until(Instant::now() + THINK).await;
+        }
+        Ok(())
+    }
+
+    async fn load_module(&mut self) -> Result<()> {
+        // Scattered, so that the popular modules are not all in the first package.
+        let rank = u64::from(self.popular(self.studio.modules));
+        let module = (rank * 1_000_003 % u64::from(self.studio.modules)) as u32;
+        for path in self.studio.search_path(module) {
+            match self.watch.call(self.fs.size(&path)).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error).context(path),
+                Ok(_) => bail!("{path} exists, and was never made"),
+            }
+        }
+        self.read_whole(self.studio.module(module)).await
+    }
+
+    async fn load_scene(&mut self) -> Result<()> {
+        for _ in 0..3 {
+            let asset = self.popular(studio::ASSETS);
+            let (link, began) = (studio::latest(asset), self.run.now());
+            let target = self.watch.call(self.fs.read_link(&link)).await.context(link.clone())?;
+            let version = target.strip_prefix('v').and_then(|digits| digits.parse().ok());
+            let version = version.with_context(|| format!("{link} points to {target:?}"))?;
+            self.record.ledger.saw(Subject::Asset(asset), version, began);
+            self.read_whole(self.studio.model(asset, version)).await?;
+        }
+
+        let (show, began) = (self.studio.show_settings(), self.run.now());
+        let data = self.slurp(&show).await.context(show.path.clone())?;
+        let newest = workstation::newest_show_settings(self.run.now());
+        let version = show.content.oldest_version(newest, show.size, &data).context(show.path)?;
+        self.record.ledger.saw(Subject::Overwritten(0), version, began);
+
+        for _ in 0..4 {
+            let scene = self.popular(studio::SCENES);
+            self.read_whole(self.studio.scene(self.task.shot, scene)).await?;
+        }
+        Ok(())
+    }
+
+    async fn open_checked(&mut self, expected: &Expected) -> Result<F::File> {
+        let file = self.watch.call(self.fs.open(&expected.path, Open::Read)).await?;
+        check_size(self.watch.call(self.fs.length(&file)).await?, expected)?;
+        Ok(file)
+    }
+
+    async fn slurp(&mut self, expected: &Expected) -> Result<Bytes> {
+        let file = self.open_checked(expected).await?;
+        let data = self.watch.call(self.fs.read(&file, 0, expected.size)).await?;
+        self.watch.call(self.fs.close(file)).await?;
+        Ok(data)
+    }
+
+    async fn read_whole(&mut self, expected: Expected) -> Result<()> {
+        let data = self.slurp(&expected).await;
+        data.and_then(|data| expected.content.check(0, expected.size, &data)).context(expected.path)
+    }
+
+    async fn read_tiles(&mut self) -> Result<()> {
+        let texture = self.popular(studio::TEXTURES);
+        let texture = self.studio.texture(texture);
+        let read = async {
+            check_size(self.watch.call(self.fs.size(&texture.path)).await?, &texture)?;
+            let file = self.watch.call(self.fs.open(&texture.path, Open::Read)).await?;
+            for _ in 0..4 {
+                let offset = self.random.random_range(0..texture.size / TILE_BYTES) * TILE_BYTES;
+                let tile = self.watch.call(self.fs.read(&file, offset, TILE_BYTES)).await?;
+                texture.content.check(offset, TILE_BYTES, &tile)?;
+            }
+            anyhow::Ok(self.watch.call(self.fs.close(file)).await?)
+        };
+        read.await.context(texture.path)
+    }
+
+    async fn map_cache(&mut self) -> Result<()> {
+        let cache = self.popular(studio::CACHES);
+        let cache = self.studio.cache(self.task.shot, cache);
+        let offsets =
+            [(); MAPPED_PAGES].map(|()| self.random.random_range(0..cache.size / PAGE) * PAGE);
+        let read = async {
+            let file = self.open_checked(&cache).await?;
+            let pages = self.watch.call(self.fs.map(&file, cache.size, &offsets)).await?;
+            for (&offset, page) in offsets.iter().zip(pages) {
+                cache.content.check(offset, PAGE, &page)?;
+            }
+            anyhow::Ok(self.watch.call(self.fs.close(file)).await?)
+        };
+        read.await.context(cache.path)
+    }
+
+    async fn write_image(&mut self, image: &Expected, layer: u8) -> Result<()> {
+        let subject = Subject::Image { task: self.task.number, layer };
+        let synced = layer == studio::SYNCED_LAYER;
+        let path = if synced { studio::unfinished(&image.path) } else { image.path.clone() };
+        let file = self.watch.change(self.fs.open(&path, Open::New)).await?;
+        if !synced {
+            self.wrote(subject, 1);
+        }
+        for offset in (0..image.size).step_by(WRITE_BYTES as usize) {
+            let data = image.content.bytes(offset, WRITE_BYTES);
+            self.watch.change(self.fs.write(&file, offset, data)).await?;
+        }
+        if synced {
+            let before = self.watch.waited;
+            self.watch.change(self.fs.fsync(&file)).await?;
+            self.time(Timing::Fsync, self.watch.waited - before);
+        }
+        self.watch.call(self.fs.close(file)).await?;
+        if synced {
+            self.watch.change(self.fs.rename(&path, &image.path)).await?;
+        }
+        self.wrote(subject, 2);
+        Ok(())
+    }
+}
+
+fn check_size(size: u64, expected: &Expected) -> Result<()> {
+    ensure!(size == expected.size, "its size is {size}, not {}", expected.size);
+    Ok(())
+}

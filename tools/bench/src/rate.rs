@@ -1,0 +1,240 @@
+//! Requests that no client's cache answers, each sent as soon as the last one is answered.
+//!
+//! ```text
+//! p07/d000103/f103042     for lookups: a thousand files to a directory
+//! p07/c103.0/f103.0.5     a private directory
+//! shared/f103.0.5
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::content::Content;
+use crate::fs::{self, Ailment, Driver, FileSystem};
+use crate::operator::Operator;
+use crate::populate::populate;
+use crate::record::{Count, Phase, Record, Timing};
+use crate::report::Report;
+use crate::run::{Run, Settings, Tally, Workload};
+
+/// It divides evenly among 1, 2, 3, 4, 6, 8, 12, 16 or 24 servers.
+const PARTS: u64 = 48;
+const FILES_PER_DIRECTORY: u64 = 1000;
+const SYNCED_BYTES: u64 = 4096;
+/// Of each stream's new files, another client reads back this many, the last among them.
+const AUDITED: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Kind {
+    /// Stat files at random among --files
+    Lookup,
+    /// Create empty files, each client in a directory of its own
+    Create,
+    /// Create empty files, all in one directory
+    CreateShared,
+    /// Create, write 4 KiB and fsync
+    CreateFsync,
+    /// Create --files within --seconds, for a later `--kind lookup --prepared` with the same --name
+    Fill,
+}
+
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Flags {
+    #[arg(long, value_enum, default_value_t = Kind::Lookup)]
+    pub kind: Kind,
+    /// How many files to fill in, or to look up among
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
+    files: u64,
+    /// Calls that each client keeps in flight
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
+    depth: u32,
+    /// Leave everything on one server
+    #[arg(long)]
+    unspread: bool,
+}
+
+pub struct Rate {
+    flags: Flags,
+    settings: Settings,
+}
+
+/// One of a client's `--depth` loops, numbered across all clients.
+#[derive(Clone, Copy)]
+struct Stream(u64);
+
+fn part(number: u64) -> String {
+    format!("p{:02}", number % PARTS)
+}
+
+fn directory(number: u64) -> String {
+    format!("{}/d{number:06}", part(number))
+}
+
+fn file(number: u64) -> String {
+    format!("{}/f{number}", directory(number / FILES_PER_DIRECTORY))
+}
+
+impl Rate {
+    pub fn new(flags: Flags, settings: Settings) -> Rate {
+        Rate { flags, settings }
+    }
+
+    fn directories(&self) -> u64 {
+        self.flags.files.div_ceil(FILES_PER_DIRECTORY)
+    }
+
+    fn home(&self, Stream(stream): Stream) -> String {
+        match self.flags.kind {
+            Kind::CreateShared => "shared".into(),
+            _ => format!("{}/c{stream}", part(stream)),
+        }
+    }
+
+    fn new_file(&self, stream: Stream, serial: u64) -> (String, Bytes) {
+        let path = format!("{}/f{}.{serial}", self.home(stream), stream.0);
+        let size = if self.flags.kind == Kind::CreateFsync { SYNCED_BYTES } else { 0 };
+        let data = Content::of(self.settings.seed, &path).bytes(0, size);
+        (path, data)
+    }
+
+    async fn look_up<F: FileSystem>(
+        &self,
+        tally: &mut Tally,
+        fs: &F,
+        stream: Stream,
+    ) -> Result<u64> {
+        let mut random = self.settings.random("lookup", stream.0 as u32);
+        while tally.goes_on() {
+            let path = file(random.random_range(0..self.flags.files));
+            let size =
+                tally.time(Timing::Wait, fs.size(&path)).await.with_context(|| path.clone())?;
+            ensure!(size == 0, "{path} has {size} bytes, and none were written");
+        }
+        Ok(0)
+    }
+
+    /// Returns how many files it made.
+    async fn create<F: FileSystem>(
+        &self,
+        tally: &mut Tally,
+        fs: &F,
+        stream: Stream,
+    ) -> Result<u64> {
+        if self.flags.kind != Kind::CreateShared {
+            fs.mkdir(&self.home(stream)).await?;
+        }
+        let mut made = 0;
+        while tally.goes_on() {
+            let (path, data) = self.new_file(stream, made);
+            let put = fs::put(fs, &path, data, self.flags.kind == Kind::CreateFsync);
+            tally.time(Timing::Wait, put).await.with_context(|| path.clone())?;
+            made += 1;
+        }
+        Ok(made)
+    }
+
+    async fn fill<F: FileSystem>(&self, tally: &mut Tally, fs: &F, stream: Stream) -> Result<u64> {
+        let streams = self.settings.clients as usize * self.flags.depth as usize;
+        for number in (stream.0..self.directories()).step_by(streams) {
+            fs.mkdir(&directory(number)).await?;
+            let first = number * FILES_PER_DIRECTORY;
+            for path in (first..self.flags.files.min(first + FILES_PER_DIRECTORY)).map(file) {
+                if !tally.goes_on() {
+                    tally.record.count(Phase::Measured, Count::Unfinished, 1);
+                    return Ok(0);
+                }
+                let put = fs::put(fs, &path, Bytes::new(), false);
+                tally.time(Timing::Wait, put).await.with_context(|| path.clone())?;
+            }
+        }
+        let now = tally.run.now();
+        tally.record.time(Phase::Measured, Timing::Finish, now);
+        Ok(0)
+    }
+
+    async fn audit<F: FileSystem>(&self, fs: &F, stream: Stream, made: u64) -> Result<()> {
+        if made > 0 && self.flags.kind != Kind::CreateShared {
+            let listed = fs.list(&self.home(stream)).await?.len() as u64;
+            ensure!(listed == made, "{} lists {listed} files, not {made}", self.home(stream));
+        }
+        for serial in (0..made).rev().step_by(made.div_ceil(AUDITED).max(1) as usize) {
+            let (path, data) = self.new_file(stream, serial);
+            ensure!(
+                fs::get(fs, &path, SYNCED_BYTES + 1).await? == Some(data),
+                "lost write: {path}"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Workload for Rate {
+    async fn prepare<D: Driver>(self: &Arc<Self>, driver: &D, operator: &Operator) -> Result<()> {
+        let top: Vec<_> = (0..PARTS).map(part).chain(["shared".into()]).collect();
+        populate(driver, self.settings.clients, top.clone(), 0, |_| unreachable!()).await?;
+        operator.spread(top.into_iter().filter(|_| !self.flags.unspread)).await?;
+        if self.flags.kind == Kind::Lookup {
+            let (directories, files) =
+                ((0..self.directories()).map(directory).collect(), self.flags.files);
+            let empty = |number| (file(number as u64), Bytes::new());
+            populate(driver, self.settings.clients, directories, files as usize, empty).await?;
+        }
+        Ok(())
+    }
+
+    async fn play<D: Driver>(self: Arc<Self>, run: Arc<Run>, driver: Arc<D>, number: u32) {
+        let fs = driver.client(number, Some(Ailment::Forgets));
+        let lanes = (0..self.flags.depth).map(u64::from);
+        let streams =
+            lanes.map(|lane| Stream(lane * u64::from(self.settings.clients) + u64::from(number)));
+        run.sleep_until(Duration::ZERO).await;
+        let made = join_all(streams.clone().map(|stream| {
+            let (this, client, mut tally) = (self.clone(), fs.clone(), Tally::new(&run));
+            run.supervise(&fs, async move {
+                match this.flags.kind {
+                    Kind::Lookup => this.look_up(&mut tally, &client, stream).await,
+                    Kind::Fill => this.fill(&mut tally, &client, stream).await,
+                    _ => this.create(&mut tally, &client, stream).await,
+                }
+            })
+        }))
+        .await;
+        run.dismiss(&fs).await;
+
+        let auditor = driver.client(number + 1, Some(Ailment::Forgets));
+        for (stream, made) in streams.zip(made) {
+            let (this, client, made) = (self.clone(), auditor.clone(), made.unwrap_or(0));
+            run.supervise(&auditor, async move { this.audit(&client, stream, made).await }).await;
+        }
+        run.dismiss(&auditor).await;
+    }
+
+    async fn conduct(&self, _: &Arc<Run>, _: &Operator) {}
+
+    fn report(&self, record: &Record, report: &mut Report) {
+        let wait = record.timed(Phase::Measured, Timing::Wait);
+        let (calls, requests) = (wait.count() as f64, record.measured(Count::ServerRequests));
+        let finish = record.timed(Phase::Measured, Timing::Finish);
+        let filled = finish.count() > 0 && record.total(Count::Unfinished) == 0;
+        let seconds =
+            if filled { finish.max_ms() / 1e3 } else { self.settings.measured.as_secs_f64() };
+        let cpu = record.measured(Count::ServerCpuMicros) / 1e6;
+        report.add("kind", format!("{:?}", self.flags.kind));
+        report.add("ops", wait.count());
+        report.costs(record, calls);
+        report.number("server_memory_mb", record.measured(Count::ServerResidentBytes) / 1e6);
+        report.number("op_p50_ms", wait.ms(0.5));
+        report.number("op_p99_ms", wait.ms(0.99));
+        report.number("op_max_ms", wait.max_ms());
+        report.number("ops_per_server_cpu_s", calls / cpu);
+        report.number("requests_per_server_cpu_s", requests / cpu);
+        report.number("requests_per_s", requests / seconds);
+        report.number("ops_per_s", calls / seconds);
+    }
+}
