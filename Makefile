@@ -4,7 +4,7 @@ BATON := target/release/baton
 # Where `make run` keeps its cluster.
 DIR ?= run
 
-.PHONY: run stop build test lint
+.PHONY: run stop build test lint compare
 
 run: ## Build, and start three servers and two mounts under ./run
 	scripts/setup run
@@ -13,6 +13,11 @@ run: ## Build, and start three servers and two mounts under ./run
 
 stop: ## Stop that cluster, and keep its data
 	$(BATON) down $(DIR)
+
+compare: ## Time the render night on batonfs, CephFS and the local disk (about 8 minutes)
+	scripts/setup
+	$(MAKE) build
+	scripts/compare
 
 build:
 	cargo build --locked --release --bin baton
