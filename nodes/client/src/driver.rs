@@ -224,7 +224,7 @@ impl Driver {
             });
             let earlier = pin!(self.earlier.notified());
             match wake {
-                _ if stopped => return,
+                _ if stopped => return self.host.end_session(self.session),
                 Some(wake) => drop(select(earlier, self.host.sleep(wake - self.host.now())).await),
                 None => earlier.await,
             }

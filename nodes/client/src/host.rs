@@ -27,6 +27,9 @@ pub trait Host: Send + Sync + 'static {
     /// Random, and never zero.
     fn new_session(&self) -> SessionId;
 
+    /// The session will dial no more.
+    fn end_session(&self, _: SessionId) {}
+
     /// One attempt. The client tries again, with backoff.
     fn dial(
         &self,

@@ -69,9 +69,11 @@ impl Host for RealHost {
     }
 
     fn new_session(&self) -> SessionId {
-        // The standard library keys this hasher from the operating system's randomness.
-        use std::hash::{BuildHasher, RandomState};
-        SessionId(RandomState::new().hash_one(clock::wall().0).max(1))
+        self.dialer.new_session()
+    }
+
+    fn end_session(&self, session: SessionId) {
+        self.dialer.end_session(session);
     }
 
     fn dial(

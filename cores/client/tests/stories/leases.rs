@@ -1,0 +1,120 @@
+use baton_client_core::{Access, Stale};
+use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::{NameHash, Op, Outcome};
+
+use crate::story::*;
+
+fn revoke_frame_name() -> ToClient {
+    ToClient::Revoke { number: 7, cap: Cap::Name(shot(), name("frame").hashed()) }
+}
+
+#[test]
+fn one_listing_answers_for_every_name_and_is_revoked_name_by_name() {
+    let mut story = Story::new();
+    story.learn(vec![listing_fact()]);
+    assert_eq!((story.cached("frame"), story.cached("missing")), (Some(true), Some(false)));
+    assert_eq!(story.act(|core| core.cached_page(shot(), NameHash(0))).unwrap().names.len(), 1);
+
+    story.hear(A, revoke_frame_name());
+    assert_eq!(story.said(), [(A, ToShard::Revoked { number: 7 })]);
+    assert_eq!((story.cached("frame"), story.cached("missing")), (None, Some(false)));
+    assert_eq!(story.cached_size(), Some(0));
+    assert_eq!(story.act(|core| core.cached_page(shot(), NameHash(0))), None);
+}
+
+#[test]
+fn a_lease_counts_from_when_the_question_was_sent() {
+    let mut story = Story::new();
+    let lookup = story.look_up(A);
+    story.freeze(1900);
+    story.reply(A, &lookup, Outcome::Done, vec![listing_fact()]);
+    assert_eq!(story.cached("frame"), Some(true));
+    story.freeze(70);
+    assert_eq!(story.cached("frame"), None, "2% of the lease is kept back for drift");
+}
+
+#[test]
+fn a_lapsed_cache_is_usable_again_after_one_renewal() {
+    let mut story = Story::new();
+    story.learn(vec![listing_fact()]);
+    story.wait(3000);
+    assert_eq!(story.cached("frame"), None);
+    story.renew(A);
+    assert_eq!(story.cached("frame"), Some(true));
+}
+
+#[test]
+fn a_busy_client_never_lapses_and_an_idle_one_falls_silent() {
+    let mut story = Story::new();
+    story.learn(vec![listing_fact()]);
+    for _ in 0..20 {
+        story.wait(1000);
+        story.renew(A);
+        assert_eq!(story.cached("frame"), Some(true));
+    }
+    story.wait(10_000);
+    assert_eq!(story.core.wake(), None);
+}
+
+#[test]
+fn a_successor_s_lease_does_not_cover_what_its_predecessor_granted() {
+    let mut story = Story::new();
+    story.learn(vec![listing_fact()]);
+    story.break_link(A);
+    story.wait(400);
+    story.renew(A);
+    assert_eq!(story.cached("frame"), None);
+}
+
+#[test]
+fn a_revocation_is_acknowledged_only_once_the_kernel_has_let_go() {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    story.learn(vec![listing_fact()]);
+    story.cached("frame");
+
+    story.hear(A, revoke_frame_name());
+    story.hear(A, ToClient::Revoke { number: 8, cap: Cap::Inode(frame().id) });
+    assert_eq!(story.forgets, [(1, vec![Stale::Name(shot(), name("frame"))])]);
+    assert_eq!(story.said(), [(A, ToShard::Revoked { number: 8 })], "the kernel never had that");
+
+    story.act(|core| core.forgotten(1));
+    assert_eq!(story.said(), [(A, ToShard::Revoked { number: 7 })]);
+}
+
+#[test]
+fn what_was_evicted_here_is_not_acknowledged_while_the_kernel_still_has_it() {
+    let mut story = Story::with(|config| (config.has_upper_cache, config.cached_facts) = (true, 8));
+    story.learn(vec![listing_fact()]);
+    for text in ["frame", "a", "b", "c", "d", "e", "f"] {
+        story.cached(text);
+    }
+    assert_eq!((story.cached("frame"), story.forgets.len()), (None, 1));
+
+    story.hear(A, revoke_frame_name());
+    assert_eq!(story.said(), []);
+    story.act(|core| core.forgotten(1));
+    assert_eq!(story.said(), [(A, ToShard::Revoked { number: 7 })]);
+}
+
+#[test]
+fn an_open_file_is_pinned_only_when_no_capability_covers_it() {
+    let mut story = Story::new();
+    story.learn(vec![listing_fact()]);
+    let handle = story.act(|core| core.open(frame().id, Access::Read));
+    story.wait(1500);
+    story.renew(A);
+    assert_eq!(story.requests(), []);
+
+    story.hear(A, ToClient::Revoke { number: 1, cap: Cap::Inode(frame().id) });
+    story.wait(500);
+    let again = story.request(A);
+    story.reply(A, &again, Outcome::Done, Vec::new());
+    story.wait(600);
+    let pin = story.request(A);
+    assert!(matches!(pin.op, Op::Acquire { write_to: None, .. }));
+
+    let token = baton_protocol::Token(pin.seq.0);
+    story.reply(A, &pin, Outcome::Held { token, grant: None }, Vec::new());
+    story.act(|core| core.close(handle));
+    assert!(matches!(story.request(A).op, Op::Release { .. }));
+}

@@ -1,0 +1,7 @@
+//! One client, with the test playing the shards, the store and the clock.
+
+mod leases;
+mod moves;
+mod requests;
+mod story;
+mod writes;

@@ -1,0 +1,190 @@
+use baton_client_core::{Access, Error, Write};
+use baton_protocol::message::{Request, ToClient, ToShard};
+use baton_protocol::{
+    AttrChange, Error as Refusal, Extent, Flush, Grant, Lock, LockKind, LockMode, Op, Outcome,
+    Release, Timestamp, Token, WINDOW,
+};
+
+use crate::story::*;
+
+#[track_caller]
+fn flush(request: &Request) -> &Flush {
+    let Op::Flush(flush) = &request.op else { panic!("not a flush: {request:?}") };
+    flush
+}
+
+fn settle(story: &mut Story) -> baton_client_core::Ticket {
+    story.begin(|core, ticket| core.settle(ticket, frame().id))
+}
+
+#[test]
+fn a_log_is_buffered_and_then_flushed_and_released_in_one_request() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    let second = story.append(handle, "two");
+    assert_eq!((story.outcome(second), story.cached_size()), (Some(Ok(3)), Some(6)));
+    assert_eq!(story.requests(), []);
+
+    story.act(|core| core.close(handle));
+    let last = story.request(A);
+    assert_eq!(flush(&last).extents, [Extent::inline(0, "onetwo".into())]);
+    assert_eq!(flush(&last).then, Some(Release::Hold));
+}
+
+#[test]
+fn a_buffer_is_flushed_within_a_second_and_still_read_from_the_cache() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.wait(1000);
+    let first = story.request(A);
+    story.append(handle, "two");
+    story.commit(&first, 0, 3, 1);
+    let view = story.act(|core| core.cached_view(frame().id, 0..99)).unwrap();
+    assert_eq!(view.extents, [Extent::inline(0, "one".into()), Extent::inline(3, "two".into())]);
+}
+
+#[test]
+fn a_prod_is_answered_after_the_flush_and_the_writer_goes_on_buffering() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.hear(A, ToClient::Prod { id: frame().id, nonce: 5 });
+    let prodded = story.request(A);
+    let later = story.append(handle, "two");
+    assert_eq!((story.outcome(later), story.said()), (Some(Ok(3)), vec![]));
+
+    story.commit(&prodded, 0, 3, 1);
+    assert_eq!(story.said(), [(A, ToShard::Prodded { id: frame().id, nonce: 5 })]);
+}
+
+#[test]
+fn after_a_recall_an_append_lands_where_the_shard_puts_it() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.hear(A, ToClient::Recall { id: frame().id });
+    let recalled = story.request(A);
+    assert_eq!(flush(&recalled).then, Some(Release::Buffer));
+
+    let (second, third) = (story.append(handle, "two"), story.append(handle, "three"));
+    story.commit(&recalled, 0, 3, 1);
+    let through = story.request(A);
+    assert!(flush(&through).append && story.outcome(second).is_none());
+    story.commit(&through, 100, 108, 3);
+    assert_eq!((story.outcome(second), story.outcome(third)), (Some(Ok(100)), Some(Ok(103))));
+}
+
+#[test]
+fn an_append_past_the_grant_asks_for_more_and_goes_again() {
+    let mut story = Story::new();
+    story.start_writing(Grant { size: 10, buffer: false });
+    let refused = story.request(A);
+    story.refuse(&refused, Refusal::PastGrant);
+    let more = story.request(A);
+    assert!(matches!(more.op, Op::Acquire { write_to: Some(11..), token: Some(_), .. }));
+
+    let grant = Some(Grant { size: 1000, buffer: false });
+    story.reply(A, &more, Outcome::Held { token: Token(1), grant }, Vec::new());
+    assert_eq!(story.request(A).op, refused.op);
+}
+
+#[test]
+fn blocks_upload_side_by_side_and_commit_in_order() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    for window in 0..2 {
+        let write = Write::At(window * WINDOW, vec![7; WINDOW as usize].into());
+        story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+    }
+    let [first, second] = story.uploads[..] else { panic!("{:?}", story.uploads) };
+    story.act(|core| core.uploaded(frame().id, second, Ok(())));
+    assert_eq!(story.requests(), []);
+    story.act(|core| core.uploaded(frame().id, first, Ok(())));
+    let blocks: Vec<_> = flush(&story.request(A)).extents.iter().map(Extent::block).collect();
+    assert_eq!(blocks, [Some(first), Some(second)]);
+}
+
+#[test]
+fn a_writer_waits_while_too_much_is_buffered() {
+    let mut story = Story::with(|config| config.dirty_bytes = 1);
+    let (handle, _) = story.start_writing(BUFFERING);
+    let second = story.append(handle, "two");
+    assert_eq!(story.outcome(second), None);
+    let making_room = story.request(A);
+    story.commit(&making_room, 0, 3, 1);
+    assert_eq!(story.outcome(second), Some(Ok(3)));
+}
+
+#[test]
+fn a_truncate_follows_the_writes_before_it() {
+    let mut story = Story::new();
+    story.start_writing(BUFFERING);
+    let change = AttrChange { size: Some(1), ..AttrChange::default() };
+    let first = story.ask(A, Op::SetAttr { id: frame().id, change });
+    story.commit(&first, 0, 3, 1);
+    assert!(matches!(story.request(A).op, Op::SetAttr { .. }));
+}
+
+#[test]
+fn a_writer_frozen_past_its_lease_learns_of_the_loss_and_the_client_carries_on() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.freeze(30_000);
+    let late = story.append(handle, "two");
+    assert_eq!(story.outcome(late), None, "without a lease it cannot know, so it must not buffer");
+    let refused = story.request(A);
+    story.refuse(&refused, Refusal::Expired);
+
+    assert_eq!(story.outcome(late), Some(Err(Error::Lost)));
+    assert_eq!(story.core.report_loss(handle), Err(Error::Lost));
+    assert_eq!(
+        (story.core.report_any_loss(), story.core.report_any_loss()),
+        (Err(Error::Lost), Ok(()))
+    );
+
+    let (reopened, write) = story.start_writing(BUFFERING);
+    assert_eq!((story.outcome(write), story.core.report_loss(reopened)), (Some(Ok(0)), Ok(())));
+    let still_lost = story.append(handle, "three");
+    assert_eq!(story.outcome(still_lost), Some(Err(Error::Lost)));
+}
+
+#[test]
+fn a_full_store_fails_one_sync_and_leaves_no_gap() {
+    let mut story = Story::with(|config| config.inline_bytes = 0);
+    let (handle, _) = story.start_writing(BUFFERING);
+    let sync = settle(&mut story);
+    story.append(handle, "two");
+    let block = story.uploads[0];
+    story.act(|core| core.uploaded(frame().id, block, Err(Error::StoreFull)));
+    assert!(story.outcome(sync).is_some());
+    assert_eq!(story.core.report_loss(handle), Err(Error::StoreFull));
+
+    let again = story.append(handle, "one");
+    assert_eq!((story.outcome(again), story.core.report_loss(handle)), (Some(Ok(0)), Ok(())));
+}
+
+#[test]
+fn a_loss_after_close_is_reported_by_the_next_sync_of_the_file() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.act(|core| core.close(handle));
+    let last = story.request(A);
+    story.refuse(&last, Refusal::Expired);
+    let reopened = story.act(|core| core.open(frame().id, Access::Read));
+    assert_eq!(story.core.report_loss(reopened), Err(Error::Lost));
+}
+
+#[test]
+fn a_lock_granted_to_a_caller_who_has_gone_is_taken_back() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    let mode = LockMode::Exclusive;
+    let lock = Lock { kind: LockKind::Flock, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    let ticket = story.begin(|core, ticket| core.lock(ticket, handle, lock));
+    let writes_first = story.request(A);
+    story.commit(&writes_first, 0, 3, 1);
+
+    let locking = story.request(A);
+    story.act(|core| core.cancel_lock(ticket, frame().id));
+    story.reply(A, &locking, Outcome::Done, Vec::new());
+    let unlock = Lock { mode: LockMode::Unlock, ..lock };
+    assert!(matches!(story.request(A).op, Op::Lock { lock, .. } if lock == unlock));
+}
