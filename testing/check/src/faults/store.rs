@@ -71,6 +71,8 @@ impl Store {
     }
 
     pub fn start_osd(&self, osd: usize) -> Result<()> {
+        // Its predecessor holds this lock until it has finished dying.
+        self.run(&format!("flock --timeout 60 osd.{osd}/block true"))?;
         self.ceph_local(&["start", &format!("osd.{osd}")])
     }
 
