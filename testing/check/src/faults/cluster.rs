@@ -7,19 +7,17 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::Options;
-use super::lab::{Host, output, shell};
+use super::lab::{Host, PATIENCE, output, shell, wait_for};
 use super::store::Store;
 use crate::history::{Line, Seat, Writer, now};
 
 const PORT: u16 = 7400;
-/// Far beyond any bound. It only keeps a cluster that hangs from hanging the check.
-const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Cluster<'a> {
     pub options: &'a Options,
@@ -279,13 +277,4 @@ impl<'a> Cluster<'a> {
     pub fn damage(&self, error: &anyhow::Error) {
         self.notes.write(&Line::Damage { what: format!("{error:#}"), at: now() });
     }
-}
-
-fn wait_for(what: &str, mut ready: impl FnMut() -> bool) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    while !ready() {
-        ensure!(Instant::now() < deadline, "waited {PATIENCE:?} in vain for {what}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-    Ok(())
 }

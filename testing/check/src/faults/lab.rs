@@ -2,11 +2,24 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
 /// The switch's own address, where the store's daemons listen.
 pub const HUB: &str = "10.0.0.1";
+
+/// Far beyond any bound. It only keeps a cluster that hangs from hanging the check.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn wait_for(what: &str, mut ready: impl FnMut() -> bool) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !ready() {
+        ensure!(Instant::now() < deadline, "waited {PATIENCE:?} in vain for {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
+}
 
 /// Runs a command to its end, and gives its output.
 pub fn output(command: &mut Command) -> Result<String> {

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::lab::{HUB, output, shell};
+use super::lab::{HUB, output, shell, wait_for};
 
 pub const OSDS: usize = 4;
 
@@ -71,9 +71,9 @@ impl Store {
     }
 
     pub fn start_osd(&self, osd: usize) -> Result<()> {
-        // Its predecessor holds this lock until it has finished dying.
-        self.run(&format!("flock --timeout 60 osd.{osd}/block true"))?;
-        self.ceph_local(&["start", &format!("osd.{osd}")])
+        // Its predecessor holds its locks until it has finished dying.
+        let start = || self.ceph_local(&["start", &format!("osd.{osd}")]);
+        wait_for("a store daemon to start", || start().is_ok())
     }
 
     /// Waits until every daemon is in again and writes go through.

@@ -1,6 +1,8 @@
 //! One client's load, through a mount or through the library, recorded call by call.
 
 mod actor;
+mod cheat;
+mod library;
 mod mounted;
 mod roles;
 pub mod tree;
@@ -15,6 +17,8 @@ use anyhow::{Context, Result};
 use crate::history::{Client, Line, Reply, Seat, Writer, now};
 use actor::Actor;
 pub use tree::RECORD;
+
+const XATTR: &str = "user.stamp";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Access {
@@ -119,14 +123,17 @@ struct Recorder<'a> {
 }
 
 pub fn record(options: &Options) -> Result<()> {
+    let name = format!("client-{}", options.client);
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
         Some(root) => (Box::new(mounted::Mounted::new(root)?), "mount"),
-        None => anyhow::bail!("the library is not there yet"),
+        None => (
+            Box::new(library::Library::connect(&options.servers, name.clone(), options.cheat)?),
+            "library",
+        ),
     };
     if options.part == Part::Prepare {
         return tree::prepare(&*fs, options.seats).context("cannot make the tree");
     }
-    let name = format!("client-{}", options.client);
     let writer = Writer::open(&options.history, &name, options.durable)?;
     let (number, seat, through) = (options.client, options.seat, through.into());
     writer.write_through(&Line::Client(Client { number, seat, through, started: now() }));

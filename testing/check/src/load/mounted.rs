@@ -9,9 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Context;
 use rustix::fs::XattrFlags;
 
-use super::{Access, Attributes, FileSystem, Handle};
-
-pub const XATTR: &str = "user.stamp";
+use super::{Access, Attributes, FileSystem, Handle, XATTR};
 
 pub struct Mounted {
     root: PathBuf,
