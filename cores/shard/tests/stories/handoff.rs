@@ -1,0 +1,101 @@
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::*;
+
+use crate::leases::revocation;
+use crate::stage::*;
+
+const READER: Client = Client(1);
+const WRITER: Client = Client(2);
+
+#[test]
+fn an_append_sent_again_after_a_move_lands_once() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    let line = Flush { append: true, ..flush(id, token, vec![Extent::inline(0, "line\n".into())]) };
+
+    let request = stage.ask_handling(WRITER, A, Op::Flush(line.clone()), vec![Cap::Inode(id)]);
+    let first = stage.reply(WRITER, A, &request).unwrap();
+    stage.hand_over(shot, A, B);
+    stage.send(WRITER, B, ToShard::Request(request.clone()));
+    assert_eq!(stage.reply(WRITER, B, &request).unwrap().outcome, first.outcome);
+
+    let next = stage.call(WRITER, B, Op::Flush(line)).outcome;
+    assert!(matches!(next, Ok(Outcome::Flushed { offset: 5, size: 10, .. })), "{next:?}");
+}
+
+#[test]
+fn a_move_waits_for_no_reader_and_neither_shortens_nor_restarts_a_revocation() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let id = stage.make(A, shot, "scene", Kind::File).id;
+    let lease = stage.call(READER, A, Op::GetAttr { id, whole: false }).lease;
+    let change = stage.ask(WRITER, A, chmod(id, 0o600));
+
+    let half = Duration::from_secs(1);
+    stage.pass(half);
+    stage.hand_over(shot, A, B);
+    stage.send(READER, B, ToShard::Renew { nonce: 0 });
+    stage.take(READER, B, |it| matches!(it, ToClient::Adopted { .. }).then_some(())).unwrap();
+    stage.take(READER, B, revocation).unwrap();
+
+    stage.send(WRITER, B, ToShard::Request(change.clone()));
+    let (_, waited) = stage.await_reply(WRITER, B, &change);
+    assert!((lease..lease + Duration::from_millis(100)).contains(&(half + waited)), "{waited:?}");
+}
+
+#[test]
+fn a_move_rolls_forward_when_the_exporter_dies_before_the_importer_hears() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.make(A, shot, "frame", Kind::File);
+
+    stage.paused = vec![B];
+    stage.hand_over(shot, A, B);
+    stage.paused = vec![A];
+    stage.pass(Duration::from_millis(10));
+    stage.paused = vec![B];
+    stage.pass(Duration::from_millis(10));
+    assert!(stage.events.contains(&baton_shard::Event::Exported { dir: shot, to: ShardId(1) }));
+
+    stage.paused = vec![A, B];
+    stage.start(ShardId(0));
+    let importer = stage.start(ShardId(1));
+    stage.pass(LEASES.read * 2);
+    assert_eq!(stage.names(importer, shot), ["frame"]);
+}
+
+fn rename(from: (Id, &str), entry: Entry, to: (Id, &str), ancestry: Vec<(Id, Id)>) -> Op {
+    Op::Rename(Box::new(Rename {
+        from_dir: from.0,
+        from_name: name(from.1),
+        entry,
+        to_dir: to.0,
+        to_name: name(to.1),
+        replaced: None,
+        exchange: false,
+        ancestry,
+    }))
+}
+
+#[test]
+fn of_two_renames_across_shards_that_would_make_a_cycle_only_one_commits() {
+    let mut stage = Stage::new();
+    let root = Id::ROOT;
+    let [x, y] = ["x", "y"].map(|name| stage.make(A, root, name, Kind::Directory));
+    stage.hand_over(y.id, A, B);
+
+    stage.paused = vec![B];
+    let x_into_y = stage.ask(READER, A, rename((root, "x"), x, (y.id, "x"), vec![(y.id, root)]));
+    let y_into_x = stage.ask(WRITER, A, rename((root, "y"), y, (x.id, "y"), vec![(x.id, root)]));
+    stage.paused.clear();
+
+    assert_eq!(stage.await_reply(READER, A, &x_into_y).0.outcome, Ok(Outcome::Done));
+    assert_eq!(stage.await_reply(WRITER, A, &y_into_x).0.outcome, Err(Error::Raced));
+    assert_eq!(stage.names(A, root), ["y"]);
+    assert_eq!(stage.names(B, y.id), ["x"]);
+    assert_eq!(stage.inode(A, x.id).unwrap().parent, Some(y.id));
+}

@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, Fact, ToClient, ToShard};
+use baton_protocol::*;
+
+use crate::stage::*;
+
+const READER: Client = Client(1);
+const WRITER: Client = Client(2);
+
+pub fn revocation(message: &ToClient) -> Option<(u64, Cap)> {
+    if let ToClient::Revoke { number, cap } = message { Some((*number, *cap)) } else { None }
+}
+
+#[test]
+fn a_change_goes_ahead_the_moment_its_readers_answer() {
+    let mut stage = Stage::new();
+    let id = stage.make(A, Id::ROOT, "texture", Kind::File).id;
+    assert!(inode_in(&stage.call(READER, A, Op::GetAttr { id, whole: false })).1);
+
+    let change = stage.ask(WRITER, A, chmod(id, 0o600));
+    assert_eq!(stage.reply(WRITER, A, &change), None);
+    let latecomer = stage.call(Client(3), A, Op::GetAttr { id, whole: false });
+    assert!(!inode_in(&latecomer).1, "a new reader is served, but restarts nothing");
+
+    let (number, cap) = stage.take(READER, A, revocation).unwrap();
+    assert_eq!(cap, Cap::Inode(id));
+    stage.send(READER, A, ToShard::Revoked { number });
+    assert_eq!(inode_in(&stage.reply(WRITER, A, &change).unwrap()).0.mode, 0o600);
+}
+
+#[test]
+fn a_reader_that_renews_but_never_answers_costs_one_lease() {
+    let mut stage = Stage::new();
+    let id = stage.make(A, Id::ROOT, "texture", Kind::File).id;
+    let lease = stage.call(READER, A, Op::GetAttr { id, whole: false }).lease;
+
+    let change = stage.ask(WRITER, A, chmod(id, 0o600));
+    let mut waited = Duration::ZERO;
+    while stage.reply(WRITER, A, &change).is_none() {
+        stage.send(READER, A, ToShard::Renew { nonce: 0 });
+        stage.pass(Duration::from_millis(10));
+        waited += Duration::from_millis(10);
+        assert!(waited < LEASES.read + Duration::from_millis(100));
+    }
+    assert!(waited >= lease);
+}
+
+#[test]
+fn one_listing_covers_a_directory_and_loses_only_the_name_that_changes() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "lib", Kind::Directory).id;
+    stage.make(A, dir, "a.so", Kind::File);
+    stage.pass(LEASES.read);
+
+    let reply = stage.call(READER, A, Op::Lookup { dir, name: name("missing.so"), whole: true });
+    assert!(matches!(reply.facts[..], [Fact::Listing { granted: true, .. }]));
+
+    stage.ask(WRITER, A, create(dir, "b.so", Kind::File, false));
+    let (_, cap) = stage.take(READER, A, revocation).unwrap();
+    assert_eq!(cap, Cap::Name(dir, name("b.so").hashed()));
+    assert_eq!(stage.take(READER, A, revocation), None);
+}
+
+#[test]
+fn a_reader_waits_for_a_buffering_writer_to_flush() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+
+    let read = stage.ask(READER, A, Op::GetAttr { id, whole: false });
+    assert_eq!(stage.reply(READER, A, &read), None);
+    let prod = |message: &ToClient| match message {
+        ToClient::Prod { nonce, .. } => Some(*nonce),
+        _ => None,
+    };
+    let nonce = stage.take(WRITER, A, prod).unwrap();
+    let line = flush(id, token, vec![Extent::inline(0, "frame 1\n".into())]);
+    stage.call(WRITER, A, Op::Flush(line));
+    stage.send(WRITER, A, ToShard::Prodded { id, nonce });
+
+    let (inode, granted) = inode_in(&stage.reply(READER, A, &read).unwrap());
+    assert_eq!((inode.size, granted), (8, false));
+}
+
+#[test]
+fn a_silent_writer_loses_its_hold_after_the_write_lease_and_is_then_refused() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+
+    let rival = stage.ask(Client(3), A, Op::Acquire { id, token: None, write_to: Some(1) });
+    let (_, waited) = stage.await_reply(Client(3), A, &rival);
+    assert!((LEASES.write..LEASES.write + LEASES.read).contains(&waited), "{waited:?}");
+
+    let late = flush(id, token, vec![Extent::inline(0, "late".into())]);
+    assert_eq!(stage.call(WRITER, A, Op::Flush(late)).outcome, Err(Error::Expired));
+}
+
+#[test]
+fn a_write_past_the_granted_size_is_refused() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));
+    let Ok(Outcome::Created { entry, grant: Some(grant) }) = reply.outcome else { panic!() };
+
+    let greedy = flush(entry.id, Token(reply.seq.0), vec![Extent::inline(grant.size, "x".into())]);
+    assert_eq!(stage.call(WRITER, A, Op::Flush(greedy)).outcome, Err(Error::PastGrant));
+}

@@ -1,0 +1,6 @@
+//! The shard core, told as conversations. The simulator covers what these cannot foresee.
+
+mod handoff;
+mod leases;
+mod stage;
+mod storage;

@@ -1,0 +1,282 @@
+//! Shards, a store and scripted clients on one table, with time that passes only when told to.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, Fact, Reply, Request, Rights, ToClient, ToShard};
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use baton_protocol::*;
+use baton_shard::{Config, Effect, Event, Input, Limits, LinkId, Shard, Stop};
+use bytes::Bytes;
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const LEASES: Leases = Leases { read: Duration::from_secs(2), write: Duration::from_secs(20) };
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Client(pub u64);
+
+#[derive(Default)]
+pub struct Stage {
+    pub store: BTreeMap<String, (Bytes, Version)>,
+    pub events: Vec<Event>,
+    pub stops: Vec<(usize, Stop)>,
+    /// The next put under `log/` lands, and its writer is told that it timed out.
+    pub lose_next_append_reply: bool,
+    pub paused: Vec<usize>,
+    pub limits: Limits,
+    now: Now,
+    /// Every start of a shard, and which shard it is. The last start of each gets its mail.
+    starts: Vec<(ShardId, Shard)>,
+    queue: VecDeque<(usize, Input)>,
+    links: Vec<(Client, usize)>,
+    inboxes: BTreeMap<(Client, usize), Vec<ToClient>>,
+    counter: u64,
+}
+
+impl Stage {
+    pub fn new() -> Stage {
+        Stage::with(Limits::default())
+    }
+
+    pub fn with(limits: Limits) -> Stage {
+        let mut stage = Stage { limits, ..Stage::default() };
+        stage.execute(baton_shard::format(Timestamp(1))).unwrap();
+        stage.start(ShardId(0));
+        stage.start(ShardId(1));
+        stage.pass(Duration::from_millis(100));
+        stage
+    }
+
+    /// Also a takeover, if the shard is running already.
+    pub fn start(&mut self, id: ShardId) -> usize {
+        let nonce = self.starts.len() as u64;
+        let (host, limits) = (format!("server-{nonce}"), self.limits);
+        let mut shard =
+            Shard::new(Config { id, host, nonce, succeeds: None, leases: LEASES, limits });
+        shard.set_peers(vec![ShardId(0), ShardId(1)]);
+        self.starts.push((id, shard));
+        self.settle();
+        self.starts.len() - 1
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() / 10 {
+            self.now.tick = self.now.tick + Duration::from_millis(10);
+            self.now.wall.0 += 10_000_000;
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        loop {
+            let running: Vec<_> =
+                (0..self.starts.len()).filter(|at| !self.paused.contains(at)).collect();
+            for at in running {
+                let mut effects = Vec::new();
+                for (_, input) in self.queue.make_contiguous().iter().filter(|(to, _)| *to == at) {
+                    self.starts[at].1.step(self.now, input.clone(), &mut effects);
+                }
+                self.queue.retain(|(to, _)| *to != at);
+                self.starts[at].1.poll(self.now, &mut effects);
+                effects.into_iter().for_each(|effect| self.carry_out(at, effect));
+            }
+            if self.queue.iter().all(|(to, _)| self.paused.contains(to)) {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, at: usize, effect: Effect) {
+        match effect {
+            Effect::Send { link, message } => {
+                self.inboxes.entry(self.links[link.0 as usize]).or_default().push(message);
+            }
+            Effect::Peer { to, message } => {
+                let host = self.starts.iter().rposition(|(id, _)| *id == to);
+                let input = Input::Peer { from: self.starts[at].0, message };
+                self.queue.extend(host.map(|host| (host, input)));
+            }
+            Effect::Store { ticket, op } => {
+                let is_append = matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
+                let mut result = self.execute(op);
+                if is_append && std::mem::take(&mut self.lose_next_append_reply) {
+                    result = Err(StoreError::Unavailable("timed out".into()));
+                }
+                self.queue.push_back((at, Input::Stored { ticket, result }));
+            }
+            Effect::Report(event) => self.events.push(event),
+            Effect::Stop(why) => self.stops.push((at, why)),
+            Effect::Close(_) => {}
+        }
+    }
+
+    fn execute(&mut self, op: StoreOp) -> StoreResult {
+        match op {
+            StoreOp::Get { key } => Ok(match self.store.get(&key).cloned() {
+                Some((body, version)) => StoreReply::Found { body, version },
+                None => StoreReply::Missing,
+            }),
+            StoreOp::Put { key, body, when } => {
+                let current = self.store.get(&key).map(|(_, version)| version.clone());
+                if when != Condition::Always
+                    && when != current.map_or(Condition::Absent, Condition::Matches)
+                {
+                    return Err(StoreError::Lost);
+                }
+                self.counter += 1;
+                self.store.insert(key, (body, Version(self.counter.to_string())));
+                Ok(StoreReply::Written(Version(self.counter.to_string())))
+            }
+            StoreOp::Delete { key } => {
+                self.store.remove(&key);
+                Ok(StoreReply::Deleted)
+            }
+            StoreOp::GetRange { .. } => unreachable!("a shard reads whole objects"),
+        }
+    }
+
+    pub fn keys(&self, prefix: &str) -> usize {
+        self.store.keys().filter(|key| key.starts_with(prefix)).count()
+    }
+
+    pub fn send(&mut self, client: Client, to: usize, message: ToShard) {
+        let known = self.links.iter().position(|link| *link == (client, to));
+        let link = LinkId(known.unwrap_or(self.links.len()) as u64);
+        if known.is_none() {
+            self.links.push((client, to));
+            let (session, name, rights) = (SessionId(client.0), String::new(), Rights::ALL);
+            self.queue.push_back((to, Input::Linked { link, session, name, rights }));
+        }
+        self.queue.push_back((to, Input::Client { link, message }));
+        self.settle();
+    }
+
+    /// Sends a request without waiting, and returns it so that it can be sent again.
+    pub fn ask(&mut self, client: Client, to: usize, op: Op) -> Request {
+        self.ask_handling(client, to, op, Vec::new())
+    }
+
+    pub fn ask_handling(
+        &mut self,
+        client: Client,
+        to: usize,
+        op: Op,
+        handled: Vec<Cap>,
+    ) -> Request {
+        self.counter += 1;
+        let seq = Seq(self.counter);
+        let request = Request { seq, answered_below: Seq(0), age: 0, handled, op };
+        self.send(client, to, ToShard::Request(request.clone()));
+        request
+    }
+
+    pub fn reply(&mut self, client: Client, from: usize, request: &Request) -> Option<Reply> {
+        self.take(client, from, |message| match message {
+            ToClient::Reply(reply) if reply.seq == request.seq => Some(reply.clone()),
+            _ => None,
+        })
+    }
+
+    /// Removes the first message that `pick` wants from the client's inbox.
+    pub fn take<T>(
+        &mut self,
+        client: Client,
+        from: usize,
+        pick: impl Fn(&ToClient) -> Option<T>,
+    ) -> Option<T> {
+        let inbox = self.inboxes.get_mut(&(client, from))?;
+        let at = inbox.iter().position(|message| pick(message).is_some())?;
+        pick(&inbox.remove(at))
+    }
+
+    /// Lets time pass until the reply comes, and says how much that was.
+    pub fn await_reply(
+        &mut self,
+        client: Client,
+        from: usize,
+        request: &Request,
+    ) -> (Reply, Duration) {
+        let asked = self.now.tick;
+        loop {
+            if let Some(reply) = self.reply(client, from, request) {
+                return (reply, self.now.tick - asked);
+            }
+            assert!(self.now.tick - asked < LEASES.write * 2, "no reply to {request:?}");
+            self.pass(Duration::from_millis(10));
+        }
+    }
+
+    pub fn call(&mut self, client: Client, to: usize, op: Op) -> Reply {
+        let request = self.ask(client, to, op);
+        self.await_reply(client, to, &request).0
+    }
+
+    /// By a client that caches nothing afterwards.
+    pub fn call_once(&mut self, to: usize, op: Op) -> Reply {
+        self.counter += 1;
+        let passer_by = Client(1000 + self.counter);
+        let reply = self.call(passer_by, to, op);
+        self.send(passer_by, to, ToShard::Goodbye);
+        reply
+    }
+
+    pub fn make(&mut self, at: usize, dir: Id, name: &str, kind: Kind) -> Entry {
+        created(self.call_once(at, create(dir, name, kind, false)))
+    }
+
+    pub fn hand_over(&mut self, dir: Id, from: usize, to: usize) {
+        self.queue.push_back((from, Input::Move { dir, to: self.starts[to].0 }));
+        self.settle();
+    }
+
+    pub fn inode(&mut self, at: usize, id: Id) -> Result<Inode, Error> {
+        let reply = self.call_once(at, Op::GetAttr { id, whole: false });
+        reply.outcome.clone().map(|_| inode_in(&reply).0)
+    }
+
+    pub fn names(&mut self, at: usize, dir: Id) -> Vec<String> {
+        let mut names = Vec::new();
+        let mut after = NameHash(3);
+        loop {
+            let outcome = self.call_once(at, Op::ReadDir { dir, after }).outcome;
+            let Ok(Outcome::Names { names: page, more }) = outcome else { panic!("{outcome:?}") };
+            after = page.last().map_or(after, |(name, _)| name.hashed());
+            names.extend(page.iter().map(|(name, _)| name.to_string()));
+            if !more {
+                names.sort();
+                return names;
+            }
+        }
+    }
+}
+
+pub fn name(name: &str) -> Name {
+    Name::new(name).unwrap()
+}
+
+pub fn create(dir: Id, called: &str, kind: Kind, write: bool) -> Op {
+    Op::Create { dir, name: name(called), new: NewInode { kind, ..NewInode::default() }, write }
+}
+
+pub fn created(reply: Reply) -> Entry {
+    let Ok(Outcome::Created { entry, .. }) = reply.outcome else { panic!("{reply:?}") };
+    entry
+}
+
+pub fn chmod(id: Id, mode: u16) -> Op {
+    Op::SetAttr { id, change: AttrChange { mode: Some(mode), ..AttrChange::default() } }
+}
+
+pub fn flush(id: Id, token: Token, extents: Vec<Extent>) -> Flush {
+    Flush { id, token, extents, append: false, size_at_least: 0, mtime: Timestamp(0), then: None }
+}
+
+/// The inode in a reply, and whether it may be cached.
+pub fn inode_in(reply: &Reply) -> (Inode, bool) {
+    let inode = |fact: &Fact| match fact {
+        Fact::Inode { inode, granted, .. } => Some((inode.clone(), *granted)),
+        _ => None,
+    };
+    reply.facts.iter().find_map(inode).expect("an inode")
+}

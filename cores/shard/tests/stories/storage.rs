@@ -1,0 +1,112 @@
+use std::time::Duration;
+
+use baton_protocol::*;
+use baton_shard::{Event, Limits, Stop};
+
+use crate::stage::*;
+
+const WRITER: Client = Client(2);
+
+fn tiny() -> Limits {
+    let dirty_age = Duration::from_millis(100);
+    Limits { cache_bytes: 2000, page_bytes: 500, dirty_age, log_records: 10, ..Limits::default() }
+}
+
+#[test]
+fn a_create_whose_store_reply_is_lost_is_acknowledged_once() {
+    let mut stage = Stage::new();
+    stage.lose_next_append_reply = true;
+    stage.make(A, Id::ROOT, "frame", Kind::File);
+    assert!(stage.stops.is_empty());
+
+    let successor = stage.start(ShardId(0));
+    assert_eq!(stage.names(successor, Id::ROOT), ["frame"]);
+}
+
+#[test]
+fn a_successor_reads_at_once_and_changes_nothing_for_one_lease() {
+    let mut stage = Stage::new();
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+
+    let read = stage.ask(WRITER, successor, Op::Locate { id: Id::ROOT });
+    assert!(stage.reply(WRITER, successor, &read).is_some());
+    let change = stage.ask(WRITER, successor, chmod(Id::ROOT, 0o700));
+    assert!(stage.await_reply(WRITER, successor, &change).1 >= LEASES.read);
+}
+
+#[test]
+fn an_owner_that_wakes_after_its_log_was_trimmed_acknowledges_nothing() {
+    let mut stage = Stage::with(tiny());
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+    stage.pass(Duration::from_secs(30));
+    assert!(stage.keys("log/0/") < 50, "the log is trimmed");
+
+    let stale = stage.ask(WRITER, A, create(Id::ROOT, "ghost", Kind::File, false));
+    stage.paused.clear();
+    stage.pass(LEASES.read);
+    assert_eq!(stage.stops, [(A, Stop::Deposed)]);
+    assert_eq!(stage.reply(WRITER, A, &stale), None);
+    assert!(stage.names(successor, Id::ROOT).is_empty());
+}
+
+#[test]
+fn a_damaged_log_record_stops_a_takeover_and_is_named() {
+    let mut stage = Stage::new();
+    stage.make(A, Id::ROOT, "frame", Kind::File);
+    let (key, (body, _)) =
+        stage.store.iter_mut().rfind(|(key, _)| key.starts_with("log/0/")).unwrap();
+    *body = body.slice(1..);
+    let key = key.clone();
+
+    let successor = stage.start(ShardId(0));
+    let why = "its checksum does not match".into();
+    assert!(stage.stops.contains(&(successor, Stop::Damaged { key, why })));
+}
+
+#[test]
+fn a_directory_splits_survives_a_takeover_and_gives_all_its_space_back() {
+    let mut stage = Stage::with(tiny());
+    let dir = stage.make(A, Id::ROOT, "frames", Kind::Directory);
+    let names: Vec<_> = (0..300).map(|frame| format!("{frame:04}.exr")).collect();
+    let files: Vec<_> = names.iter().map(|name| stage.make(A, dir.id, name, Kind::File)).collect();
+    stage.pass(Duration::from_secs(5));
+    assert!(stage.keys("leaf/") > 20);
+
+    let successor = stage.start(ShardId(0));
+    assert_eq!(stage.names(successor, dir.id), names);
+    for (called, entry) in names.iter().zip(files) {
+        let unlink = Op::Unlink { dir: dir.id, name: name(called), entry };
+        stage.call_once(successor, unlink).outcome.unwrap();
+    }
+    let rmdir = Op::Unlink { dir: Id::ROOT, name: name("frames"), entry: dir };
+    stage.call_once(successor, rmdir).outcome.unwrap();
+    stage.pass(LEASES.write * 2);
+    assert_eq!((stage.keys("leaf/"), stage.keys("dir/")), (0, 1));
+}
+
+#[test]
+fn many_small_appends_become_one_block_which_goes_with_the_file() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, entry) = (Token(reply.seq.0), created(reply));
+    for line in 0..100u8 {
+        let extents = vec![Extent::inline(0, vec![line; 1000].into())];
+        let append = Op::Flush(Flush { append: true, ..flush(entry.id, token, extents) });
+        stage.ask_handling(WRITER, A, append, vec![message::Cap::Inode(entry.id)]);
+    }
+    stage.call(WRITER, A, Op::Release { id: entry.id, token, release: Release::Hold });
+    stage.pass(Duration::from_secs(6));
+    assert!(stage.events.contains(&Event::Compacted { file: entry.id, extents: 100 }));
+
+    let (key, (object, _)) = stage.store.iter().find(|(key, _)| key.starts_with("data/")).unwrap();
+    let bytes = block::decode(key, 0..2, 100_000, object.clone()).unwrap().concat();
+    assert!(bytes.iter().enumerate().all(|(at, byte)| usize::from(*byte) == at / 1000));
+
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry });
+    stage.pass(LEASES.write);
+    assert_eq!(stage.keys("data/"), 1, "somebody may still have it open");
+    stage.pass(LEASES.read * 2);
+    assert_eq!(stage.keys("data/"), 0);
+}

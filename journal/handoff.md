@@ -1,0 +1,42 @@
+# The handoff
+
+## The problem
+When a subtree moves, thousands of clients hold capabilities in it and some are in mid-flush. CephFS freezes the subtree
+and waits for every one of them, which takes 0.5 to 3 s, and most of its bugs here are one dropped message on which all
+progress depends.
+
+## The decision
+The exporter's log record is the commit point, and the move then only rolls forward (`cores/shard/src/handoff`).
+It waits for no client. Three things make that safe.
+
+**No work is ever half done.** A request is tried against a draft; if anything is in the way the draft is thrown away
+and the request waits, to be tried again from the top. So there is nothing to drain or freeze: the export step just
+wakes everything, and what is no longer ours is redirected. The importer parks early arrivals, since it accepted the offer.
+
+**Nothing depends on one message.** Clients resend on their own timers, the exporter resends the bundle, and a shard
+retries all waiting work every eighth of a second whether or not something woke it.
+
+**Capabilities move, and the two streams need no order between them.** The exporter's notice puts a client's cache
+*in transit*, usable until the lease that it already holds ends. The importer's notice adopts what is in transit under
+that very move.
+
+## Options weighed for the capabilities, on paper
+1. *Do not move them: tell every client to drop the subtree.* Simplest, but each move would empty 2,000 caches and their
+   kernels', which is the figure that matters most. The importer would still need the holders, or wait a lease.
+2. *The starting design's nine rules*, where a client remembers revocations of what it does not hold yet, and each
+   notice names each grant. Correct, but it is state per capability on the client.
+3. *Chosen.* The exporter's notice leaves with the bundle, so it nearly always arrives first, and then every grant of the
+   exporter has arrived too. In the rare other order the client drops the region and distrusts the replies that are on
+   their way. One comparison replaces the remembered revocations and the named grants.
+
+After a takeover the client drops what that link sponsored rather than revalidating it by version. Blocks are immutable
+and stay cached, and one request brings back a whole quiet directory.
+
+## Wrong guesses
+- The first form of the rule for a client's own changes refused grants only while the change was in flight. The
+  exhaustive model found a grant that arrives later still, from the old owner, after the new one has answered the resent
+  change. See [model.md](model.md).
+
+## Left out
+The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page
+versions in the bundle.
