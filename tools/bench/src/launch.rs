@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_client::RealHost;
 use futures::future::{OptionFuture, join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 use crate::args::{Common, Scenario};
 use crate::fanout::Fanout;
+use crate::fs::library::Library;
 use crate::fs::mounts::Mounts;
 use crate::fs::{self, Driver, FileSystem};
 use crate::meter::Meter;
@@ -88,8 +90,15 @@ impl Launch {
         if !self.common.mounts.is_empty() {
             return self.run_with(self.mounts()).await;
         }
-        //LIBRARY
-        bail!("name a cluster with --cluster, or any file system with --mounts")
+        let cluster = self.operator.cluster.as_ref();
+        let cluster =
+            cluster.context("name a cluster with --cluster, or any file system with --mounts")?;
+        let library = Library {
+            host: RealHost::connect(&cluster.addresses).await?,
+            cache_bytes: self.common.client_cache_mib << 20,
+            directory: self.directory.as_str().into(),
+        };
+        self.run_with(library).await
     }
 
     pub fn mounts(&self) -> Mounts {

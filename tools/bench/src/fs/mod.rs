@@ -1,5 +1,7 @@
 //! The few calls that a workload needs, and the two ways to make them.
 
+mod ailing;
+pub mod library;
 pub mod mounts;
 
 use std::io;

@@ -1,0 +1,148 @@
+//! The client library. Each client has its own session, sockets and caches, and no thread.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_client::{Access, BlockCache, Client, File, Host, Options, Paths, RealHost};
+use bytes::Bytes;
+use futures::FutureExt;
+
+use super::ailing::AilingHost;
+use super::{Ailment, Driver, FileSystem, Open, PAGE};
+
+/// Enough for the directories on the way to a file, and next to none of the files.
+const FORGETFUL_FACTS: usize = 1024;
+
+pub struct Library {
+    pub host: Arc<RealHost>,
+    pub cache_bytes: usize,
+    /// The directory of the run.
+    pub directory: Arc<str>,
+}
+
+impl Driver for Library {
+    type Client = Session;
+
+    fn client(&self, number: u32, ailment: Option<Ailment>) -> Session {
+        let mut options = Options {
+            name: format!("bench-{number}"),
+            blocks: Some(BlockCache::new(self.cache_bytes)),
+            ..Options::default()
+        };
+        if ailment == Some(Ailment::Forgets) {
+            options.cached_facts = FORGETFUL_FACTS;
+        }
+        let host = Arc::new(AilingHost::new(self.host.clone(), ailment));
+        let paths = Client::new(host.clone(), options).paths();
+        Session { host, paths, directory: self.directory.clone() }
+    }
+
+    fn can_ail(&self, _: u32, _: Ailment) -> bool {
+        true
+    }
+}
+
+#[derive(Clone)]
+pub struct Session {
+    host: Arc<AilingHost>,
+    paths: Paths,
+    directory: Arc<str>,
+}
+
+impl Session {
+    fn at(&self, path: &str) -> String {
+        [&self.directory, "/", path].concat()
+    }
+}
+
+/// As a mount would report it.
+fn errno<T>(result: baton_client::Result<T>) -> io::Result<T> {
+    result.map_err(|error| io::Error::from_raw_os_error(error.errno()))
+}
+
+impl FileSystem for Session {
+    type File = File;
+
+    fn spawn(&self, process: impl Future<Output = ()> + Send + 'static) {
+        self.host.spawn(process.boxed());
+    }
+
+    async fn sleep_until(&self, when: Instant) {
+        tokio::time::sleep_until(when.into()).await;
+    }
+
+    async fn freeze(&self, duration: Duration) {
+        self.host.freeze(duration).await;
+    }
+
+    async fn leave(&self) -> io::Result<()> {
+        errno(self.paths.client().shutdown().await)
+    }
+
+    async fn size(&self, path: &str) -> io::Result<u64> {
+        Ok(errno(self.paths.stat(self.at(path)).await)?.size)
+    }
+
+    async fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        let names = errno(self.paths.list(self.at(path)).await)?.into_iter();
+        Ok(names.map(|(name, _)| String::from_utf8_lossy(name.as_bytes()).into_owned()).collect())
+    }
+
+    async fn read_link(&self, path: &str) -> io::Result<String> {
+        Ok(errno(self.paths.read_link(self.at(path)).await)?.to_string_lossy().into_owned())
+    }
+
+    async fn mkdir(&self, path: &str) -> io::Result<()> {
+        errno(self.paths.mkdir(self.at(path)).await).map(drop)
+    }
+
+    async fn symlink(&self, target: &str, path: &str) -> io::Result<()> {
+        errno(self.paths.symlink(target, self.at(path)).await)
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        errno(self.paths.rename(self.at(from), self.at(to)).await)
+    }
+
+    async fn open(&self, path: &str, how: Open) -> io::Result<File> {
+        errno(match how {
+            Open::Read => self.paths.open(self.at(path), Access::Read).await,
+            Open::Write | Open::Append => self.paths.open(self.at(path), Access::Write).await,
+            Open::New => self.paths.create_new(self.at(path)).await,
+        })
+    }
+
+    async fn length(&self, file: &File) -> io::Result<u64> {
+        Ok(errno(file.attr().await)?.value.size)
+    }
+
+    async fn read(&self, file: &File, offset: u64, len: u64) -> io::Result<Bytes> {
+        errno(file.read(offset, len as usize).await)
+    }
+
+    /// One page after another, as page faults would come.
+    async fn map(&self, file: &File, _: u64, offsets: &[u64]) -> io::Result<Vec<Bytes>> {
+        let mut pages = Vec::new();
+        for &offset in offsets {
+            pages.push(self.read(file, offset, PAGE).await?);
+        }
+        Ok(pages)
+    }
+
+    async fn write(&self, file: &File, offset: u64, data: Bytes) -> io::Result<()> {
+        errno(file.write(offset, data).await)
+    }
+
+    async fn append(&self, file: &File, data: Bytes) -> io::Result<()> {
+        errno(file.append(data).await).map(drop)
+    }
+
+    async fn fsync(&self, file: &File) -> io::Result<()> {
+        errno(file.sync().await)
+    }
+
+    async fn close(&self, file: File) -> io::Result<()> {
+        errno(file.check())
+    }
+}
