@@ -118,3 +118,14 @@ fn an_open_file_is_pinned_only_when_no_capability_covers_it() {
     story.act(|core| core.close(handle));
     assert!(matches!(story.request(A).op, Op::Release { .. }));
 }
+
+#[test]
+fn a_revocation_reaches_the_kernel_while_our_own_change_is_in_flight() {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    story.learn(vec![listing_fact()]);
+    story.cached_size();
+    story.ask(A, Op::Link { dir: shot(), name: name("again"), entry: frame() });
+
+    story.hear(A, ToClient::Revoke { number: 1, cap: Cap::Inode(frame().id) });
+    assert_eq!(story.forgets, [(1, vec![Stale::Inode(frame().id)])]);
+}
