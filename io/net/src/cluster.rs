@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::{Leases, ShardId};
+use baton_warden::Host;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,15 +25,6 @@ pub struct Server {
     /// Its own shard, which another server fosters while it is away.
     pub shard: ShardId,
     pub address: String,
-}
-
-/// Where a shard runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Host {
-    /// Rises with every takeover.
-    pub term: u64,
-    /// The server, known by its own shard.
-    pub server: ShardId,
 }
 
 impl Cluster {

@@ -33,6 +33,7 @@ pub struct Connection {
     /// `None` once closed.
     transport: Option<Box<dyn Transport>>,
     message_max: usize,
+    last_length: usize,
     inbox: Buffer,
     outbox: Buffer,
     /// The receiver's.
@@ -68,6 +69,7 @@ impl Connection {
         Connection {
             transport: Some(transport),
             message_max: GREETING_MAX,
+            last_length: 0,
             inbox: Buffer::default(),
             outbox: Buffer::default(),
             waker: Waker::noop().clone(),
@@ -159,6 +161,7 @@ impl Connection {
         let Some(body) = rest.get(..length) else { return Ok(None) };
         let message = codec::decode(body).map_err(|_| Error::Junk)?;
         self.inbox.consume(LENGTH + length);
+        self.last_length = length;
         Ok(Some(message))
     }
 
@@ -227,19 +230,25 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.0.lock().poll_recv(cx)
     }
 
-    /// The next message if it has been read already, with no system call.
-    pub fn buffered(&mut self) -> Result<Option<T>, Error> {
-        self.0.lock().take_buffered()
+    /// How many bytes the last message took on the wire.
+    pub fn last_length(&self) -> usize {
+        self.0.lock().last_length
+    }
+
+    /// The same as [`Sender::backlog`].
+    pub fn backlog(&self) -> usize {
+        self.0.lock().outbox.unread().len()
     }
 
     /// Waits until the socket has taken all that was sent, reading nothing meanwhile.
     pub async fn drained(&mut self) -> Result<(), Error> {
-        poll_fn(|cx| {
-            let mut connection = self.0.lock();
-            connection.waker.clone_from(cx.waker());
-            connection.poll_flush(cx)
-        })
-        .await
+        poll_fn(|cx| self.poll_drained(cx)).await
+    }
+
+    pub fn poll_drained(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
+        let mut connection = self.0.lock();
+        connection.waker.clone_from(cx.waker());
+        connection.poll_flush(cx)
     }
 }
 

@@ -26,7 +26,8 @@ pub mod security;
 mod transport;
 
 use baton_protocol::codec::WIRE_VERSION;
-pub use cluster::{Cluster, Host, Server};
+pub use baton_warden::Host;
+pub use cluster::{Cluster, Server};
 pub use connection::{Connection, Receiver, Sender};
 pub use dialer::{Dialer, Link};
 pub use errand::{Errand, ErrandError};

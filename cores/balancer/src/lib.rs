@@ -1,0 +1,195 @@
+//! Decides which directories move to which server. It does no I/O and reads no clock.
+//!
+//! One balancer runs in a cluster, beside shard 0. Each shard [reports](Balancer::hear) to it once
+//! a second, and once a second it [decides](Balancer::decide). It remembers nothing that matters,
+//! and two of them could at worst make a useless move.
+//!
+//! It is safe to leave on because it is reluctant:
+//!
+//! - A server must be busy, and well above the mean, for several seconds in a row.
+//! - A move must leave both of its servers better off than the busier one was.
+//! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
+//!   load has been measured afresh.
+//! - What has moved is left alone for a while.
+
+mod heat;
+mod interface;
+mod picture;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::{Id, ShardId, Tick};
+pub use heat::summarise;
+pub use interface::*;
+
+use crate::heat::Heat;
+use crate::picture::{Picture, owner};
+
+/// Requests a second that make a server busy. So does a shard that works half of the time.
+pub const BUSY: u32 = 5000;
+const BUSY_UTILISATION: f64 = 0.5;
+/// How far above the mean a server must be.
+const TRIGGER: f64 = 1.2;
+const SUSTAINED: Duration = Duration::from_secs(4);
+/// Noise can hold a server just over the trigger for a few seconds, so below this it takes longer.
+const GROSS: f64 = 1.5;
+const SUSTAINED_MILDLY: Duration = Duration::from_secs(12);
+/// Shots that were throttled by one server speed up unevenly on many, and by then no server may be
+/// busy. So a plan may be corrected this many times, each within [`CORRECTION`] of the last.
+const CORRECTIONS: u32 = 2;
+const CORRECTION: Duration = Duration::from_secs(8);
+const REST: Duration = Duration::from_secs(30);
+/// For what somebody else has moved.
+const COURTESY: Duration = Duration::from_secs(10);
+const PLAN_MAX: usize = 64;
+const IN_FLIGHT_MAX: usize = 8;
+/// A move that has not shown in the reports by then was dropped.
+const IN_FLIGHT: Duration = Duration::from_secs(5);
+const FRESH: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub struct Balancer {
+    reports: BTreeMap<ShardId, (Tick, Report)>,
+    heat: Heat,
+    decided: Option<Tick>,
+    /// Since when each server has been in need of relief.
+    strained: BTreeMap<ShardId, Tick>,
+    planned: VecDeque<Move>,
+    in_flight: Vec<(Tick, Move)>,
+    /// No plan before this.
+    measuring_until: Tick,
+    corrections_left: u32,
+    /// Until when each directory is left alone.
+    resting: BTreeMap<Id, Tick>,
+}
+
+impl Balancer {
+    pub fn hear(&mut self, now: Tick, report: Report) {
+        if let Some((_, before)) = self.reports.get(&report.shard) {
+            let had: BTreeSet<_> = before.subtrees.iter().collect();
+            for &arrived in report.subtrees.iter().filter(|dir| !had.contains(dir)) {
+                self.resting.entry(arrived).or_insert(now + COURTESY);
+            }
+        }
+        self.reports.insert(report.shard, (now, report));
+    }
+
+    /// The moves to ask for now.
+    pub fn decide(&mut self, now: Tick, rules: &Rules) -> Vec<Move> {
+        let elapsed = now - self.decided.replace(now).unwrap_or(now);
+        let latest = fresh(&self.reports, now).flat_map(|report| report.loads.iter().copied());
+        self.heat.update(elapsed, latest);
+        self.resting.retain(|_, until| now < *until);
+
+        let mut owners = self.owners();
+        self.in_flight.retain(|(since, wish)| {
+            now - *since < IN_FLIGHT && owner(&owners, wish.dir) != Some(wish.to)
+        });
+        if rules.off {
+            self.planned.clear();
+        }
+        owners.extend(self.in_flight.iter().map(|(_, wish)| (wish.dir, wish.to)));
+
+        let heat = std::mem::take(&mut self.heat);
+        let mut picture = Picture::new(&heat, rules, owners, fresh(&self.reports, now));
+        self.watch_strain(now, rules, &picture);
+        let before = self.in_flight.len();
+        while self.in_flight.len() < IN_FLIGHT_MAX
+            && let Some(wish) = picture.obey(|dir| self.is_clear(dir))
+        {
+            picture.apply(&wish);
+            self.in_flight.push((now, wish));
+            // They were made under other rules.
+            self.planned.clear();
+        }
+        if !self.in_flight.is_empty() || !self.planned.is_empty() {
+            self.measuring_until = now + SUSTAINED;
+        } else if !rules.off && now >= self.measuring_until {
+            self.plan(now, &mut picture);
+        }
+        self.heat = heat;
+
+        while self.in_flight.len() < IN_FLIGHT_MAX
+            && self.planned.front().is_some_and(|next| self.is_clear(next.dir))
+            && let Some(wish) = self.planned.pop_front()
+        {
+            if !rules.drained.contains(&wish.to) && owner(&rules.pins, wish.dir).is_none() {
+                self.resting.insert(wish.dir, now + REST);
+                self.in_flight.push((now, wish));
+            }
+        }
+        self.in_flight[before..].iter().map(|&(_, wish)| wish).collect()
+    }
+
+    /// A shard that is silent still owns what it last said. Where two claim a subtree, the later
+    /// report wins.
+    fn owners(&self) -> BTreeMap<Id, ShardId> {
+        let mut reports: Vec<_> = self.reports.values().collect();
+        reports.sort_by_key(|(at, _)| *at);
+        let claims = reports.into_iter().map(|(_, report)| report);
+        claims.flat_map(|report| report.subtrees.iter().map(|&dir| (dir, report.shard))).collect()
+    }
+
+    /// Whether no move is under way above or below it.
+    fn is_clear(&self, dir: Id) -> bool {
+        self.in_flight.iter().all(|(_, wish)| !dir.is_under(&wish.dir) && !wish.dir.is_under(&dir))
+    }
+
+    /// Goes by each second's own figures, because a decayed average stays high after a burst.
+    fn watch_strain(&mut self, now: Tick, rules: &Rules, picture: &Picture) {
+        let mut servers = BTreeMap::<ShardId, (f64, f64)>::new();
+        for report in fresh(&self.reports, now) {
+            let (load, utilisation) = servers.entry(report.server).or_default();
+            *load += report.loads.iter().map(|(_, rate)| rate).sum::<f64>();
+            *utilisation = utilisation.max(report.utilisation);
+        }
+        let busy = f64::from(rules.busy_above.unwrap_or(BUSY));
+        let uneven = threshold(picture);
+        servers.retain(|_, &mut (load, utilisation)| {
+            load > uneven
+                && (load >= busy || utilisation >= BUSY_UTILISATION && load >= busy / 10.0)
+        });
+        let since = |server| (server, self.strained.get(&server).copied().unwrap_or(now));
+        self.strained = servers.into_keys().map(since).collect();
+    }
+
+    fn plan(&mut self, now: Tick, picture: &mut Picture) {
+        let sustained = self.strained.iter().filter(|&(&server, &since)| {
+            let is_gross = picture.load(server) > GROSS * picture.mean();
+            now - since >= if is_gross { SUSTAINED } else { SUSTAINED_MILDLY }
+        });
+        let mut exporters: BTreeSet<_> = sustained.map(|(&server, _)| server).collect();
+        let is_correction = exporters.is_empty();
+        if self.corrections_left > 0 && now < self.measuring_until + CORRECTION {
+            exporters.extend(fresh(&self.reports, now).map(|report| report.server));
+        }
+        exporters.retain(|&server| picture.load(server) > threshold(picture));
+
+        while self.planned.len() < PLAN_MAX
+            && let Some(&busiest) = exporters.iter().max_by_key(|&&id| picture.load(id) as u64)
+        {
+            let is_planned = |dir| self.planned.iter().any(|wish| wish.dir == dir);
+            let may_move = |dir| !self.resting.contains_key(&dir) && !is_planned(dir);
+            if let Some(wish) = picture.relieve(busiest, may_move) {
+                picture.apply(&wish);
+                self.planned.push_back(wish);
+            } else {
+                exporters.remove(&busiest);
+            }
+        }
+        if !self.planned.is_empty() {
+            self.corrections_left =
+                if is_correction { self.corrections_left - 1 } else { CORRECTIONS };
+        }
+    }
+}
+
+/// The load above which a server has more than its share.
+fn threshold(picture: &Picture) -> f64 {
+    picture.mean() * if picture.is_anyone_starved() { 1.0 } else { TRIGGER }
+}
+
+fn fresh(reports: &BTreeMap<ShardId, (Tick, Report)>, now: Tick) -> impl Iterator<Item = &Report> {
+    reports.values().filter(move |(at, _)| now - *at < FRESH).map(|(_, report)| report)
+}

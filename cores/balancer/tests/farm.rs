@@ -1,0 +1,173 @@
+//! The balancer over a pretend farm, whose load is noisy and whose servers saturate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_balancer::{Balancer, Move, Report, Rules, summarise};
+use baton_protocol::{Id, Ino, ShardId, Tick};
+
+const CAPACITY: f64 = 100_000.0;
+
+struct Farm {
+    servers: u16,
+    owners: BTreeMap<Id, ShardId>,
+    /// What the clients of each directory would ask of a server that kept up.
+    demand: BTreeMap<Id, f64>,
+    rules: Rules,
+    balancer: Balancer,
+    now: Tick,
+    random: fastrand::Rng,
+}
+
+fn child(parent: Id, serial: u64) -> Id {
+    parent.subdirectory(serial + 1, Ino(2))
+}
+
+fn shot(number: u64) -> Id {
+    child(child(Id::ROOT, number % 3), number)
+}
+
+impl Farm {
+    fn of(servers: u16, seed: u64) -> Farm {
+        Farm {
+            servers,
+            owners: [(Id::ROOT, ShardId(0))].into(),
+            demand: BTreeMap::new(),
+            rules: Rules::default(),
+            balancer: Balancer::default(),
+            now: Tick(0),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// Over its scenes, textures, logs and frames.
+    fn heat(&mut self, shot: Id, rate: f64) {
+        for (serial, share) in (0..).zip([0.1, 0.2, 0.3, 0.4]) {
+            self.demand.insert(child(shot, serial), rate * share);
+        }
+    }
+
+    fn owner(&self, dir: Id) -> u16 {
+        dir.lineage().find_map(|prefix| self.owners.get(&prefix)).unwrap().0
+    }
+
+    fn load(&self, server: u16) -> f64 {
+        self.demand
+            .iter()
+            .filter(|(dir, _)| self.owner(**dir) == server)
+            .map(|(_, rate)| rate)
+            .sum()
+    }
+
+    fn busiest_over_mean(&self) -> f64 {
+        let loads = || (0..self.servers).map(|server| self.load(server));
+        loads().fold(0.0, f64::max) * f64::from(self.servers) / loads().sum::<f64>()
+    }
+
+    fn report(&mut self, server: u16) -> Report {
+        let (shard, load) = (ShardId(server), self.load(server));
+        let own = self.demand.iter().filter(|(dir, _)| self.owner(**dir) == server);
+        let mut homes: Vec<_> = own.map(|(&dir, &rate)| (dir, rate)).collect();
+        for (_, rate) in &mut homes {
+            *rate *= (CAPACITY / load).min(1.0) * (0.7 + 0.6 * self.random.f64());
+        }
+        let subtrees = self.owners.iter().filter(|(_, owner)| **owner == shard);
+        let subtrees: Vec<_> = subtrees.map(|(&dir, _)| dir).collect();
+        let (loads, utilisation) = (summarise(&homes, &subtrees), (load / CAPACITY).min(1.0));
+        Report { shard, server: shard, utilisation, subtrees, loads }
+    }
+
+    fn run(&mut self, seconds: u32) -> Vec<Move> {
+        let mut moves = Vec::new();
+        for _ in 0..seconds {
+            self.now = self.now + Duration::from_secs(1);
+            for server in 0..self.servers {
+                let report = self.report(server);
+                self.balancer.hear(self.now, report);
+            }
+            for wish in self.balancer.decide(self.now, &self.rules) {
+                assert_eq!(self.owner(wish.dir), wish.from.0, "{wish:?}");
+                self.owners.insert(wish.dir, wish.to);
+                let owners = self.owners.clone();
+                let above = |dir: Id| dir.lineage().skip(1).find_map(|id| owners.get(&id));
+                self.owners.retain(|&dir, owner| above(dir) != Some(owner));
+                moves.push(wish);
+            }
+        }
+        moves
+    }
+}
+
+#[test]
+fn shots_that_turn_hot_at_once_are_spread_in_half_a_minute_and_then_left_alone() {
+    for (seed, rate) in (0..20).zip([300.0, 16_000.0].into_iter().cycle()) {
+        let mut farm = Farm::of(24, seed);
+        (0..24).for_each(|number| farm.heat(shot(number), rate));
+        let moves = farm.run(30).len();
+        assert!(farm.busiest_over_mean() < 1.25, "seed {seed}: {}", farm.busiest_over_mean());
+        assert!(moves < 30, "seed {seed}: {moves} moves");
+        assert_eq!(farm.run(600), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn shots_of_very_different_sizes_are_spread_too() {
+    for seed in 0..10 {
+        let mut farm = Farm::of(24, seed);
+        (0..100)
+            .for_each(|number| farm.heat(shot(number), 40_000.0 / (number + 1) as f64 + 2000.0));
+        farm.run(30);
+        assert!(farm.busiest_over_mean() < 1.25, "seed {seed}: {}", farm.busiest_over_mean());
+        farm.run(60);
+        assert_eq!(farm.run(300), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_directory_too_hot_for_any_server_stays_and_its_neighbours_leave() {
+    let mut farm = Farm::of(4, 1);
+    farm.demand.insert(shot(0), 3.0 * CAPACITY);
+    (1..4).for_each(|number| farm.heat(shot(number), 20_000.0));
+    let moves = farm.run(600);
+    assert!(moves.len() <= 4, "{moves:?}");
+    assert_eq!((farm.owner(shot(0)), farm.load(0)), (0, 3.0 * CAPACITY));
+}
+
+#[test]
+fn neither_a_quiet_night_nor_short_bursts_nor_a_switched_off_balancer_move_anything() {
+    let mut farm = Farm::of(4, 1);
+    for _ in 0..20 {
+        (0..8).for_each(|number| farm.heat(shot(number), 400.0));
+        assert_eq!(farm.run(5), []);
+        (0..8).for_each(|number| farm.heat(shot(number), 10_000.0));
+        assert_eq!(farm.run(3), []);
+    }
+    farm.rules.off = true;
+    assert_eq!(farm.run(60), []);
+}
+
+#[test]
+fn a_server_that_joins_gets_its_share() {
+    let mut farm = Farm::of(23, 1);
+    (0..96).for_each(|number| farm.heat(shot(number), 4000.0));
+    farm.run(120);
+    farm.servers += 1;
+    let moves = farm.run(20);
+    assert!(farm.load(23) >= 0.6 * 16_000.0 && moves.len() <= 6, "{} {moves:?}", farm.load(23));
+}
+
+#[test]
+fn pins_and_drains_hold_whatever_the_load_and_with_the_balancer_off() {
+    let mut farm = Farm::of(4, 1);
+    (0..12).for_each(|number| farm.heat(shot(number), 8000.0));
+    farm.rules.pins = (0..6).map(|number| (shot(number), ShardId(1))).collect();
+    let moves = farm.run(120);
+    assert!((0..6).all(|number| farm.owner(child(shot(number), 3)) == 1));
+    assert!(moves.iter().all(|wish| wish.from.0 != 1), "{moves:?}");
+
+    (farm.rules.off, farm.rules.drained) = (true, vec![ShardId(0)]);
+    farm.run(5);
+    assert!(farm.owners.values().all(|owner| owner.0 != 0));
+    farm.rules.off = false;
+    assert!(farm.run(120).iter().all(|wish| wish.to.0 != 0));
+}

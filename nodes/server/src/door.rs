@@ -1,0 +1,161 @@
+//! Greets each new connection and passes it to the thread that it is for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::admin::{ClientReport, Reply, Request};
+use baton_net::greeting::{self, Arrival, Hello, Purpose, Welcome};
+use baton_net::{Cluster, Connection, Error};
+use baton_protocol::ShardId;
+use baton_protocol::message::Rights;
+use baton_shard::Input;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::host::{Command, Hosted};
+use crate::watch::News;
+use crate::{Node, Roster};
+
+/// Connections that have yet to say what they want. More wait in the kernel's queue.
+const GREETINGS_MAX: usize = 4096;
+const GREETING: Duration = Duration::from_secs(5);
+const CLIENT_NAME_MAX: usize = 255;
+
+pub async fn run(node: Arc<Node>, listener: TcpListener) {
+    let greetings = Arc::new(Semaphore::new(GREETINGS_MAX));
+    while let Ok(place) = greetings.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, from)) => {
+                let node = node.clone();
+                tokio::spawn(async move {
+                    match admit(&node, stream, place).await {
+                        Ok(()) | Err(Error::Io(_) | Error::Closed) => {}
+                        Err(error) => tracing::warn!(%from, %error, "turned a caller away"),
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn admit(node: &Node, stream: TcpStream, place: OwnedSemaphorePermit) -> Result<(), Error> {
+    let arrival = timeout(GREETING, greeting::accept(stream)).await??;
+    match arrival {
+        Arrival::Caller { connection, hello, rights } => {
+            serve(node, connection, hello, rights).await
+        }
+        Arrival::Relay(relay) => {
+            drop(place);
+            let server = node.dialer.cluster().server(relay.server).cloned();
+            relay.run(&server.ok_or(Error::Junk)?.address).await
+        }
+    }
+}
+
+async fn serve(
+    node: &Node,
+    mut connection: Connection,
+    hello: Hello,
+    rights: Rights,
+) -> Result<(), Error> {
+    let cluster = node.dialer.cluster();
+    let astray = hello.cluster.is_some_and(|id| id != cluster.id);
+    match hello.purpose {
+        _ if astray => direct(node, connection).await,
+        Purpose::Survey => direct(node, connection).await,
+        Purpose::Link { session, name, .. } if session.0 == 0 || name.len() > CLIENT_NAME_MAX => {
+            refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
+        }
+        Purpose::Link { shard, session, name } => {
+            let link = |connection| Command::Link { connection, session, name, rights };
+            hand_over(node, shard, connection, link).await
+        }
+        _ if !rights.admin => refuse(connection, "this needs an admin credential").await,
+        Purpose::Peer { from, to } => {
+            hand_over(node, to, connection, |connection| Command::Peer { connection, from }).await
+        }
+        Purpose::Heartbeats => {
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            node.warden.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
+        }
+        Purpose::Admin => {
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            let request = timeout(GREETING, connection.recv()).await??;
+            let reply = answer(node, request).await;
+            timeout(GREETING, connection.send(&reply)).await?
+        }
+    }
+}
+
+/// Tells the caller where everything is.
+async fn direct(node: &Node, mut connection: Connection) -> Result<(), Error> {
+    let cluster = Cluster::clone(&node.dialer.cluster());
+    timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
+}
+
+async fn refuse(mut connection: Connection, why: &str) -> Result<(), Error> {
+    connection.send(&Welcome::Refused(why.into())).await?;
+    Err(Error::Refused(why.into()))
+}
+
+async fn hand_over(
+    node: &Node,
+    shard: ShardId,
+    mut connection: Connection,
+    command: impl FnOnce(Connection) -> Command,
+) -> Result<(), Error> {
+    let hosted = node.shards.lock().get(&shard).cloned();
+    let Some(hosted) = hosted else { return direct(node, connection).await };
+    let Some(term) = hosted.claimed().await else { return direct(node, connection).await };
+    connection.send(&Welcome::Accepted { term }).await?;
+    hosted.tell(command(connection)).await;
+    Ok(())
+}
+
+async fn answer(node: &Node, request: Request) -> Reply {
+    match request {
+        Request::Status => Reply::Status(Box::new(node.status())),
+        Request::Clients => {
+            let mut clients = Vec::new();
+            for hosted in node.hosted() {
+                clients.extend(clients_of(node, &hosted).await);
+            }
+            Reply::Clients(clients)
+        }
+        Request::Evict(session) => {
+            tracing::warn!(%session, "evicting a client on an operator's word");
+            for hosted in node.hosted() {
+                hosted.tell(Command::Input(Input::Evict(session))).await;
+            }
+            Reply::Done
+        }
+        Request::Order(order) => {
+            match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
+                Ok(roster) => {
+                    tracing::info!(?order, "took an order");
+                    node.adopt_roster(roster);
+                    Reply::Done
+                }
+                Err(why) => Reply::Failed(why.to_string()),
+            }
+        }
+    }
+}
+
+async fn clients_of(node: &Node, hosted: &Hosted) -> impl Iterator<Item = ClientReport> {
+    let (reply, clients) = oneshot::channel();
+    hosted.tell(Command::Clients(reply)).await;
+    clients.await.unwrap_or_default().into_iter().map(|client| ClientReport {
+        session: client.session,
+        name: client.name,
+        server: node.me.name.clone(),
+        lease_left_ms: client.lease_left.as_secs_f64() * 1e3,
+        requests: client.requests,
+        slow_revocations: client.slow_revocations,
+    })
+}

@@ -1,0 +1,72 @@
+//! What servers say to each other, and the connections that carry it. Any of it may be lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::greeting::Purpose;
+use baton_net::{Connection, Error};
+use baton_protocol::ShardId;
+use baton_protocol::message::MESSAGE_MAX;
+use baton_warden::{Heartbeat, Input};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::Node;
+use crate::watch::News;
+
+const QUEUED_MAX: usize = 256;
+const REDIAL: Duration = Duration::from_millis(100);
+const GREETING: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Gossip {
+    /// `revision` is that of the sender's roster.
+    Heartbeat { from: ShardId, revision: u64, heartbeat: Heartbeat },
+}
+
+/// Keeps a connection to one server for as long as the process lives.
+pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
+    let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
+    tokio::spawn(async move {
+        loop {
+            let began = tokio::time::Instant::now();
+            if let Err(Error::Io(error)) = converse(&node, server, &mut queue).await
+                && error.kind() == std::io::ErrorKind::ConnectionRefused
+            {
+                let _ = node.warden.send(News::Input(Input::Refused(server))).await;
+            }
+            // After a long conversation the next dial is at once: it tells whether the peer died.
+            sleep(REDIAL.saturating_sub(began.elapsed())).await;
+        }
+    });
+    sender
+}
+
+async fn converse(
+    node: &Node,
+    server: ShardId,
+    queue: &mut mpsc::Receiver<Gossip>,
+) -> Result<(), Error> {
+    let server = node.dialer.cluster().server(server).cloned().ok_or(Error::Closed)?;
+    let connection = timeout(GREETING, node.dialer.call(&server, Purpose::Heartbeats)).await??;
+    let (sender, mut receiver) = connection.split::<Gossip, ()>();
+    // What was said while nobody listened is out of date.
+    while queue.try_recv().is_ok() {}
+    loop {
+        tokio::select! {
+            Some(gossip) = queue.recv() => sender.send(&gossip),
+            ended = receiver.recv() => return ended,
+        }
+        receiver.drained().await?;
+    }
+}
+
+pub async fn listen(node: Arc<Node>, connection: Connection) -> Result<(), Error> {
+    let mut connection = connection.limit(MESSAGE_MAX);
+    connection.adopt()?;
+    loop {
+        let gossip = connection.recv().await?;
+        node.warden.send(News::Gossip(gossip)).await.map_err(|_| Error::Closed)?;
+    }
+}

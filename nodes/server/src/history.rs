@@ -1,0 +1,53 @@
+//! What has happened on this server, for its log and for `baton status`.
+
+use std::collections::VecDeque;
+
+use baton_net::admin::MoveReport;
+use baton_net::clock;
+use baton_protocol::ShardId;
+use baton_shard::Event;
+use tracing::{debug, error, info, warn};
+
+use crate::Node;
+
+const MOVES_KEPT: usize = 256;
+
+#[derive(Default)]
+pub struct History {
+    pub requests: u64,
+    pub takeovers: u64,
+    pub moves_completed: u64,
+    pub moves: VecDeque<MoveReport>,
+}
+
+/// `reason` is why the shard was asked to make the move, if the event ends one.
+pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>) {
+    match event {
+        Event::Serving { term, replayed, took } => {
+            node.history.lock().takeovers += u64::from(term > 1);
+            info!(%shard, term, replayed, ?took, "serving");
+        }
+        Event::Moved { dir, to, pause, bytes } => {
+            let reason = reason.unwrap_or_else(|| "begun before a takeover".into());
+            let (from, to) = (node.me.name.clone(), node.host_name(to));
+            info!(%shard, %dir, to, ?pause, bytes, reason, "moved");
+            let (at, pause_ms) = (clock::wall(), pause.as_secs_f64() * 1e3);
+            let mut history = node.history.lock();
+            history.moves_completed += 1;
+            history.moves.push_back(MoveReport { at, dir, from, to, pause_ms, bytes, reason });
+            if history.moves.len() > MOVES_KEPT {
+                history.moves.pop_front();
+            }
+        }
+        Event::MoveDropped { dir, to } => {
+            info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");
+        }
+        Event::Expired { session, file } => warn!(%shard, %session, %file, "a write lease expired"),
+        Event::SlowReader { session, home } => {
+            info!(%shard, %session, %home, "a writer waited out a reader's lease");
+        }
+        Event::Damaged { key, why } => error!(%shard, key, why, "an object is damaged"),
+        Event::StoreFailed { why } => warn!(%shard, why, "the store failed"),
+        other => debug!(%shard, event = ?other),
+    }
+}

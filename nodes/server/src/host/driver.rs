@@ -1,0 +1,315 @@
+//! The loop around one shard core.
+//!
+//! Each **turn** gives the core what has arrived, lets it make one append for all of it, and writes
+//! to each link once. Links are visited in the order in which they became ready and get an equal
+//! share, so a client that floods the shard delays mostly itself.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use baton_net::{Error, Sender, clock};
+use baton_protocol::message::{MESSAGE_MAX, Request, ToClient, ToShard};
+use baton_protocol::{Id, Op, ShardId, Tick};
+use baton_shard::{Config, Effect, Event, Input, LinkId, PeerMessage, Shard, Stop};
+use baton_warden::Run;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, Sleep};
+
+use super::link::{Inbox, Waiting};
+use super::meter::{Meter, Reading};
+use super::{Command, peer};
+use crate::watch::News;
+use crate::{Node, history, objects};
+
+/// The messages that a link may hand over in one visit.
+const SHARE: usize = 8;
+/// How long answers and the store's results may wait for more requests to be taken.
+const TURN: Duration = Duration::from_micros(500);
+const COMMANDS_PER_TURN: usize = 64;
+const REPORT: Duration = Duration::from_millis(100);
+const REASONS_KEPT: usize = 256;
+
+pub struct Driver {
+    node: Arc<Node>,
+    id: ShardId,
+    nonce: u64,
+    shard: Shard,
+    effects: Vec<Effect>,
+    links: FxHashMap<LinkId, Link>,
+    links_made: u64,
+    inboxes: FuturesUnordered<Waiting>,
+    unflushed: Vec<LinkId>,
+    peers: FxHashMap<ShardId, mpsc::Sender<PeerMessage>>,
+    shards_known: usize,
+    /// The core bounds these.
+    stores: FuturesUnordered<BoxFuture<'static, Input>>,
+    commands: mpsc::Sender<Command>,
+    /// Why each of the latest moves was asked for.
+    reasons: VecDeque<(Id, String)>,
+    meter: Meter,
+    reading: watch::Sender<Reading>,
+    next_report: Tick,
+    /// What the timer is set to.
+    alarm: Tick,
+}
+
+struct Link {
+    sender: Sender<ToClient>,
+    name: String,
+    unflushed: bool,
+}
+
+impl Driver {
+    pub fn new(
+        node: Arc<Node>,
+        config: Config,
+        commands: mpsc::Sender<Command>,
+        reading: watch::Sender<Reading>,
+    ) -> Driver {
+        Driver {
+            node,
+            id: config.id,
+            nonce: config.nonce,
+            shard: Shard::new(config),
+            effects: Vec::new(),
+            links: FxHashMap::default(),
+            links_made: 0,
+            inboxes: FuturesUnordered::new(),
+            unflushed: Vec::new(),
+            peers: FxHashMap::default(),
+            shards_known: 0,
+            stores: FuturesUnordered::new(),
+            commands,
+            reasons: VecDeque::new(),
+            meter: Meter::new(clock::tick()),
+            reading,
+            next_report: Tick(0),
+            alarm: Tick(0),
+        }
+    }
+
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let stop = loop {
+            // Turns are bounded here. Tokio's own budget would make ready links look idle.
+            let turn = poll_fn(|cx| self.turn(cx, &mut commands, timer.as_mut()));
+            if let ControlFlow::Break(stop) = tokio::task::unconstrained(turn).await {
+                break stop;
+            }
+            // Lets the runtime look at the sockets, however busy the shard is.
+            tokio::task::yield_now().await;
+        };
+        let (shard, nonce) = (self.id, self.nonce);
+        let damaged = matches!(stop, Stop::Damaged { .. });
+        match damaged {
+            true => tracing::error!(%shard, "stopped: {stop}"),
+            false => tracing::info!(%shard, "stopped: {stop}"),
+        }
+        let input = baton_warden::Input::Stopped { shard, damaged };
+        let _ = self.node.warden.send(News::Shard { shard, nonce, input }).await;
+    }
+
+    /// Pending once nothing is left to do.
+    fn turn(
+        &mut self,
+        cx: &mut Context,
+        commands: &mut mpsc::Receiver<Command>,
+        mut timer: Pin<&mut Sleep>,
+    ) -> Poll<ControlFlow<Stop>> {
+        let began = clock::tick();
+        self.take_store_results(cx);
+        let more = self.take_commands(cx, commands) | self.visit_links(cx, began + TURN);
+        let wake = self.shard.poll(clock::now(), &mut self.effects);
+        if let Err(stop) = self.carry_out() {
+            return Poll::Ready(ControlFlow::Break(stop));
+        }
+        // The append goes before the answers, which take a system call each.
+        let more = more | self.take_store_results(cx);
+        self.flush();
+
+        let now = clock::tick();
+        self.meter.worked += now - began;
+        if now >= self.next_report || !self.reading.borrow().status.serving {
+            self.report(now);
+        }
+        let wake = wake.min(self.next_report);
+        if wake < self.alarm || timer.is_elapsed() {
+            self.alarm = wake;
+            timer.as_mut().reset(Instant::now() + (wake - now));
+        }
+        if more || wake <= now || timer.poll(cx).is_ready() {
+            return Poll::Ready(ControlFlow::Continue(()));
+        }
+        Poll::Pending
+    }
+
+    fn step(&mut self, input: Input) {
+        self.shard.step(clock::now(), input, &mut self.effects);
+    }
+
+    /// Returns whether there were any.
+    fn take_store_results(&mut self, cx: &mut Context) -> bool {
+        let before = self.stores.len();
+        while let Poll::Ready(Some(input)) = self.stores.poll_next_unpin(cx) {
+            self.step(input);
+        }
+        self.stores.len() < before
+    }
+
+    /// Returns whether more may be waiting.
+    fn take_commands(&mut self, cx: &mut Context, commands: &mut mpsc::Receiver<Command>) -> bool {
+        for _ in 0..COMMANDS_PER_TURN {
+            let Poll::Ready(Some(command)) = commands.poll_recv(cx) else { return false };
+            self.obey(command);
+        }
+        true
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Link { mut connection, session, name, rights } => {
+                if connection.adopt().is_ok() {
+                    self.links_made += 1;
+                    let link = LinkId(self.links_made);
+                    let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
+                    self.links.insert(link, Link { sender, name: name.clone(), unflushed: false });
+                    self.inboxes.push(Inbox::new(link, receiver).into());
+                    self.step(Input::Linked { link, session, name, rights });
+                }
+            }
+            Command::Peer { connection, from } => {
+                tokio::spawn(peer::listen(connection, from, self.commands.clone()));
+            }
+            Command::Input(input) => self.step(input),
+            Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
+        }
+    }
+
+    /// Returns whether more may be waiting.
+    fn visit_links(&mut self, cx: &mut Context, until: Tick) -> bool {
+        while let Poll::Ready(Some(inbox)) = self.inboxes.poll_next_unpin(cx) {
+            if self.links.contains_key(&inbox.id) && self.visit(inbox) >= until {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns the time at which it began.
+    fn visit(&mut self, mut inbox: Box<Inbox>) -> Tick {
+        let (link, now) = (inbox.id, clock::now());
+        for message in std::iter::from_fn(|| inbox.pop()).take(SHARE) {
+            if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = &message {
+                self.note_reason(*dir, format!("asked for by {}", self.links[&link].name));
+            }
+            self.shard.step(now, Input::Client { link, message }, &mut self.effects);
+        }
+        match &inbox.end {
+            Some(why) if inbox.is_empty() => {
+                let name = self.links.remove(&link).map(|link| link.name);
+                if let Error::Junk | Error::TooLong(_) = why {
+                    tracing::warn!(shard = %self.id, client = name, %why, "closed a link");
+                }
+                self.step(Input::Unlinked(link));
+            }
+            _ => self.inboxes.push(inbox.into()),
+        }
+        now.tick
+    }
+
+    fn carry_out(&mut self) -> Result<(), Stop> {
+        let mut effects = std::mem::take(&mut self.effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Send { link: id, message } => {
+                    let Some(link) = self.links.get_mut(&id) else { continue };
+                    link.sender.queue(&message);
+                    if !std::mem::replace(&mut link.unflushed, true) {
+                        self.unflushed.push(id);
+                    }
+                }
+                Effect::Close(link) => {
+                    self.links.remove(&link).iter().for_each(|link| link.sender.close());
+                }
+                Effect::Peer { to, message } => {
+                    let speak = || peer::speak_to(self.node.clone(), self.id, to);
+                    let _ = self.peers.entry(to).or_insert_with(speak).try_send(message);
+                }
+                Effect::Store { ticket, op } => {
+                    let store = self.node.store.clone();
+                    let result = async move { objects::execute(&*store, op).await };
+                    self.stores
+                        .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
+                }
+                Effect::Report(event) => {
+                    let reason = self.reason_for(&event);
+                    history::record(&self.node, self.id, event, reason);
+                }
+                Effect::Stop(stop) => return Err(stop),
+            }
+        }
+        self.effects = effects;
+        Ok(())
+    }
+
+    fn flush(&mut self) {
+        for id in self.unflushed.drain(..) {
+            if let Some(link) = self.links.get_mut(&id) {
+                link.unflushed = false;
+                link.sender.flush();
+            }
+        }
+    }
+
+    fn note_reason(&mut self, dir: Id, reason: String) {
+        self.reasons.push_front((dir, reason));
+        self.reasons.truncate(REASONS_KEPT);
+    }
+
+    /// Also has the status read again, so that whoever sees a move counted sees its result.
+    fn reason_for(&mut self, event: &Event) -> Option<String> {
+        if let Event::Moved { .. } | Event::Imported { .. } = event {
+            self.next_report = Tick(0);
+        }
+        let (Event::Moved { dir, .. } | Event::MoveDropped { dir, .. }) = event else {
+            return None;
+        };
+        self.reasons.iter().find(|(asked, _)| asked == dir).map(|(_, reason)| reason.clone())
+    }
+
+    fn report(&mut self, now: Tick) {
+        let status = self.shard.status(clock::now());
+        let before = self.reading.borrow().status.clone();
+        if now < self.next_report && (status.term, status.serving) == (before.term, before.serving)
+        {
+            return;
+        }
+        self.next_report = now + REPORT;
+        self.node.history.lock().requests += status.counters.requests - before.counters.requests;
+
+        let run =
+            Run { term: status.term, serving: status.serving, stalled_for: status.stalled_for };
+        let (shard, nonce) = (self.id, self.nonce);
+        let input = baton_warden::Input::Running { shard, run };
+        let _ = self.node.warden.try_send(News::Shard { shard, nonce, input });
+        self.reading.send_modify(|reading| {
+            reading.status = status;
+            self.meter.measure(now, &mut self.shard, reading);
+        });
+
+        let cluster = self.node.dialer.cluster();
+        if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {
+            let shards = cluster.servers.iter().map(|server| server.shard);
+            self.shard.set_peers(shards.filter(|&other| other != shard).collect());
+        }
+    }
+}

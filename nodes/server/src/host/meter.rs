@@ -1,0 +1,73 @@
+//! How a shard is doing and how hard it works.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_net::admin::{HotDirectory, ShardReport};
+use baton_protocol::{Id, ShardId, Tick};
+use baton_shard::{Shard, Status};
+
+const PERIOD: Duration = Duration::from_secs(1);
+const HOT_SHOWN: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    pub shard: ShardId,
+    pub status: Status,
+    pub busy: f64,
+    pub requests_per_s: f64,
+    pub hot: Vec<(Id, f64)>,
+}
+
+pub struct Meter {
+    since: Tick,
+    pub worked: Duration,
+}
+
+impl Meter {
+    pub fn new(now: Tick) -> Meter {
+        Meter { since: now, worked: Duration::ZERO }
+    }
+
+    /// Updates the rates, if a period has passed.
+    pub fn measure(&mut self, now: Tick, shard: &mut Shard, reading: &mut Reading) {
+        let period = now - self.since;
+        if period < PERIOD {
+            return;
+        }
+        let rate = |(dir, requests)| (dir, requests as f64 / period.as_secs_f64());
+        reading.hot = shard.take_load().into_iter().map(rate).collect();
+        reading.requests_per_s = reading.hot.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+        reading.hot.sort_by(|a, b| b.1.total_cmp(&a.1));
+        reading.hot.truncate(HOT_SHOWN);
+        reading.busy = self.worked.div_duration_f64(period);
+        *self = Meter::new(now);
+    }
+}
+
+impl Reading {
+    pub fn report(&self) -> ShardReport {
+        let status = &self.status;
+        let mut gauges = numbers(status);
+        gauges.remove("term");
+        let hot = |&(dir, requests_per_s)| HotDirectory { dir, requests_per_s };
+        ShardReport {
+            id: self.shard,
+            term: status.term,
+            serving: status.serving,
+            stalled_ms: status.stalled_for.as_secs_f64() * 1e3,
+            busy: self.busy,
+            subtrees: status.subtrees.clone(),
+            gauges,
+            counters: numbers(&status.counters),
+            hot: self.hot.iter().map(hot).collect(),
+        }
+    }
+}
+
+/// The whole-number fields of a struct by name, so that a new counter needs no new message.
+fn numbers(fields: &impl serde::Serialize) -> BTreeMap<String, u64> {
+    let fields = serde_json::to_value(fields).unwrap_or_default();
+    let fields = fields.as_object().into_iter().flatten();
+    fields.filter_map(|(name, value)| Some((name.clone(), value.as_u64()?))).collect()
+}

@@ -1,0 +1,85 @@
+//! A shard on its own thread, as the rest of the server sees it.
+
+mod driver;
+mod link;
+mod meter;
+mod peer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::Connection;
+use baton_protocol::message::Rights;
+use baton_protocol::{SessionId, ShardId};
+use baton_shard::{ClientStatus, Config, Input};
+pub use meter::Reading;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use crate::Node;
+
+const COMMANDS_MAX: usize = 1024;
+/// How long a caller may wait for a shard that is still claiming, before it is sent elsewhere.
+const CLAIMING: Duration = Duration::from_millis(500);
+
+pub enum Command {
+    Link { connection: Connection, session: SessionId, name: String, rights: Rights },
+    Peer { connection: Connection, from: ShardId },
+    Input(Input),
+    Clients(oneshot::Sender<Vec<ClientStatus>>),
+}
+
+#[derive(Clone)]
+pub struct Hosted {
+    /// Tells this start of the shard from others.
+    pub nonce: u64,
+    commands: mpsc::Sender<Command>,
+    reading: watch::Receiver<Reading>,
+    stop: Arc<Notify>,
+}
+
+impl Hosted {
+    pub fn start(node: Arc<Node>, id: ShardId, succeeds: u64) -> std::io::Result<Hosted> {
+        let config = Config {
+            id,
+            host: node.me.name.clone(),
+            nonce: fastrand::u64(..),
+            succeeds: Some(succeeds),
+            leases: node.dialer.cluster().leases,
+            limits: node.limits,
+        };
+        let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
+        let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });
+        let hosted = Hosted { nonce: config.nonce, commands, reading, stop: Arc::default() };
+        let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
+        crate::on_own_thread(format!("shard-{id}"), async move || {
+            let driver = driver::Driver::new(node, config, commands, publish);
+            tokio::select! {
+                () = driver.run(inbox) => {}
+                () = stop.notified() => {}
+            }
+        })?;
+        Ok(hosted)
+    }
+
+    pub fn stop(&self) {
+        self.stop.notify_one();
+    }
+
+    /// At most a tenth of a second old.
+    pub fn reading(&self) -> Reading {
+        self.reading.borrow().clone()
+    }
+
+    /// The shard's term, once it has won its claim.
+    pub async fn claimed(&self) -> Option<u64> {
+        let mut reading = self.reading.clone();
+        let claimed = reading.wait_for(|reading| reading.status.term > 0);
+        Some(timeout(CLAIMING, claimed).await.ok()?.ok()?.status.term)
+    }
+
+    /// A shard that has stopped drops the command, and with it any connection.
+    pub async fn tell(&self, command: Command) {
+        let _ = self.commands.send(command).await;
+    }
+}

@@ -1,0 +1,202 @@
+//! The metadata server. It keeps nothing on its own disk.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
+//! | The warden's ([`watch`]) | Heartbeats and takeovers, which must not wait for a busy shard |
+//! | The caller's runtime ([`door`]) | New connections, relays and operators' requests |
+
+mod door;
+mod gossip;
+mod history;
+mod host;
+mod objects;
+mod roster;
+mod superblock;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail};
+use baton_net::admin::ServerStatus;
+use baton_net::{Cluster, Dialer, clock};
+use baton_protocol::{ShardId, Tick};
+pub use baton_shard::Limits;
+use baton_store::Store;
+use parking_lot::Mutex;
+pub use roster::Roster;
+pub use superblock::{Superblock, format};
+use tokio::sync::mpsc;
+
+use crate::history::History;
+use crate::host::Hosted;
+
+pub struct Options {
+    pub url: String,
+    pub name: String,
+    pub listen: String,
+    /// Where others find it, if not at `listen`.
+    pub advertise: Option<String>,
+    /// For each shard that it runs.
+    pub limits: Limits,
+}
+
+/// It runs until the process ends. There is nothing to shut down: all that it has acknowledged is
+/// in the store, and its closed port tells the others to take over.
+#[derive(Clone)]
+pub struct Server(Arc<Node>);
+
+/// What the threads of a server share.
+struct Node {
+    me: baton_net::Server,
+    limits: Limits,
+    started: Tick,
+    store: Arc<dyn Store>,
+    /// Also holds this server's view of the cluster.
+    dialer: Dialer,
+    roster: tokio::sync::watch::Sender<Roster>,
+    shards: Mutex<BTreeMap<ShardId, Hosted>>,
+    history: Mutex<History>,
+    warden: mpsc::Sender<watch::News>,
+}
+
+impl Server {
+    /// Returns once it listens and is in the roster. Its shard follows within seconds.
+    pub async fn start(options: Options) -> anyhow::Result<Server> {
+        let Options { url, name, listen, advertise, limits } = options;
+        let store = baton_store::open(&url).await?;
+        let Superblock { id, leases } = Superblock::read(&*store, &url).await?;
+        let listener = baton_net::listen(&listen).await.map_err(|error| {
+            anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
+        })?;
+        let address = advertise.unwrap_or(reachable(listener.local_addr()?));
+
+        let data_url = baton_store::data_url(&url)?;
+        let dialer = Dialer::knowing(Cluster { id, leases, data_url, ..Cluster::default() }, &[]);
+        refuse_a_namesake(&dialer, &Roster::read(&*store).await?, &name, &address).await?;
+        let roster = Roster::update(&*store, |roster| roster.enrol(&name, &address)).await?;
+        let me = roster.servers.iter().find(|server| server.name == name);
+
+        let (warden, news) = mpsc::channel(watch::NEWS_MAX);
+        let node = Arc::new(Node {
+            me: me.context("the roster has lost this server")?.clone(),
+            limits,
+            started: clock::tick(),
+            store,
+            dialer,
+            roster: Default::default(),
+            shards: Mutex::default(),
+            history: Mutex::default(),
+            warden,
+        });
+        node.adopt_roster(roster);
+        tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
+        let shared = node.clone();
+        on_own_thread("warden".into(), move || watch::run(shared, news))?;
+        tokio::spawn(door::run(node.clone(), listener));
+        Ok(Server(node))
+    }
+
+    pub fn status(&self) -> ServerStatus {
+        self.0.status()
+    }
+
+    /// Returns if another process takes this server's name, and says so. This one must then end.
+    pub async fn replaced(&self) -> anyhow::Error {
+        let Node { me, roster, .. } = &*self.0;
+        let _ = roster.subscribe().wait_for(|roster| !roster.servers.contains(me)).await;
+        anyhow!("another server has joined as {}; give each server its own --name", me.name)
+    }
+}
+
+impl Node {
+    fn adopt_roster(&self, roster: Roster) {
+        let (revision, servers) = (roster.revision, roster.servers.clone());
+        self.dialer.learn(Cluster { revision, servers, ..Cluster::default() });
+        self.roster.send_if_modified(|known| {
+            let newer = revision > known.revision;
+            if newer {
+                *known = roster;
+            }
+            newer
+        });
+    }
+
+    /// The name of the server that runs `shard`.
+    fn host_name(&self, shard: ShardId) -> String {
+        let cluster = self.dialer.cluster();
+        cluster.host_of(shard).map_or_else(|| format!("shard {shard}"), |host| host.name.clone())
+    }
+
+    fn hosted(&self) -> Vec<Hosted> {
+        self.shards.lock().values().cloned().collect()
+    }
+
+    fn status(&self) -> ServerStatus {
+        let Roster { revision, orders, .. } = self.roster.borrow().clone();
+        let readings: Vec<_> = self.hosted().iter().map(Hosted::reading).collect();
+        let history = self.history.lock();
+        ServerStatus {
+            name: self.me.name.clone(),
+            address: self.me.address.clone(),
+            up: true,
+            pid: std::process::id(),
+            uptime_s: (clock::tick() - self.started).as_secs_f64(),
+            cpu_s: clock::cpu_seconds(),
+            memory_bytes: resident_bytes().unwrap_or(0),
+            requests: history.requests,
+            requests_per_s: readings.iter().fold(0.0, |sum, reading| sum + reading.requests_per_s),
+            moves_completed: history.moves_completed,
+            takeovers: history.takeovers,
+            shards: readings.iter().map(host::Reading::report).collect(),
+            moves: history.moves.iter().cloned().collect(),
+            revision,
+            orders,
+        }
+    }
+}
+
+/// Two servers of one name would take their shard from each other for ever.
+async fn refuse_a_namesake(
+    dialer: &Dialer,
+    roster: &Roster,
+    name: &str,
+    address: &str,
+) -> anyhow::Result<()> {
+    let moved = |server: &&baton_net::Server| server.name == name && server.address != address;
+    if let Some(earlier) = roster.servers.iter().find(moved)
+        && let Ok(baton_net::admin::Reply::Status(status)) =
+            dialer.ask(earlier, &baton_net::admin::Request::Status).await
+        && status.name == name
+    {
+        bail!("{name} is running at {}; stop it, or choose another --name", earlier.address);
+    }
+    Ok(())
+}
+
+fn reachable(bound: std::net::SocketAddr) -> String {
+    if bound.ip().is_unspecified() {
+        format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port())
+    } else {
+        bound.to_string()
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(pages.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
+
+fn on_own_thread<F: Future<Output = ()>>(
+    name: String,
+    begin: impl FnOnce() -> F + Send + 'static,
+) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let thread = std::thread::Builder::new().name(name).spawn(move || {
+        runtime.block_on(async { begin().await });
+        // A write that hangs in the store must not keep the thread.
+        runtime.shutdown_background();
+    });
+    thread.map(drop)
+}

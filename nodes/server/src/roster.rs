@@ -1,0 +1,108 @@
+//! Every server that has ever joined, and the operators' standing orders: one object in the store.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use baton_net::Server;
+use baton_net::admin::{Order, Orders};
+use baton_protocol::ShardId;
+use baton_store::{Condition, Store, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::objects;
+
+const KEY: &str = "roster";
+const ATTEMPTS: u64 = 200;
+/// The roster travels in one message.
+const PINNED_MAX: usize = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub revision: u64,
+    /// In order of shard, from zero.
+    pub servers: Vec<Server>,
+    pub orders: Orders,
+}
+
+impl Roster {
+    pub async fn read(store: &dyn Store) -> anyhow::Result<Roster> {
+        Ok(objects::get(store, KEY).await?.map(|(roster, _)| roster).unwrap_or_default())
+    }
+
+    /// `change` may run many times, also on a roster that it has already changed.
+    pub async fn update(
+        store: &dyn Store,
+        change: impl Fn(&mut Roster) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Roster> {
+        for attempt in 1..=ATTEMPTS {
+            let (before, when) = match objects::get(store, KEY).await? {
+                Some((roster, version)) => (roster, Condition::Matches(version)),
+                None => (Roster::default(), Condition::Absent),
+            };
+            let mut after = before.clone();
+            change(&mut after)?;
+            if after == before {
+                return Ok(after);
+            }
+            after.revision += 1;
+            match objects::put(store, KEY, &after, when).await {
+                Ok(()) => return Ok(after),
+                Err(StoreError::Lost) => {}
+                Err(error) => bail!("cannot write the roster: {error}"),
+            }
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(..10 * attempt.min(20)))).await;
+        }
+        bail!("too many servers are changing the roster at once; try again")
+    }
+
+    /// A name keeps its shard for ever, wherever it runs.
+    pub fn enrol(&mut self, name: &str, address: &str) -> anyhow::Result<()> {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        ensure!(
+            (1..=64).contains(&name.len()) && name.bytes().all(plain),
+            "{name:?} cannot name a server: use up to 64 letters, digits, dots and dashes"
+        );
+        let shard = ShardId(self.servers.len() as u16);
+        match self.servers.iter_mut().find(|server| server.name == name) {
+            Some(server) => server.address = address.into(),
+            None if shard.0 == ShardId::LIMIT => {
+                bail!("{shard} names have been used; reuse the name of a server that is gone")
+            }
+            None => self.servers.push(Server { name: name.into(), shard, address: address.into() }),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn obey(&mut self, order: &Order) -> anyhow::Result<()> {
+        let Roster { servers, orders, .. } = self;
+        let name = |shard: ShardId| match servers.get(usize::from(shard.0)) {
+            Some(server) => Ok(&server.name),
+            None => Err(anyhow::anyhow!("there is no server {shard}")),
+        };
+        match order {
+            Order::Pin(pin) => {
+                let to = name(pin.to)?;
+                ensure!(!orders.drained.contains(&pin.to), "{to} is drained; undo that first");
+                ensure!(!pin.dirs.is_empty(), "a pin needs a directory");
+                orders.pins.retain(|earlier| earlier.dirs.first() != pin.dirs.first());
+                orders.pins.push(pin.clone());
+                let pinned: usize = orders.pins.iter().map(|pin| pin.dirs.len()).sum();
+                ensure!(pinned <= PINNED_MAX, "too many directories are pinned; unpin some");
+            }
+            Order::Unpin(dir) => orders.pins.retain(|pin| pin.dirs.first() != Some(dir)),
+            Order::Drain { server, drain } => {
+                let name = name(*server)?;
+                orders.drained.retain(|drained| drained != server);
+                if *drain {
+                    if let Some(pin) = orders.pins.iter().find(|pin| pin.to == *server) {
+                        bail!("{} is pinned to {name}; unpin it, or pin it elsewhere", pin.path);
+                    }
+                    orders.drained.push(*server);
+                    ensure!(orders.drained.len() < servers.len(), "no other server would be left");
+                }
+            }
+            Order::Balancer(on) => orders.balancer_off = !on,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! Drives the warden: heartbeats, pulses, and the starting and stopping of shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::{Cluster, Connection, clock};
+use baton_protocol::ShardId;
+use baton_shard::Claim;
+use baton_store::Condition;
+use baton_warden::{Config, Effect, Host, Input, NoAnswer, Pulse, Warden};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use crate::gossip::{self, Gossip};
+use crate::host::Hosted;
+use crate::{Node, Roster, objects};
+
+pub const NEWS_MAX: usize = 4096;
+/// Heartbeats tell of a new roster sooner. This is for a server that no longer gets any.
+const ROSTER_CHECK: Duration = Duration::from_secs(5);
+const ROSTER_GAP: Duration = Duration::from_millis(50);
+
+pub enum News {
+    Input(Input),
+    /// From one start of one shard, which may have been stopped since.
+    Shard {
+        shard: ShardId,
+        nonce: u64,
+        input: Input,
+    },
+    Gossip(Gossip),
+    Caller(Connection),
+}
+
+struct Watch {
+    node: Arc<Node>,
+    warden: Warden,
+    effects: Vec<Effect>,
+    peers: BTreeMap<ShardId, mpsc::Sender<Gossip>>,
+    camp: BTreeSet<ShardId>,
+    roster_revision: u64,
+    roster_is_stale: Arc<Notify>,
+}
+
+pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
+    let leases = node.dialer.cluster().leases;
+    let mut watch = Watch {
+        warden: Warden::new(Config { me: node.me.shard, nonce: fastrand::u64(..), leases }),
+        node,
+        effects: Vec::new(),
+        peers: BTreeMap::new(),
+        camp: BTreeSet::new(),
+        roster_revision: 0,
+        roster_is_stale: Arc::default(),
+    };
+    tokio::spawn(follow_roster(watch.node.clone(), watch.roster_is_stale.clone()));
+    let mut batch = Vec::new();
+    loop {
+        watch.meet_new_servers();
+        batch.drain(..).for_each(|news| watch.hear(news));
+        let now = clock::tick();
+        let wake = watch.warden.poll(now, &mut watch.effects);
+        std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
+        watch.publish_hosts();
+        let _ = timeout(wake - now, news.recv_many(&mut batch, NEWS_MAX)).await;
+    }
+}
+
+impl Watch {
+    fn step(&mut self, input: Input) {
+        self.warden.step(clock::tick(), input, &mut self.effects);
+    }
+
+    fn meet_new_servers(&mut self) {
+        let cluster = self.node.dialer.cluster();
+        if std::mem::replace(&mut self.roster_revision, cluster.revision) != cluster.revision {
+            let servers: Vec<_> = cluster.servers.iter().map(|server| server.shard).collect();
+            for &server in servers.iter().filter(|&&server| server != self.node.me.shard) {
+                let speak = || gossip::speak_to(self.node.clone(), server);
+                self.peers.entry(server).or_insert_with(speak);
+            }
+            self.step(Input::Servers(servers));
+        }
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::Input(input) => self.step(input),
+            News::Shard { shard, nonce, input } => {
+                let mut shards = self.node.shards.lock();
+                if shards.get(&shard).is_some_and(|hosted| hosted.nonce == nonce) {
+                    if let Input::Stopped { .. } = input {
+                        shards.remove(&shard);
+                        self.roster_is_stale.notify_one();
+                    }
+                    drop(shards);
+                    self.step(input);
+                }
+            }
+            News::Gossip(Gossip::Heartbeat { from, revision, heartbeat }) => {
+                if revision > self.node.roster.borrow().revision {
+                    self.roster_is_stale.notify_one();
+                }
+                self.step(Input::Heartbeat { from, heartbeat });
+            }
+            News::Caller(connection) => {
+                tokio::spawn(gossip::listen(self.node.clone(), connection));
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        let node = self.node.clone();
+        match effect {
+            Effect::Broadcast(heartbeat) => {
+                let (from, revision) = (node.me.shard, node.roster.borrow().revision);
+                let gossip = Gossip::Heartbeat { from, revision, heartbeat };
+                self.peers.values().for_each(|peer| drop(peer.try_send(gossip.clone())));
+                self.log_changes_of_camp();
+            }
+            Effect::ReadClaim(shard) => self.ask_store(async move {
+                Input::Claim { shard, claim: read_claim(&node, shard).await }
+            }),
+            Effect::WritePulse(pulse) => self.ask_store(async move {
+                let key = Pulse::key(node.me.shard);
+                let written = objects::put(&*node.store, &key, &pulse, Condition::Always).await;
+                Input::PulseWritten(written.map_err(|_| NoAnswer))
+            }),
+            Effect::ReadPulse(server) => self.ask_store(async move {
+                let read = objects::get(&*node.store, &Pulse::key(server)).await;
+                let pulse = read.map(|found| found.map(|(pulse, _)| pulse)).map_err(|_| NoAnswer);
+                Input::PulseRead { server, pulse }
+            }),
+            Effect::Start { shard, succeeds, reason } => {
+                info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
+                match Hosted::start(node.clone(), shard, succeeds) {
+                    Ok(hosted) => drop(node.shards.lock().insert(shard, hosted)),
+                    Err(error) => {
+                        warn!(%shard, %error, "cannot start a thread for the shard");
+                        self.step(Input::Stopped { shard, damaged: false });
+                    }
+                }
+            }
+            Effect::Stop(shard) => {
+                info!(%shard, "another server has taken the shard");
+                node.shards.lock().remove(&shard).iter().for_each(Hosted::stop);
+            }
+        }
+    }
+
+    fn ask_store(&self, answer: impl Future<Output = Input> + Send + 'static) {
+        let warden = self.node.warden.clone();
+        tokio::spawn(async move { warden.send(News::Input(answer.await)).await.is_ok() });
+    }
+
+    fn publish_hosts(&self) {
+        let known = self.node.dialer.cluster();
+        let news = self.warden.hosts().filter(|(shard, host)| host.term > known.term_of(*shard));
+        let hosts: BTreeMap<_, _> = news.collect();
+        if !hosts.is_empty() {
+            self.node.dialer.learn(Cluster { hosts, ..Cluster::default() });
+        }
+    }
+
+    fn log_changes_of_camp(&mut self) {
+        let (camp, cluster) = (self.warden.camp(), self.node.dialer.cluster());
+        for server in camp.symmetric_difference(&self.camp).filter_map(|&id| cluster.server(id)) {
+            match camp.contains(&server.shard) {
+                true => info!(server = server.name, "in touch"),
+                false => warn!(server = server.name, "lost touch"),
+            }
+        }
+        self.camp = camp;
+    }
+}
+
+async fn read_claim(node: &Node, shard: ShardId) -> Result<Option<Host>, NoAnswer> {
+    let read = objects::get::<Claim>(&*node.store, &Claim::key(shard)).await;
+    let Some((claim, _)) = read.map_err(|error| {
+        warn!(%shard, %error, "cannot read the shard's claim");
+        NoAnswer
+    })?
+    else {
+        return Ok(None);
+    };
+    // A host that is not in our roster has only just joined.
+    let server = node.dialer.cluster().server_named(&claim.host).ok_or(NoAnswer)?.shard;
+    Ok(Some(Host { term: claim.term, server }))
+}
+
+async fn follow_roster(node: Arc<Node>, stale: Arc<Notify>) {
+    loop {
+        let _ = timeout(ROSTER_CHECK, stale.notified()).await;
+        match Roster::read(&*node.store).await {
+            Ok(roster) => node.adopt_roster(roster),
+            Err(error) => warn!(%error, "cannot read the roster"),
+        }
+        sleep(ROSTER_GAP).await;
+    }
+}

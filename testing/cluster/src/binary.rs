@@ -1,0 +1,32 @@
+//! The `baton` under test. Cargo builds a binary only for its own package's tests.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+/// Built from this tree, in the test's own profile, unless `BATON_BINARY` names another.
+pub fn binary() -> &'static Path {
+    static BINARY: LazyLock<PathBuf> =
+        LazyLock::new(|| std::env::var_os("BATON_BINARY").map_or_else(build, PathBuf::from));
+    &BINARY
+}
+
+fn build() -> PathBuf {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--quiet", "--workspace", "--bin=baton", "--message-format=json"]);
+    cargo.args((!cfg!(debug_assertions)).then_some("--release"));
+    // Build scripts watch what Cargo sets for a test, and would all run again.
+    for (name, _) in std::env::vars_os() {
+        let is_ours =
+            ["CARGO_PKG_", "CARGO_MANIFEST_"].map(|of| name.to_string_lossy().starts_with(of));
+        if is_ours.contains(&true) {
+            cargo.env_remove(name);
+        }
+    }
+    cargo.current_dir(env!("CARGO_MANIFEST_DIR")).stderr(Stdio::inherit());
+    let built = cargo.output().expect("cannot run cargo");
+    assert!(built.status.success(), "cannot build baton; run `cargo build` to see why");
+    let messages = serde_json::Deserializer::from_slice(&built.stdout).into_iter();
+    let executable = |message: serde_json::Value| Some(message["executable"].as_str()?.into());
+    messages.flatten().filter_map(executable).last().expect("cargo named no executable")
+}

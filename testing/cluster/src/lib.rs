@@ -1,0 +1,269 @@
+//! Clusters of real processes and mounts, started by `baton up` as a user would start them.
+//!
+//! ```no_run
+//! let cluster = baton_testing::Cluster::builder().servers(3).mounts(2).start();
+//! std::fs::create_dir(cluster.mount(0).join("shot")).unwrap();
+//! cluster.move_to("/shot", "server-1");
+//! cluster.kill("server-1");
+//! assert!(cluster.mount(1).join("shot").is_dir());
+//! ```
+//!
+//! A cluster is killed, unmounted and deleted however its test ends, and also when the test runs
+//! out of time, so no call on a mount hangs for ever. Two things to avoid:
+//!
+//! - `sync(2)` reaches every mount on the machine, other tests' paused ones too. Use [`syncfs`].
+//! - Starting a process closes its copies of this one's files, which waits for their mounts. Run no
+//!   command while holding a file open on a paused mount.
+
+mod binary;
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use baton_net::admin::Status;
+pub use binary::binary;
+use rustix::process::{Pid, Signal, kill_process};
+
+/// For what must happen sooner or later, also on a slow machine that runs other tests.
+const EVENTUALLY: Duration = Duration::from_secs(60);
+const LOG_LINES_SHOWN: usize = 30;
+
+pub struct Builder {
+    servers: usize,
+    mounts: usize,
+    options: Vec<String>,
+    environment: Vec<(String, String)>,
+    time_limit: Duration,
+}
+
+impl Builder {
+    pub fn servers(self, servers: usize) -> Builder {
+        Builder { servers, ..self }
+    }
+
+    pub fn mounts(self, mounts: usize) -> Builder {
+        Builder { mounts, ..self }
+    }
+
+    pub fn leases(self, read: Duration, write: Duration) -> Builder {
+        let shown = |lease: Duration| format!("{}ms", lease.as_millis());
+        self.option("--read-lease", &shown(read)).option("--write-lease", &shown(write))
+    }
+
+    /// Any other option of `baton up`, such as `--store`.
+    pub fn option(mut self, name: &str, value: &str) -> Builder {
+        self.options.push(format!("{name}={value}"));
+        self
+    }
+
+    /// For every command, and so for every server and mount.
+    pub fn env(mut self, name: &str, value: &str) -> Builder {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Three minutes, unless set.
+    pub fn time_limit(self, time_limit: Duration) -> Builder {
+        Builder { time_limit, ..self }
+    }
+
+    pub fn start(self) -> Cluster {
+        binary();
+        let dir = tempfile::Builder::new().prefix("baton-test-").tempdir().unwrap();
+        let dir = dir.keep().canonicalize().unwrap();
+        let mut reaper = Command::new("bash");
+        reaper.args(["-c", include_str!("reaper.sh"), "reaper"]).arg(&dir);
+        reaper.arg(self.time_limit.as_secs().to_string()).process_group(0);
+        let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        let cluster = Cluster { dir, environment: self.environment, reaper };
+
+        let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
+        let mut up = vec!["up", cluster.dir.to_str().unwrap()];
+        up.extend(sizes.iter().chain(&self.options).map(String::as_str));
+        cluster.baton(&up);
+        cluster
+    }
+}
+
+/// Its processes are called `server-0`, `server-1`, ..., `mount-0`, ...
+pub struct Cluster {
+    dir: PathBuf,
+    environment: Vec<(String, String)>,
+    reaper: Child,
+}
+
+impl Cluster {
+    /// Three servers, two mounts and the default leases, unless told otherwise.
+    pub fn builder() -> Builder {
+        let time_limit = Duration::from_secs(180);
+        Builder { servers: 3, mounts: 2, options: Vec::new(), environment: Vec::new(), time_limit }
+    }
+
+    pub fn start() -> Cluster {
+        Cluster::builder().start()
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn mount(&self, number: usize) -> PathBuf {
+        self.dir.join(format!("mnt/{number}"))
+    }
+
+    /// Of all its servers, for a client.
+    pub fn addresses(&self) -> Vec<String> {
+        let settings = fs::read(self.dir.join("cluster.json")).unwrap();
+        let mut settings: serde_json::Value = serde_json::from_slice(&settings).unwrap();
+        serde_json::from_value(settings["servers"].take()).unwrap()
+    }
+
+    /// `baton`, with `BATON_CLUSTER` set.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = command(arguments);
+        command.env("BATON_CLUSTER", &self.dir).envs(self.environment.iter().cloned());
+        command
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    #[track_caller]
+    pub fn baton(&self, arguments: &[&str]) -> String {
+        let Output { status, stdout, stderr } = self.command(arguments).output().unwrap();
+        let complaint = String::from_utf8_lossy(&stderr);
+        assert!(status.success(), "baton {} failed ({status}): {complaint}", arguments.join(" "));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    /// Adds `--json`.
+    #[track_caller]
+    pub fn json(&self, arguments: &[&str]) -> serde_json::Value {
+        serde_json::from_str(&self.baton(&[arguments, &["--json"]].concat())).unwrap()
+    }
+
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        serde_json::from_value(self.json(&["status"])).unwrap()
+    }
+
+    /// The name of the server that serves a path.
+    #[track_caller]
+    pub fn server_of(&self, path: &str) -> String {
+        self.json(&["where", path])["server"].as_str().unwrap().into()
+    }
+
+    #[track_caller]
+    pub fn move_to(&self, path: &str, server: &str) {
+        self.baton(&["move", path, "--to", server]);
+    }
+
+    /// Starts whatever is not running, and waits until each server has its own shard.
+    #[track_caller]
+    pub fn up(&self) {
+        self.baton(&["up", self.dir.to_str().unwrap()]);
+    }
+
+    #[track_caller]
+    pub fn down(&self) {
+        self.baton(&["down", self.dir.to_str().unwrap()]);
+    }
+
+    pub fn pid(&self, process: &str) -> i32 {
+        fs::read_to_string(self.pid_file(process)).unwrap().trim().parse().unwrap()
+    }
+
+    pub fn log(&self, process: &str) -> String {
+        fs::read_to_string(self.dir.join(format!("log/{process}.log"))).unwrap_or_default()
+    }
+
+    /// As a crash would. Returns once the process is gone.
+    pub fn kill(&self, process: &str) {
+        self.end(process, Signal::KILL);
+    }
+
+    /// As an operator would. Returns once the process is gone.
+    pub fn terminate(&self, process: &str) {
+        self.end(process, Signal::TERM);
+    }
+
+    /// Returns once all its threads have stopped.
+    pub fn pause(&self, process: &str) {
+        let pid = self.signal(process, Signal::STOP);
+        eventually(&format!("{process} stops"), || all_threads_are(pid, "TZX"));
+    }
+
+    pub fn resume(&self, process: &str) {
+        self.signal(process, Signal::CONT);
+    }
+
+    fn end(&self, process: &str, signal: Signal) {
+        let pid = self.signal(process, signal);
+        eventually(&format!("{process} ends"), || all_threads_are(pid, "ZX"));
+        fs::remove_file(self.pid_file(process)).unwrap();
+    }
+
+    fn signal(&self, process: &str, signal: Signal) -> i32 {
+        let pid = self.pid(process);
+        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+        pid
+    }
+
+    fn pid_file(&self, process: &str) -> PathBuf {
+        self.dir.join(format!("run/{process}.pid"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for log in fs::read_dir(self.dir.join("log")).into_iter().flatten().flatten() {
+                let text = fs::read_to_string(log.path()).unwrap_or_default();
+                let skipped = text.lines().count().saturating_sub(LOG_LINES_SHOWN);
+                eprintln!("---- the end of {}", log.file_name().display());
+                text.lines().skip(skipped).for_each(|line| eprintln!("{line}"));
+            }
+        }
+        // Closes its standard input first.
+        let _ = self.reaper.wait();
+    }
+}
+
+/// `baton`, with no cluster chosen.
+pub fn command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(binary());
+    command.args(arguments).env_remove("BATON_CLUSTER");
+    command
+}
+
+/// Runs a command that must fail with exactly one line, and returns that line.
+#[track_caller]
+pub fn refusal(mut command: Command) -> String {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    let complaint = String::from_utf8(stderr).unwrap();
+    assert!(status.code() == Some(1) && complaint.lines().count() == 1, "{status}: {complaint}");
+    complaint
+}
+
+/// Waits up to a minute.
+#[track_caller]
+pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !has_happened() {
+        assert!(began.elapsed() < EVENTUALLY, "waited in vain until {what}");
+        std::thread::sleep((began.elapsed() / 4).min(Duration::from_millis(200)));
+    }
+}
+
+/// Syncs the one mount that `path` is on.
+pub fn syncfs(path: &Path) -> std::io::Result<()> {
+    Ok(rustix::fs::syncfs(fs::File::open(path)?)?)
+}
+
+fn all_threads_are(pid: i32, states: &str) -> bool {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(|thread| {
+        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").is_none_or(|(_, rest)| states.contains(&rest[..1]))
+    })
+}

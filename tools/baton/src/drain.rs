@@ -1,0 +1,49 @@
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use baton_net::admin::Order;
+
+use crate::output::progress;
+use crate::target::{self, Target};
+
+/// For each subtree, not for all.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Move everything off a server and keep it empty, so that stopping it delays nobody
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton drain server-2\n  baton drain server-2 --undo")]
+pub struct Args {
+    server: String,
+    /// Let it have directories again
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { server: name, undo, target }: Args) -> anyhow::Result<()> {
+    let dialer = target.connect().await?;
+    let server = target::server_named(&dialer, &name)?.shard;
+    dialer.order(Order::Drain { server, drain: !undo }).await?;
+    if undo {
+        println!("{name} may have directories again.");
+        return Ok(());
+    }
+    let (mut fewest, mut deadline) = (u64::MAX, Instant::now() + PATIENCE);
+    while fewest > 0 {
+        ensure!(Instant::now() < deadline, "{name} is still draining; is another server up?");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let status = dialer.status().await?;
+        let runs = status.servers.iter().flat_map(|server| &server.shards);
+        let latest = runs.filter(|shard| shard.id == server).max_by_key(|shard| shard.term);
+        let Some(shard) = latest.filter(|shard| shard.serving) else { continue };
+        let left = shard.subtrees.len() as u64 + shard.gauges.get("moves_in_flight").unwrap_or(&0);
+        if left < fewest {
+            (fewest, deadline) = (left, Instant::now() + PATIENCE);
+            progress(&format!("subtrees left on {name}: {left}"));
+        }
+    }
+    progress("");
+    println!("{name} is empty, and stays so until `baton drain {name} --undo`.");
+    Ok(())
+}

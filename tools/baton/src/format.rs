@@ -1,0 +1,38 @@
+use std::time::Duration;
+
+use baton_protocol::Leases;
+
+/// Make an empty file system in a store
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton format rados://batonfs")]
+pub struct Args {
+    /// /a/directory, rados://POOL (honours CEPH_CONF) or s3://BUCKET/PREFIX
+    url: String,
+    #[command(flatten)]
+    leases: LeaseArgs,
+}
+
+#[derive(clap::Args)]
+pub struct LeaseArgs {
+    /// The longest that a silent reader can hold up a writer [default: 2s]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    read_lease: Option<Duration>,
+    /// How long a silent writer keeps its unsynced writes and its locks [default: 20s]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    write_lease: Option<Duration>,
+}
+
+impl LeaseArgs {
+    pub fn or(&self, otherwise: Leases) -> Leases {
+        Leases {
+            read: self.read_lease.unwrap_or(otherwise.read),
+            write: self.write_lease.unwrap_or(otherwise.write),
+        }
+    }
+}
+
+pub async fn run(Args { url, leases }: Args) -> anyhow::Result<()> {
+    baton_server::format(&url, leases.or(Leases::default())).await?;
+    println!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! A cluster on one machine, and the directory that holds it.
+
+mod process;
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+pub use process::Process;
+use serde::{Deserialize, Serialize};
+
+const SETTINGS: &str = "cluster.json";
+
+pub struct Local {
+    pub dir: PathBuf,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    /// `None` for the one in the directory itself, so that the directory can be moved.
+    pub store: Option<String>,
+    pub ceph_conf: Option<PathBuf>,
+    /// The address of each.
+    pub servers: Vec<String>,
+    pub mounts: usize,
+    pub cache: Option<String>,
+}
+
+impl Local {
+    pub fn open(dir: &Path) -> anyhow::Result<Local> {
+        let shown = dir.display();
+        let advice = || format!("{shown} holds no cluster; make one with `baton up {shown}`");
+        Local::find(dir)?.with_context(advice)
+    }
+
+    pub fn find(dir: &Path) -> anyhow::Result<Option<Local>> {
+        let path = dir.join(SETTINGS);
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let settings = serde_json::from_slice(&text)
+            .with_context(|| format!("{} is damaged; mend it, or remove it", path.display()))?;
+        Ok(Some(Local { dir: dir.canonicalize()?, settings }))
+    }
+
+    /// Keeps two commands from starting or stopping the same processes at once.
+    pub fn lock(dir: &Path) -> anyhow::Result<File> {
+        let folder = File::open(dir)?;
+        folder.lock()?;
+        Ok(folder)
+    }
+
+    pub fn save(&self) -> anyhow::Result<()> {
+        let draft = self.dir.join(SETTINGS).with_extension("new");
+        fs::write(&draft, serde_json::to_string_pretty(&self.settings)? + "\n")?;
+        File::open(&draft)?.sync_all()?;
+        Ok(fs::rename(draft, self.dir.join(SETTINGS))?)
+    }
+
+    pub fn store(&self) -> String {
+        let own = || self.dir.join("store").to_string_lossy().into_owned();
+        self.settings.store.clone().unwrap_or_else(own)
+    }
+
+    pub fn mountpoint(&self, number: usize) -> PathBuf {
+        self.dir.join("mnt").join(number.to_string())
+    }
+
+    pub fn servers(&self) -> Vec<Process> {
+        let server = |(number, address): (usize, &String)| {
+            let name = format!("server-{number}");
+            let mut arguments = vec!["server".into(), self.store(), "--name".into(), name.clone()];
+            arguments.extend(["--listen".into(), address.clone()]);
+            arguments.extend(self.settings.cache.iter().map(|size| format!("--cache={size}")));
+            Process::new(self, name, arguments, address.clone())
+        };
+        self.settings.servers.iter().enumerate().map(server).collect()
+    }
+
+    pub fn mounts(&self) -> Vec<Process> {
+        let mount = |number| {
+            let name = format!("mount-{number}");
+            let at = self.mountpoint(number).to_string_lossy().into_owned();
+            let servers = self.settings.servers.join(",");
+            let arguments =
+                vec!["mount".into(), servers, at.clone(), "--name".into(), name.clone()];
+            Process::new(self, name, arguments, at)
+        };
+        (0..self.settings.mounts).map(mount).collect()
+    }
+
+    /// Reads the kernel's table, because touching a dead or frozen mount fails or hangs.
+    pub fn is_mounted(&self, number: usize) -> bool {
+        let at = self.mountpoint(number).to_string_lossy().into_owned();
+        let at = at.replace('\\', "\\134").replace(' ', "\\040").replace('\t', "\\011");
+        let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        String::from_utf8_lossy(&table).lines().any(|line| line.split(' ').nth(4) == Some(&at))
+    }
+
+    /// Clears what a mount's process left behind when it died.
+    pub fn detach(&self, number: usize) -> anyhow::Result<()> {
+        use rustix::mount::{UnmountFlags, unmount};
+        let at = self.mountpoint(number);
+        while self.is_mounted(number) {
+            unmount(&at, UnmountFlags::FORCE | UnmountFlags::DETACH)
+                .with_context(|| format!("cannot unmount {}; try again as root", at.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Below the ports that the kernel hands to outgoing connections, so that it is still free
+    /// when a stopped server comes back.
+    pub fn free_address(&self) -> anyhow::Result<String> {
+        for _ in 0..1000 {
+            let address = format!("127.0.0.1:{}", fastrand::u16(10_000..32_000));
+            if !self.settings.servers.contains(&address) && TcpListener::bind(&address).is_ok() {
+                return Ok(address);
+            }
+        }
+        bail!("cannot listen on 127.0.0.1; is the loopback interface up?")
+    }
+}

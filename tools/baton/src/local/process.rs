@@ -1,0 +1,104 @@
+//! One server or mount of a local cluster. It outlives the command that starts it.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::Local;
+
+pub struct Process {
+    pub name: String,
+    arguments: Vec<String>,
+    /// An argument that tells it from another process that has got its pid since.
+    mark: String,
+    ceph_conf: Option<PathBuf>,
+    pid_file: PathBuf,
+    pub log: PathBuf,
+    child: Option<Child>,
+}
+
+impl Process {
+    pub(super) fn new(
+        local: &Local,
+        name: String,
+        arguments: Vec<String>,
+        mark: String,
+    ) -> Process {
+        Process {
+            pid_file: local.dir.join(format!("run/{name}.pid")),
+            log: local.dir.join(format!("log/{name}.log")),
+            ceph_conf: local.settings.ceph_conf.clone(),
+            name,
+            arguments,
+            mark,
+            child: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.pid().is_some()
+    }
+
+    pub fn start(&mut self) -> anyhow::Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(&self.arguments).envs(self.ceph_conf.iter().map(|path| ("CEPH_CONF", path)));
+        // In a group of its own, so that a later Ctrl-C in this terminal spares it.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let child = command.spawn().with_context(|| format!("cannot start {}", self.name))?;
+        fs::write(&self.pid_file, format!("{}\n", child.id()))?;
+        self.child = Some(child);
+        Ok(())
+    }
+
+    /// Fails with the process's last words if it was started by this command and has ended.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        let Some(Some(status)) = self.child.as_mut().map(Child::try_wait).transpose()? else {
+            return Ok(());
+        };
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        Err(match log.lines().next_back().and_then(|line| line.strip_prefix("baton: ")) {
+            Some(why) => anyhow!("{}: {why}", self.name),
+            None => anyhow!("{} ended ({status}); see {}", self.name, self.log.display()),
+        })
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // It may end by itself at any moment.
+        let _ = self.pid().map(|pid| kill_process(pid, signal));
+    }
+
+    /// Waits for it to end, and kills it at the deadline. Returns whether it ended by itself.
+    pub async fn ended(&self, deadline: Instant) -> bool {
+        let mut willingly = true;
+        while self.is_running() && Instant::now() < deadline + Duration::from_secs(5) {
+            if Instant::now() > deadline {
+                self.signal(Signal::KILL);
+                willingly = false;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let _ = fs::remove_file(&self.pid_file);
+        willingly
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        let pid: i32 = fs::read_to_string(&self.pid_file).ok()?.trim().parse().ok()?;
+        let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+        let is_ours = arguments.split(|&byte| byte == 0).any(|word| word == self.mark.as_bytes());
+        Pid::from_raw(pid).filter(|_| is_ours && !is_dying(pid))
+    }
+}
+
+/// A process that has just been sent SIGKILL looks alive for a moment.
+fn is_dying(pid: i32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+}

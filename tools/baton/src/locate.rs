@@ -1,0 +1,37 @@
+//! `baton where`.
+
+use anyhow::Context;
+use baton_net::Errand;
+use serde_json::json;
+
+use crate::output::Output;
+use crate::target::{self, Target};
+
+/// Say which server serves a file or directory
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton where /shows/a/shot010")]
+pub struct Args {
+    path: String,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
+    let dialer = target.connect().await?;
+    let mut errand = Errand::new(&dialer);
+    let id = target::resolve(&mut errand, &path).await?.id;
+    let (shard, subtree) = errand.locate(id).await?;
+    dialer.refresh().await;
+    let cluster = dialer.cluster();
+    let server =
+        &cluster.host_of(shard).context("its server has only just joined; try again")?.name;
+    let report =
+        json!({"path": path, "server": server, "shard": shard, "id": id, "subtree": subtree});
+    output.print(&report, || match cluster.server(shard).filter(|own| own.name != *server) {
+        Some(own) => format!("{path} is served by {server}, which stands in for {}", own.name),
+        None => format!("{path} is served by {server}"),
+    });
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! The `baton` command. Each subcommand is a module with an `Args` and a `run`.
+
+mod balancer;
+mod down;
+mod drain;
+mod format;
+mod local;
+mod locate;
+mod output;
+mod pin;
+mod relocate;
+mod server;
+mod status;
+mod target;
+mod up;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// A shared file system whose servers hand directories to each other under load
+#[derive(Parser)]
+#[command(name = "baton", version, after_help = "To try it:\n  baton up /tmp/farm")]
+enum Command {
+    Up(up::Args),
+    Down(down::Args),
+    Format(format::Args),
+    Server(server::Args),
+    Status(status::Args),
+    Where(locate::Args),
+    Move(relocate::Args),
+    Pin(pin::Args),
+    Unpin(pin::UnpinArgs),
+    Drain(drain::Args),
+    Balancer(balancer::Args),
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Up(args) => up::run(args).await,
+            Command::Down(args) => down::run(args).await,
+            Command::Format(args) => format::run(args).await,
+            Command::Server(args) => server::run(args).await,
+            Command::Status(args) => status::run(args).await,
+            Command::Where(args) => locate::run(args).await,
+            Command::Move(args) => relocate::run(args).await,
+            Command::Pin(args) => pin::run(args).await,
+            Command::Unpin(args) => pin::unpin(args).await,
+            Command::Drain(args) => drain::run(args).await,
+            Command::Balancer(args) => balancer::run(args).await,
+        }
+    }
+
+    /// The most threads that its runtime gets. A server's real work has threads of its own.
+    fn workers(&self) -> usize {
+        match self {
+            Command::Server(_) => 4,
+            _ => 2,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| "info".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    log.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init();
+    baton_net::raise_open_file_limit();
+
+    match run_to_the_end(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("baton: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_to_the_end(command: Command) -> anyhow::Result<()> {
+    let workers = command.workers().min(std::thread::available_parallelism()?.get());
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(workers).enable_all().build()?;
+    let result = runtime.block_on(command.run());
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,57 @@
+use anyhow::bail;
+use baton_net::Errand;
+use baton_net::admin::{Order, Pin};
+
+use crate::output::Output;
+use crate::relocate::{self, Plan};
+use crate::target::{self, Target};
+
+/// Move a directory to a server, and keep it and all under it there
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton pin /shows/a/assets --to server-1")]
+pub struct Args {
+    path: String,
+    #[arg(long, value_name = "SERVER")]
+    to: String,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Leave a pinned directory to the balancer again
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton unpin /shows/a/assets")]
+pub struct UnpinArgs {
+    path: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> {
+    let dialer = target.connect().await?;
+    let to = target::server_named(&dialer, &to)?;
+    let mut errand = Errand::new(&dialer);
+    let mut plan = Plan::survey(&mut errand, &path, &to).await?;
+    let orders = relocate::await_server(&dialer, &to).await?;
+    let top = plan.dirs[0];
+    plan.dirs.retain(|&dir| dir == top || orders.pins.iter().all(|pin| pin.dirs[0] != dir));
+    dialer.order(Order::Pin(Pin { path, dirs: plan.dirs.clone(), to: to.shard })).await?;
+    plan.carry_out(&mut errand, &to).await?;
+    output.print(&plan, || plan.describe("is pinned to"));
+    Ok(())
+}
+
+pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> {
+    let dialer = target.connect().await?;
+    let pins = dialer.status().await?.orders.pins;
+    // It may have been renamed or removed since it was pinned, so either name will do.
+    let now = Errand::new(&dialer).resolve(&path).await.ok().map(|entry| entry.id);
+    let by_id = pins.iter().find(|pin| Some(pin.dirs[0]) == now);
+    let Some(pin) = by_id.or(pins.iter().find(|pin| pin.path == path)) else {
+        bail!("{path} is not pinned; `baton status` lists the pins");
+    };
+    dialer.order(Order::Unpin(pin.dirs[0])).await?;
+    println!("{path} is no longer pinned.");
+    Ok(())
+}

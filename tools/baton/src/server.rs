@@ -1,0 +1,37 @@
+use baton_server::{Limits, Options, Server};
+use bytesize::ByteSize;
+
+/// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  baton server rados://batonfs --name mds-a --listen 10.0.0.1:7420"
+)]
+pub struct Args {
+    /// A store that `baton format` has prepared
+    url: String,
+    /// A server that starts under an earlier one's name takes its place
+    #[arg(long)]
+    name: String,
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// Where clients and other servers find it, if not at --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Memory for directories, for each shard that it runs
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    cache: ByteSize,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    // A server with a dead thread would still answer heartbeats, and nobody would take over.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    let Args { url, name, listen, advertise, cache } = args;
+    let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
+    let server = Server::start(Options { url, name, listen, advertise, limits }).await?;
+    Err(server.replaced().await)
+}

@@ -1,0 +1,94 @@
+use std::time::Duration;
+
+use baton_net::admin::{MoveReport, ServerStatus, Status};
+use baton_net::{Cluster, Dialer, Errand, clock};
+use bytesize::ByteSize;
+
+use crate::output::{Output, table};
+use crate::target::Target;
+
+const MOVES_SHOWN: usize = 5;
+/// The status must come even when the directories' servers are down.
+const NAMING: Duration = Duration::from_millis(500);
+
+/// Show the servers, their load, and the latest moves
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton status --cluster 10.0.0.1:7420 --json")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let dialer = args.target.connect().await?;
+    let status = dialer.status().await?;
+    let moves = if args.output.json { String::new() } else { moves(&dialer, &status).await };
+    let cluster = dialer.cluster();
+    args.output.print(&status, || {
+        let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
+        let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
+        format!("{servers}\n{}{moves}", orders(&cluster, &status))
+    });
+    Ok(())
+}
+
+fn row(cluster: &Cluster, status: &Status, server: &ServerStatus) -> [String; 7] {
+    let shards = || server.shards.iter();
+    let figure = |figure: String| if server.up { figure } else { "-".into() };
+    [
+        server.name.clone(),
+        server.address.clone(),
+        figure(shards().map(|shard| shard.subtrees.len()).sum::<usize>().to_string()),
+        figure(shards().filter_map(|shard| shard.gauges.get("clients")).sum::<u64>().to_string()),
+        figure(format!("{:.0}", server.requests_per_s)),
+        figure(ByteSize(server.memory_bytes).to_string()),
+        state(cluster, status, server),
+    ]
+}
+
+fn state(cluster: &Cluster, status: &Status, server: &ServerStatus) -> String {
+    let mut words = vec![if server.up { "up" } else { "DOWN" }.to_owned()];
+    let own = cluster.server_named(&server.name).map(|server| server.shard).unwrap_or_default();
+    if status.orders.drained.contains(&own) {
+        words.push("drained".into());
+    }
+    if let Some(foster) = cluster.host_of(own).filter(|host| host.name != server.name) {
+        words.push(format!("{} stands in", foster.name));
+    }
+    let stalled_ms = server.shards.iter().map(|shard| shard.stalled_ms).fold(0.0, f64::max);
+    if stalled_ms > 1000.0 {
+        words.push(format!("waiting {:.0} s for the store", stalled_ms / 1000.0));
+    } else if server.shards.iter().any(|shard| !shard.serving) {
+        words.push("taking over".into());
+    }
+    words.join(", ")
+}
+
+fn orders(cluster: &Cluster, status: &Status) -> String {
+    let switch = if status.orders.balancer_off { "off" } else { "on" };
+    let mut text = format!("Balancer {switch}. Moves completed: {}.\n", status.moves_completed);
+    for pin in &status.orders.pins {
+        let to = cluster.server(pin.to).map_or("?", |server| &server.name);
+        text += &format!("{} is pinned to {to}.\n", pin.path);
+    }
+    text
+}
+
+async fn moves(dialer: &Dialer, status: &Status) -> String {
+    let (mut errand, mut rows) = (Errand::new(dialer), Vec::new());
+    let deadline = tokio::time::Instant::now() + NAMING;
+    for report in status.moves.iter().rev().take(MOVES_SHOWN) {
+        let MoveReport { at, dir, from, to, pause_ms, reason, .. } = report.clone();
+        let path = tokio::time::timeout_at(deadline, errand.path_of(dir)).await;
+        let path = path.ok().and_then(Result::ok).unwrap_or(dir.to_string());
+        let ago = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
+        let ago = humantime::format_duration(ago).to_string();
+        rows.push([path, from, to, ago, format!("{pause_ms:.1} ms"), reason]);
+    }
+    if rows.is_empty() {
+        return String::new();
+    }
+    format!("\n{}", table(["MOVED", "FROM", "TO", "AGO", "PAUSE", "REASON"], rows.into_iter()))
+}

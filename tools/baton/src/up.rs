@@ -1,0 +1,214 @@
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use baton_net::Dialer;
+use baton_net::admin::{ServerStatus, Status};
+use baton_protocol::Leases;
+use baton_server::{Roster, Superblock};
+use bytesize::ByteSize;
+use tokio::time::sleep;
+
+use crate::format::LeaseArgs;
+use crate::local::{Local, Process, Settings};
+use crate::output::progress;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+const GLANCE: Duration = Duration::from_millis(25);
+
+/// Start a cluster on this machine, or whatever of it is not running
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton up /tmp/farm --servers 5")]
+pub struct Args {
+    /// Where it keeps its settings, logs, mounts and, by default, its store
+    dir: PathBuf,
+    /// How many metadata servers [default: 3, or as many as before]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    servers: Option<u16>,
+    /// How many mounts [default: 2, or as many as before]
+    #[arg(long)]
+    mounts: Option<usize>,
+    /// /a/directory, rados://POOL or s3://BUCKET/PREFIX [default: DIR/store]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Each server's memory for directories [default: 1GiB, or as much as before]
+    #[arg(long, value_name = "SIZE")]
+    cache: Option<ByteSize>,
+    #[command(flatten)]
+    leases: LeaseArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    for folder in ["run", "log"].map(|folder| args.dir.join(folder)) {
+        fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    }
+    let lock = Local::lock(&args.dir)?;
+    let (mut local, is_new) = settle(&args)?;
+    if let (Some(conf), None) = (&local.settings.ceph_conf, std::env::var_os("CEPH_CONF")) {
+        drop(lock);
+        return Err(again_with_ceph_conf(conf).into());
+    }
+    choose_addresses(&mut local).await?;
+    prepare_store(&local, &args.leases, is_new).await?;
+    local.save()?;
+    start_servers(&local).await?;
+    start_mounts(&local).await?;
+    progress("");
+    print!("{}", what_to_try(&local));
+    Ok(())
+}
+
+/// The settings that the cluster had, changed as asked, and whether it is a new one.
+fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
+    let store = args.store.as_deref().map(baton_store::absolute_url).transpose()?;
+    let earlier = Local::find(&args.dir)?;
+    let is_new = earlier.is_none();
+    let fresh = Settings { store: store.clone(), mounts: 2, ..Settings::default() };
+    let mut local = earlier.unwrap_or(Local { dir: args.dir.canonicalize()?, settings: fresh });
+    let (dir, had) = (args.dir.display(), local.store());
+    ensure!(store.is_none_or(|url| url == had), "{dir} uses the store {had}; choose another DIR");
+
+    let had = local.settings.servers.len();
+    let servers = args.servers.map_or(if is_new { 3 } else { had }, usize::from);
+    ensure!(servers >= had, "{dir} has {had} servers; to empty one, use `baton drain`");
+    while local.settings.servers.len() < servers {
+        local.settings.servers.push(local.free_address()?);
+    }
+    let mounts = args.mounts.unwrap_or(local.settings.mounts);
+    if let Some(extra) = local.mounts().iter().skip(mounts).find(|mount| mount.is_running()) {
+        bail!("{} is running; for fewer mounts, first run `baton down {dir}`", extra.name);
+    }
+    local.settings.mounts = mounts;
+    if let Some(cache) = args.cache {
+        local.settings.cache = Some(cache.as_u64().to_string());
+    }
+    if let Some(conf) = std::env::var_os("CEPH_CONF") {
+        local.settings.ceph_conf = Some(std::path::absolute(conf)?);
+    }
+    Ok((local, is_new))
+}
+
+/// librados reads its settings from the environment. Returns only if it fails.
+fn again_with_ceph_conf(conf: &Path) -> std::io::Error {
+    use std::os::unix::process::CommandExt;
+    let mut again = std::process::Command::new(std::env::current_exe().unwrap_or_default());
+    again.args(std::env::args_os().skip(1)).env("CEPH_CONF", conf).exec()
+}
+
+/// A server keeps its port if it can, because the running mounts know it.
+async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(3);
+    for (number, server) in local.servers().iter().enumerate() {
+        while !server.is_running() && TcpListener::bind(&local.settings.servers[number]).is_err() {
+            // Its last life may still be closing its sockets.
+            sleep(GLANCE).await;
+            if Instant::now() > deadline {
+                local.settings.servers[number] = local.free_address()?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn prepare_store(local: &Local, leases: &LeaseArgs, is_new: bool) -> anyhow::Result<()> {
+    let url = local.store();
+    // A store that has vanished from under a cluster must not be replaced by an empty one.
+    let store =
+        if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
+    if is_new && Superblock::find(&*store).await?.is_none() {
+        baton_server::format(&url, leases.or(Leases::default())).await?;
+    }
+    let had = Superblock::read(&*store, &url).await?.leases;
+    let Leases { read, write } = had;
+    ensure!(
+        leases.or(had) == had,
+        "{url} was formatted with leases of {read:?} and {write:?}; for others, use a new store"
+    );
+    if is_new && let Ok(others) = Dialer::connect(&addresses(&Roster::read(&*store).await?)).await {
+        let at = others.cluster().servers.first().map(|server| server.address.clone());
+        bail!("a cluster is running on {url}; use it with --cluster {}", at.unwrap_or_default());
+    }
+    // All at once and in order, so that server-0 has shard 0 and owns everything at first.
+    let enrol = |roster: &mut Roster| {
+        let mut servers = local.servers().into_iter().zip(&local.settings.servers);
+        servers.try_for_each(|(server, address)| roster.enrol(&server.name, address))
+    };
+    Roster::update(&*store, enrol).await.map(drop)
+}
+
+fn addresses(roster: &Roster) -> Vec<String> {
+    roster.servers.iter().map(|server| server.address.clone()).collect()
+}
+
+/// Returns once each server runs its own shard.
+pub async fn start_servers(local: &Local) -> anyhow::Result<()> {
+    let mut servers = local.servers();
+    servers.iter_mut().filter(|server| !server.is_running()).try_for_each(Process::start)?;
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        servers.iter_mut().try_for_each(Process::check)?;
+        let late = match Dialer::connect(&local.settings.servers).await {
+            Ok(dialer) => unready(&dialer, &dialer.status().await?, &servers),
+            Err(error) if error.is_final() => return Err(error.into()),
+            Err(_) => servers.iter().collect(),
+        };
+        let Some(first) = late.first() else { return Ok(()) };
+        let (name, log) = (&first.name, first.log.display());
+        ensure!(Instant::now() < deadline, "{name} does not serve, and may be paused; see {log}");
+        progress(&format!("{} of {} servers ready", servers.len() - late.len(), servers.len()));
+        sleep(GLANCE).await;
+    }
+}
+
+fn unready<'a>(dialer: &Dialer, status: &Status, servers: &'a [Process]) -> Vec<&'a Process> {
+    let cluster = dialer.cluster();
+    let serves_own_shard = |server: &&ServerStatus| {
+        let own = cluster.server_named(&server.name).map(|server| server.shard);
+        let latest = |id| status.servers.iter().flat_map(|s| &s.shards).filter(move |s| s.id == id);
+        server.shards.iter().any(|shard| {
+            Some(shard.id) == own && shard.serving && latest(shard.id).all(|s| s.term <= shard.term)
+        })
+    };
+    let ready: Vec<_> = status.servers.iter().filter(serves_own_shard).collect();
+    servers.iter().filter(|server| ready.iter().all(|ready| ready.name != server.name)).collect()
+}
+
+async fn start_mounts(local: &Local) -> anyhow::Result<()> {
+    let mut mounts = local.mounts();
+    for (number, mount) in mounts.iter_mut().enumerate().filter(|(_, mount)| !mount.is_running()) {
+        local.detach(number)?;
+        fs::create_dir_all(local.mountpoint(number))?;
+        mount.start()?;
+    }
+    let deadline = Instant::now() + PATIENCE;
+    for (number, mount) in mounts.iter_mut().enumerate() {
+        let late = format!("{} does not work; see {}", mount.name, mount.log.display());
+        progress(&format!("waiting for {}", mount.name));
+        while !local.is_mounted(number) {
+            mount.check()?;
+            ensure!(Instant::now() < deadline, late);
+            sleep(GLANCE / 4).await;
+        }
+        let root = tokio::time::timeout(PATIENCE, tokio::fs::metadata(local.mountpoint(number)));
+        ensure!(matches!(root.await, Ok(Ok(_))), late);
+    }
+    Ok(())
+}
+
+fn what_to_try(local: &Local) -> String {
+    let Settings { servers, mounts, .. } = &local.settings;
+    let dir = local.dir.display();
+    let exe = std::env::args().next().unwrap_or_else(|| "baton".into());
+    let mut lines = vec![format!("export BATON_CLUSTER={dir}")];
+    if let Some(last) = mounts.checked_sub(1) {
+        lines.push(format!("mkdir {dir}/mnt/0/shot010"));
+        lines.push(format!("echo hello > {dir}/mnt/0/shot010/notes"));
+        lines.push(format!("{exe} move /shot010 --to server-{}", servers.len() - 1));
+        lines.push(format!("cat {dir}/mnt/{last}/shot010/notes"));
+    }
+    lines.extend([format!("{exe} status"), format!("{exe} down {dir}")]);
+    let steps: String = lines.iter().map(|line| format!("  {line}\n")).collect();
+    format!("Running, with servers: {}, mounts: {mounts}. Try:\n\n{steps}", servers.len())
+}
