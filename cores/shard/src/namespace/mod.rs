@@ -2,9 +2,10 @@
 //! Nothing here knows of clients, leases, the log or other shards.
 
 mod data;
+mod squash;
 mod steps;
 
-use baton_protocol::message::{Cap, Rights};
+use baton_protocol::message::Cap;
 use baton_protocol::{
     AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
     XattrMode,
@@ -119,16 +120,6 @@ impl Draft<'_> {
         }
         Ok(is_gone)
     }
-}
-
-/// A client that may not be root can make nothing that would act as root on another machine.
-pub fn check_new_inode(new: &NewInode, rights: Rights) -> Result<(), Error> {
-    let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
-    if !rights.root && (new.uid == 0 || is_device) { Err(Error::Denied) } else { Ok(()) }
-}
-
-pub fn check_attr_change(change: &AttrChange, rights: Rights) -> Result<(), Error> {
-    if !rights.root && change.uid == Some(0) { Err(Error::Denied) } else { Ok(()) }
 }
 
 fn set_xattr(

@@ -7,6 +7,7 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
 use serde::{Deserialize, Serialize};
 
+use super::squash::only_root_may_write;
 use crate::draft::Draft;
 use crate::pages::Key;
 use crate::state::Edit;
@@ -26,6 +27,8 @@ pub enum Step {
     Retire,
     /// This directory is still named in that one.
     Verify(Id),
+    /// Somebody other than root may write to this directory.
+    Unprivileged,
 }
 
 impl Step {
@@ -34,7 +37,7 @@ impl Step {
         match self {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
-            Step::Verify(_) => None,
+            Step::Verify(_) | Step::Unprivileged => None,
         }
     }
 }
@@ -122,7 +125,7 @@ impl Draft<'_> {
     pub fn steps(&mut self, plan: &Plan) -> Result<(), Halt> {
         let all = || plan.iter().flat_map(|(id, steps)| steps.iter().map(move |step| (*id, step)));
         let rank = |step: &Step| match step {
-            Step::Verify(_) => 0,
+            Step::Verify(_) | Step::Unprivileged => 0,
             Step::Name { .. } => 1,
             _ => 2,
         };
@@ -146,6 +149,11 @@ impl Draft<'_> {
             }
             Step::Verify(parent) if inode.parent == Some(*parent) => return Ok(()),
             Step::Verify(_) => return Err(Error::Raced.into()),
+            // Once the intents are won, a later `chmod` comes after the rename.
+            Step::Unprivileged if self.heeds_intents && only_root_may_write(&inode) => {
+                return Err(Error::Denied.into());
+            }
+            Step::Unprivileged => return Ok(()),
             Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
                 return Err(Error::Raced.into());
             }

@@ -9,7 +9,7 @@ use crate::Shard;
 use crate::chores::SESSION_MEMORY;
 use crate::draft::Change;
 use crate::holds::Hold;
-use crate::namespace::{Written, check_attr_change, check_new_inode, plan};
+use crate::namespace::{Step, Written, plan};
 use crate::readers::ReaderId;
 use crate::state::{Completion, Edit, Progress};
 use crate::waiting::{Halt, Wait};
@@ -64,6 +64,9 @@ impl Shard {
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let new_token = Token(admitted.request.seq.0);
+        if !admitted.rights.root {
+            self.draft().check_without_root(op)?;
+        }
         match *op {
             Op::SetAttr { id, ref change } if change.size.is_some() || change.mtime.is_some() => {
                 self.recall_buffer(id, session)?;
@@ -78,7 +81,6 @@ impl Shard {
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
             Op::Create { dir, ref name, ref new, write } => {
-                check_new_inode(new, admitted.rights)?;
                 if !dir.is_directory() {
                     return Err(Error::NotDirectory.into());
                 }
@@ -92,7 +94,6 @@ impl Shard {
                 outcome = Outcome::Created { entry, grant: hold.grant };
             }
             Op::SetAttr { id, ref change } => {
-                check_attr_change(change, admitted.rights)?;
                 written = draft.set_attr(id, change)?;
             }
             Op::Acquire { id, token, write_to } => {
@@ -125,7 +126,10 @@ impl Shard {
                 draft.set_hold(id, session, Some(hold));
             }
             _ => {
-                let plan = plan(op)?;
+                let mut plan = plan(op)?;
+                if let (Op::Rename(rename), false) = (op, admitted.rights.root) {
+                    plan.entry(rename.to_dir).or_default().push(Step::Unprivileged);
+                }
                 if !plan.keys().all(|id| self.state.ownership.owns(*id)) {
                     self.begin(op.target(), admitted.call(), admitted.request.answered_below, plan);
                     return Err(Wait::File(op.target()).into());

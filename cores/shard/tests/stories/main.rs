@@ -2,5 +2,6 @@
 
 mod handoff;
 mod leases;
+mod rights;
 mod stage;
 mod storage;

@@ -25,6 +25,8 @@ pub struct Stage {
     pub lose_next_append_reply: bool,
     pub paused: Vec<usize>,
     pub limits: Limits,
+    /// Any other client has all of them.
+    pub rights: BTreeMap<Client, Rights>,
     now: Now,
     /// Every start of a shard, and which shard it is. The last start of each gets its mail.
     starts: Vec<(ShardId, Shard)>,
@@ -145,7 +147,8 @@ impl Stage {
         let link = LinkId(known.unwrap_or(self.links.len()) as u64);
         if known.is_none() {
             self.links.push((client, to));
-            let (session, name, rights) = (SessionId(client.0), String::new(), Rights::ALL);
+            let (session, name) = (SessionId(client.0), String::new());
+            let rights = self.rights.get(&client).copied().unwrap_or(Rights::ALL);
             self.queue.push_back((to, Input::Linked { link, session, name, rights }));
         }
         self.queue.push_back((to, Input::Client { link, message }));

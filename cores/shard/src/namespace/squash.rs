@@ -1,0 +1,43 @@
+//! What a client that may not be root is refused, so that it can plant nothing that would act as
+//! root on another machine. All other permissions are its mount's to check.
+
+use baton_protocol::{AttrChange, Error, Inode, Kind, Op};
+
+use crate::draft::Draft;
+use crate::waiting::Halt;
+
+/// A client is believed about its groups, and an ACL's mask shows as the group's bits.
+pub fn only_root_may_write(inode: &Inode) -> bool {
+    inode.uid == 0 && inode.mode & 0o022 == 0
+}
+
+impl Draft<'_> {
+    /// Judges the target. The directory that a rename leads to may be elsewhere, and is judged by
+    /// a [`Step::Unprivileged`](super::Step::Unprivileged).
+    pub fn check_without_root(&self, op: &Op) -> Result<(), Halt> {
+        let target_is = |is: fn(&Inode) -> bool| match self.inode(op.target()) {
+            // The operation knows best what to call that.
+            Err(Halt::Refuse(Error::Stale)) => Ok(false),
+            inode => inode.map(|inode| is(&inode)),
+        };
+        let is_denied = match op {
+            Op::Create { new, .. } => {
+                let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
+                new.uid == 0 || is_device || target_is(only_root_may_write)?
+            }
+            Op::SetAttr { change, .. } => match change {
+                AttrChange { uid: Some(0), .. } => true,
+                AttrChange { mode: None, uid: None, gid: None, xattr: None, .. } => {
+                    target_is(only_root_may_write)?
+                }
+                _ => target_is(|inode| inode.uid == 0)?,
+            },
+            Op::Acquire { write_to: Some(_), .. }
+            | Op::Link { .. }
+            | Op::Unlink { .. }
+            | Op::Rename(_) => target_is(only_root_may_write)?,
+            _ => false,
+        };
+        if is_denied { Err(Error::Denied.into()) } else { Ok(()) }
+    }
+}
