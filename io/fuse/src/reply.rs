@@ -173,9 +173,18 @@ impl Listing {
         Listing { out: Record::default(), size: size as usize, with_entries }
     }
 
-    pub fn has_room_for(&self, name: &[u8]) -> bool {
+    fn size_of(&self, name: &[u8]) -> usize {
         let entry = if self.with_entries { Self::ENTRY } else { 0 };
-        self.out.0.len() + entry + Self::DIRENT + name.len().next_multiple_of(8) <= self.size
+        entry + Self::DIRENT + name.len().next_multiple_of(8)
+    }
+
+    pub fn has_room_for(&self, name: &[u8]) -> bool {
+        self.out.0.len() + self.size_of(name) <= self.size
+    }
+
+    /// How many more names fit, if all are short.
+    pub fn room(&self) -> usize {
+        (self.size - self.out.0.len()) / self.size_of(b".")
     }
 
     /// `cookie` resumes the listing after this name. `entry` is sent only if entries were asked

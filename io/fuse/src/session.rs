@@ -36,6 +36,11 @@ mod feature {
     const HANDLE_KILLPRIV_V2: u32 = 1 << 28;
     const SETXATTR_EXT: u32 = 1 << 29;
 
+    /// Says that a second word of features follows.
+    pub const INIT_EXT: u32 = 1 << 30;
+    /// In the second word, since Linux 6.6: handles that bypass the page cache may be mapped.
+    pub const DIRECT_IO_ALLOW_MMAP: u32 = 1 << 4;
+
     /// Linux has offered all of these since 5.13. The write-back cache is left out on purpose:
     /// with it the kernel trusts its own idea of a file's size over ours.
     pub const NEEDED: u32 = ASYNC_READ
@@ -126,9 +131,13 @@ fn shake_hands(kernel: &Kernel) -> Result<u32, MountError> {
     }
     let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
     let mut out = Record::new();
-    out.u32(PROTOCOL.0).u32(PROTOCOL.1).u32(read_ahead).u32(feature::NEEDED);
+    out.u32(PROTOCOL.0)
+        .u32(PROTOCOL.1)
+        .u32(read_ahead)
+        .u32(feature::NEEDED | offered & feature::INIT_EXT);
     out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
-    out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(34);
+    out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
+    out.u32(fields.u32().unwrap_or(0) & feature::DIRECT_IO_ALLOW_MMAP).zeros(28);
     kernel.send(0, header.id.0, &out.0).map_err(MountError::Handshake)?;
     Ok(minor)
 }

@@ -1,0 +1,127 @@
+//! POSIX ACLs, as the kernel encodes them in extended attributes. The kernel checks them; we
+//! inherit them and keep them in step with the mode.
+
+use baton_protocol::{Inode, Kind, NewInode};
+use bytes::Bytes;
+
+pub const ACCESS: &[u8] = b"system.posix_acl_access";
+pub const DEFAULT: &[u8] = b"system.posix_acl_default";
+
+pub const SETUID: u16 = 0o4000;
+pub const SETGID: u16 = 0o2000;
+
+const HEADER: usize = 4;
+/// A tag and permissions of two bytes each, then a user or group id.
+const ENTRY: usize = 8;
+const OWNER: u8 = 0x01;
+const GROUP: u8 = 0x04;
+const MASK: u8 = 0x10;
+const OTHERS: u8 = 0x20;
+
+pub struct Acl {
+    bytes: Vec<u8>,
+    /// Where the permissions that the mode mirrors are: the owner's, the group class's, others'.
+    mirrored: [usize; 3],
+}
+
+impl Acl {
+    pub fn parse(bytes: &[u8]) -> Option<Acl> {
+        let entries = bytes.get(HEADER..).filter(|rest| rest.len().is_multiple_of(ENTRY))?;
+        let find = |tag| {
+            let index = entries.chunks(ENTRY).position(|entry| entry[0] == tag)?;
+            Some(HEADER + index * ENTRY + 2)
+        };
+        let mirrored = [find(OWNER)?, find(MASK).or(find(GROUP))?, find(OTHERS)?];
+        Some(Acl { bytes: bytes.to_vec(), mirrored })
+    }
+
+    pub fn of(inode: &Inode, name: &[u8]) -> Option<Acl> {
+        Acl::parse(xattr(inode, name)?)
+    }
+
+    pub fn permissions(&self) -> u16 {
+        self.mirrored.iter().fold(0, |mode, &at| mode << 3 | u16::from(self.bytes[at] & 7))
+    }
+
+    pub fn with_permissions(mut self, mode: u16) -> Acl {
+        for (at, shift) in self.mirrored.into_iter().zip([6, 3, 0]) {
+            self.bytes[at] = (mode >> shift & 7) as u8;
+        }
+        self
+    }
+
+    /// What to store as an access ACL: nothing, if the mode says it all.
+    pub fn beyond_the_mode(self) -> Option<Bytes> {
+        (self.bytes.len() > HEADER + 3 * ENTRY).then(|| self.bytes.into())
+    }
+}
+
+pub fn xattr<'a>(inode: &'a Inode, name: &[u8]) -> Option<&'a Bytes> {
+    inode.xattrs.iter().find(|(key, _)| key == name).map(|(_, value)| value)
+}
+
+/// Applies what a new inode takes from its directory: the group of a setgid directory, and the
+/// default ACL or, failing one, the umask.
+pub fn inherit(mut new: NewInode, umask: u16, parent: &Inode) -> NewInode {
+    let is_directory = new.kind == Kind::Directory;
+    if parent.mode & SETGID != 0 {
+        new.gid = parent.gid;
+        new.mode |= if is_directory { SETGID } else { 0 };
+    }
+    match Acl::of(parent, DEFAULT) {
+        _ if new.kind == Kind::Symlink => {}
+        None => new.mode &= !umask,
+        Some(default) => {
+            if is_directory {
+                new.xattrs.push((DEFAULT.into(), default.bytes.clone().into()));
+            }
+            new.mode &= !0o777 | default.permissions();
+            let access = default.with_permissions(new.mode).beyond_the_mode();
+            new.xattrs.extend(access.map(|access| (ACCESS.into(), access)));
+        }
+    }
+    new
+}
+
+/// The mode that is left once someone without privilege has changed the file. Setgid without group
+/// execute grants nothing, and stays.
+pub fn without_setid(mode: u16) -> u16 {
+    mode & !SETUID & if mode & 0o010 == 0 { !0 } else { !SETGID }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `u::rwx,u:1000:rwx,g::r-x,m::rwx,o::r-x`
+    fn shared_with_one_user() -> Bytes {
+        let entries = [(OWNER, 7), (0x02, 7), (GROUP, 5), (MASK, 7), (OTHERS, 5)];
+        let entries = entries.map(|(tag, allowed)| [tag, 0, allowed, 0, 0xe8, 3, 0, 0]);
+        [&[2, 0, 0, 0], entries.as_flattened()].concat().into()
+    }
+
+    #[test]
+    fn a_default_acl_overrides_the_umask_and_is_cut_down_to_the_mode_asked_for() {
+        let xattrs = vec![(DEFAULT.into(), shared_with_one_user())];
+        let parent = Inode { xattrs, ..Inode::default() };
+        let file = inherit(NewInode { mode: 0o666, ..NewInode::default() }, 0o077, &parent);
+
+        assert_eq!(file.mode, 0o664);
+        let [(name, access)] = &file.xattrs[..] else { panic!("{:?}", file.xattrs) };
+        assert_eq!((&name[..], Acl::parse(access).unwrap().permissions()), (ACCESS, 0o664));
+    }
+
+    #[test]
+    fn a_setgid_directory_passes_on_its_group_and_to_directories_the_bit() {
+        let parent = Inode { mode: 0o2775, gid: 50, ..Inode::default() };
+        let new = |kind| inherit(NewInode { kind, mode: 0o777, ..Default::default() }, 2, &parent);
+        assert_eq!((new(Kind::File).gid, new(Kind::File).mode), (50, 0o775));
+        assert_eq!((new(Kind::Directory).gid, new(Kind::Directory).mode), (50, 0o2775));
+    }
+
+    #[test]
+    fn junk_is_not_an_acl() {
+        let whole = shared_with_one_user();
+        assert!((0..whole.len()).all(|len| Acl::parse(&whole[..len]).is_none()));
+    }
+}

@@ -1,0 +1,135 @@
+//! The outcome of a request, and its way to the kernel.
+//!
+//! Only here does the kernel get anything to hold on to: a node, a handle or a timeout. So an
+//! answer that nobody waits for any more can simply be dropped.
+
+use baton_client::{Attr, Leased};
+use baton_fuse::{self as fuse, Listing, NodeId, Opened, Reply};
+use baton_protocol::{Entry, Name, Tick};
+use bytes::Bytes;
+
+use crate::convert;
+use crate::files::OpenFile;
+use crate::ledger::{Asking, Ledger};
+use crate::serve::FileSystem;
+
+pub enum Answer {
+    Done,
+    Data(Bytes),
+    Count(usize),
+    Offset(u64),
+    Lock(fuse::Lock),
+    Space(fuse::Space),
+    Attr(Leased<Attr>),
+    /// From `setattr`.
+    Changed(Leased<Attr>),
+    Absent(Leased<Name>),
+    Found(Found),
+    Created(Found, OpenFile),
+    File(OpenFile),
+    Directory,
+    Listing(Listed),
+}
+
+/// A name in the directory asked about, and what it leads to.
+pub struct Found {
+    pub name: Name,
+    pub entry: Leased<Entry>,
+    pub attr: Leased<Attr>,
+}
+
+pub struct Listed {
+    /// Holds `.` and `..` where they belong, and has room for perhaps only some of the names.
+    pub listing: Listing,
+    pub names: Vec<(Name, Entry, Option<Found>)>,
+}
+
+impl FileSystem {
+    pub fn send(&self, asking: &Asking, answer: Answer, reply: Reply) {
+        let caches = &self.caches;
+        let is_getattr = matches!(answer, Answer::Attr(_));
+        match answer {
+            Answer::Done => reply.done(),
+            Answer::Data(data) => reply.data(&data),
+            Answer::Count(count) => reply.count(count as u32),
+            Answer::Offset(offset) => reply.offset(offset),
+            Answer::Lock(lock) => reply.lock(&lock),
+            Answer::Space(space) => reply.space(&space),
+            Answer::Attr(Leased { value, valid_for })
+            | Answer::Changed(Leased { value, valid_for }) => caches.promise(
+                |ledger, now| {
+                    ledger.promise_attrs(asking, (asking.node, &value), is_getattr, valid_for, now)
+                },
+                |timeout| reply.attr(&convert::attr(&value), timeout),
+            ),
+            Answer::Absent(name) => caches.promise(
+                |ledger, now| ledger.promise_name(asking, (&name.value, None), name.valid_for, now),
+                |timeout| reply.entry(&fuse::Entry::absent(timeout)),
+            ),
+            Answer::Found(found) => caches.promise(
+                |ledger, now| found.enter(ledger, asking, now),
+                |entry| reply.entry(&entry),
+            ),
+            Answer::Created(found, file) => caches.promise(
+                |ledger, now| (found.enter(ledger, asking, now), self.hand_out(ledger, file)),
+                |(entry, opened)| reply.created(&entry, &opened),
+            ),
+            Answer::File(file) => {
+                let opened = self.hand_out(&mut caches.ledger(), file);
+                reply.opened(&opened);
+            }
+            Answer::Directory => {
+                let handle = self.directories.insert(Default::default());
+                reply.opened(&Opened {
+                    handle,
+                    direct: false,
+                    keep_pages: false,
+                    flush_on_close: false,
+                });
+            }
+            Answer::Listing(listed) => caches.promise(
+                |ledger, now| listed.enter(ledger, asking, now),
+                |listing| reply.listing(&listing),
+            ),
+        }
+    }
+
+    fn hand_out(&self, ledger: &mut Ledger, file: OpenFile) -> Opened {
+        if file.uses_pages() {
+            ledger.opened(file.node);
+        }
+        let (direct, flush_on_close) = (file.is_direct(), file.is_writable());
+        // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
+        Opened { handle: self.files.insert(file), direct, keep_pages: true, flush_on_close }
+    }
+}
+
+impl Found {
+    pub fn node(&self) -> NodeId {
+        NodeId(self.entry.value.ino.0)
+    }
+
+    fn enter(&self, ledger: &mut Ledger, asking: &Asking, now: Tick) -> fuse::Entry {
+        let Found { name, entry, attr } = self;
+        let node = ledger.remember(entry.value, &attr.value);
+        let name_timeout =
+            ledger.promise_name(asking, (name, Some(entry.value.kind)), entry.valid_for, now);
+        let attr_timeout =
+            ledger.promise_attrs(asking, (node, &attr.value), false, attr.valid_for, now);
+        fuse::Entry { node, attr: convert::attr(&attr.value), name_timeout, attr_timeout }
+    }
+}
+
+impl Listed {
+    fn enter(mut self, ledger: &mut Ledger, asking: &Asking, now: Tick) -> Listing {
+        for (name, entry, found) in self.names {
+            if !self.listing.has_room_for(name.as_bytes()) {
+                break;
+            }
+            let known = found.map(|found| found.enter(ledger, asking, now));
+            let mode = convert::type_bits(entry.kind);
+            self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());
+        }
+        self.listing
+    }
+}

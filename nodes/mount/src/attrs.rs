@@ -1,0 +1,134 @@
+//! Requests about attributes, extended ones too.
+
+use baton_fuse::{Caller, Errno, HandleId, SetAttr, Space};
+use baton_protocol::{AttrChange, Id, XattrMode};
+use bytes::Bytes;
+
+use crate::acl::{self, Acl};
+use crate::answer::Answer;
+use crate::convert::{self, Result};
+use crate::serve::{FileSystem, done};
+
+/// What `df -i` shows. Nothing limits or counts the files.
+const FILES: u64 = 1 << 40;
+
+impl FileSystem {
+    pub async fn getattr(&self, id: Id, reading: Option<HandleId>) -> Result<Answer> {
+        let attr = self.client.getattr(id).await?;
+        if let Some(handle) = reading {
+            self.prepare_to_read(&*self.files.get(handle)?, &attr.value).await;
+        }
+        Ok(Answer::Attr(attr))
+    }
+
+    pub async fn setattr(&self, id: Id, asked: SetAttr) -> Result<Answer> {
+        let mut change = AttrChange {
+            mode: asked.mode.map(convert::permissions),
+            uid: asked.uid,
+            gid: asked.gid,
+            size: asked.size,
+            atime: asked.atime.map(convert::timestamp),
+            // A truncate raises mtime by itself, where our own clock might lower it.
+            mtime: asked.mtime.filter(|_| asked.size.is_none()).map(convert::timestamp),
+            xattr: None,
+        };
+        if change.mode.is_some() || asked.drop_setid {
+            let inode = self.client.getattr(id).await?.value;
+            if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
+                let acl = acl.with_permissions(mode).beyond_the_mode();
+                change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));
+            }
+            let mode = change.mode.unwrap_or(inode.mode);
+            if asked.drop_setid && acl::without_setid(mode) != mode {
+                change.mode = Some(acl::without_setid(mode));
+            }
+        }
+        Ok(Answer::Changed(self.client.setattr(id, change).await?))
+    }
+
+    /// For changes whose reply carries no attributes, so that the kernel's copy is left behind.
+    pub async fn change(&self, id: Id, change: AttrChange) -> Result<Answer> {
+        let changed = self.client.setattr(id, change).await;
+        self.caches.forget_attrs(id);
+        done(changed)
+    }
+
+    pub async fn drop_setid(&self, id: Id) -> Result<Answer> {
+        let mode = self.client.getattr(id).await?.value.mode;
+        match acl::without_setid(mode) {
+            same if same == mode => Ok(Answer::Done),
+            less => self.change(id, AttrChange { mode: Some(less), ..AttrChange::default() }).await,
+        }
+    }
+
+    pub async fn get_xattr(&self, id: Id, name: &[u8], room: u32) -> Result<Answer> {
+        let inode = self.client.getattr(id).await?.value;
+        fitted(acl::xattr(&inode, name).ok_or(Errno::NODATA)?.clone(), room)
+    }
+
+    pub async fn list_xattrs(&self, id: Id, caller: Caller, room: u32) -> Result<Answer> {
+        let mut list = Vec::new();
+        for (name, _) in &self.client.getattr(id).await?.value.xattrs {
+            if caller.uid == 0 || !name.starts_with(b"trusted.") {
+                list.extend(name.iter().chain(&[0]));
+            }
+        }
+        fitted(list.into(), room)
+    }
+
+    pub async fn set_xattr(
+        &self,
+        id: Id,
+        name: Bytes,
+        value: Bytes,
+        flags: i32,
+        drop_setgid: bool,
+    ) -> Result<Answer> {
+        let mut change = AttrChange::default();
+        if name == acl::ACCESS {
+            let acl = Acl::parse(&value).ok_or(Errno::INVAL)?;
+            let kept = if drop_setgid { 0o7000 & !acl::SETGID } else { 0o7000 };
+            change.mode =
+                Some(self.client.getattr(id).await?.value.mode & kept | acl.permissions());
+            change.xattr = Some((name, acl.beyond_the_mode(), XattrMode::Any));
+        } else {
+            // The kernel checks who may set these, and nobody's right to set any other.
+            let spaces: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", acl::DEFAULT];
+            if !spaces.iter().any(|space| name.starts_with(space)) {
+                return Err(Errno::OPNOTSUPP.into());
+            }
+            let mode = match flags {
+                libc::XATTR_CREATE => XattrMode::MustBeNew,
+                libc::XATTR_REPLACE => XattrMode::MustExist,
+                _ => XattrMode::Any,
+            };
+            change.xattr = Some((name, Some(value), mode));
+        }
+        self.change(id, change).await
+    }
+
+    pub async fn remove_xattr(&self, id: Id, name: Bytes) -> Result<Answer> {
+        let is_acl = name == acl::ACCESS || name == acl::DEFAULT;
+        let mode = if is_acl { XattrMode::Any } else { XattrMode::MustExist };
+        self.change(id, AttrChange { xattr: Some((name, None, mode)), ..Default::default() }).await
+    }
+
+    pub async fn statfs(&self) -> Result<Answer> {
+        let space = self.client.statfs().await?;
+        Ok(Answer::Space(Space {
+            bytes: space.total,
+            free_bytes: space.available,
+            files: FILES,
+            free_files: FILES,
+            longest_name: 255,
+        }))
+    }
+}
+
+fn fitted(value: Bytes, room: u32) -> Result<Answer> {
+    match room as usize {
+        0 => Ok(Answer::Count(value.len())),
+        room if room < value.len() => Err(Errno::RANGE.into()),
+        _ => Ok(Answer::Data(value)),
+    }
+}

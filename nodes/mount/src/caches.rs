@@ -1,0 +1,163 @@
+//! Keeps the kernel's caches in step with the [`Ledger`]: sends the replies that make promises,
+//! and the notices that take them back.
+//!
+//! A notice can block on a lock that the kernel holds for a request which we have not answered, so
+//! notices go out on blocking threads, and nobody waits for one beyond the point where it matters.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client::{Client, Stale, UpperCache};
+use baton_fuse::{Kernel, NodeId, Notice};
+use baton_net::clock::tick as now;
+use baton_protocol::{Id, Tick};
+use futures::future::{BoxFuture, join_all};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::ledger::{Ledger, MARGIN, Recall};
+use crate::pages::Pages;
+use crate::threads;
+
+/// How long a revocation waits for pages that a read or write has locked. That transfer may itself
+/// be waiting for the revocation. `read` stays exact regardless; only mappings can lag.
+const LOCKED_PAGES_PATIENCE: Duration = Duration::from_millis(50);
+const SWEEP_EVERY: Duration = Duration::from_millis(50);
+
+pub struct Caches {
+    kernel: Kernel,
+    ledger: Mutex<Ledger>,
+    /// Shared from the making of a promise until its reply is written.
+    promising: RwLock<()>,
+}
+
+/// What the client calls when it loses a capability.
+pub struct Forgetter(pub Arc<Caches>);
+
+impl UpperCache for Forgetter {
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
+        let caches = self.0.clone();
+        let recall = caches.ledger().revoke(stale, now());
+        Box::pin(async move { caches.recall(recall).await })
+    }
+}
+
+impl Caches {
+    pub fn new(kernel: Kernel) -> Arc<Caches> {
+        Arc::new(Caches { kernel, ledger: Mutex::new(Ledger::new()), promising: RwLock::new(()) })
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock()
+    }
+
+    /// A node that the kernel has forgotten has no pages to act on.
+    pub fn pages<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Pages) -> T) -> T {
+        self.ledger().pages(node).map(act).unwrap_or_default()
+    }
+
+    pub fn forget_attrs(&self, id: Id) {
+        let node = self.ledger().node(id);
+        node.map(|node| self.kernel.notify(Notice::Attributes(node)));
+    }
+
+    /// No recall can come between the promises that `make` records and their being sent.
+    pub fn promise<T>(&self, make: impl FnOnce(&mut Ledger, Tick) -> T, send: impl FnOnce(T)) {
+        let _promising = self.promising.read();
+        let made = make(&mut self.ledger(), now());
+        send(made);
+    }
+
+    /// Returns once the kernel will no longer use what is recalled.
+    pub async fn recall(self: &Arc<Self>, recall: Recall) {
+        let Recall { threads, attrs, names, names_until, pages } = recall;
+        if !threads.is_empty() {
+            drop(self.promising.write());
+            let caches = self.clone();
+            let _ = spawn_blocking(move || {
+                for (thread, at) in threads {
+                    let moved_on = || !caches.ledger().last_told_at(thread, at);
+                    threads::wait_until_it_has_run(thread, moved_on);
+                }
+            })
+            .await;
+        }
+        for node in attrs {
+            self.kernel.notify(Notice::Attributes(node));
+        }
+        let names = join_all(names.into_iter().map(|(dir, names)| {
+            let kernel = self.kernel.clone();
+            spawn_blocking(move || {
+                for name in names {
+                    kernel.notify(Notice::Name(dir, name.as_bytes()));
+                }
+            })
+        }));
+        let pages = join_all(pages.into_iter().map(|node| async move {
+            let mut dropped = std::pin::pin!(self.drop_pages(node, None));
+            while timeout(LOCKED_PAGES_PATIENCE, &mut dropped).await.is_err()
+                && self.pages(node, |pages| pages.transfers == 0)
+            {}
+        }));
+        let _ = tokio::join!(timeout(names_until - now(), names), pages);
+    }
+
+    /// `version`, if given, is a data version that was current before this call.
+    pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
+        let caches = self.clone();
+        let _ = spawn_blocking(move || {
+            let dropping = caches.pages(node, |pages| pages.start_drop());
+            caches.kernel.notify(Notice::Pages(node));
+            caches.pages(node, |pages| pages.end_drop(dropping, version));
+        })
+        .await;
+    }
+
+    /// Sets the kernel's idea of a file's size by the one means that it never ignores.
+    pub async fn grow(self: &Arc<Self>, node: NodeId, size: u64, last_byte: u8) {
+        let caches = self.clone();
+        let _ = spawn_blocking(move || {
+            caches.kernel.notify(Notice::LastByte(node, size - 1, last_byte));
+            caches.pages(node, |pages| {
+                pages.filled();
+                pages.grown_to(size);
+            });
+        })
+        .await;
+    }
+
+    /// Looks after what no revocation announces. Never returns.
+    pub async fn sweep(self: Arc<Self>, client: Client) {
+        loop {
+            let asleep_at = now();
+            tokio::time::sleep(SWEEP_EVERY).await;
+            let woken_at = now();
+            // The kernel's timeouts stand still while the machine is suspended, and start late if
+            // we are frozen just before we send one.
+            if woken_at - asleep_at > MARGIN {
+                let (caches, recall) = (self.clone(), self.ledger().revoke_all());
+                tokio::spawn(async move { caches.recall(recall).await });
+            }
+            for (node, id) in self.ledger().sweep(woken_at) {
+                tokio::spawn(self.clone().check_pages(client.clone(), node, id));
+            }
+        }
+    }
+
+    /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless a
+    /// lease covers them.
+    async fn check_pages(self: Arc<Self>, client: Client, node: NodeId, id: Id) {
+        let Some(asking) = self.ledger().begin(node, 0, now()) else { return };
+        let attr = timeout(MARGIN, client.getattr(id)).await.ok().and_then(Result::ok);
+        let covered = attr.as_ref().is_some_and(|attr| {
+            let mut ledger = self.ledger();
+            let until = ledger.until(&asking, &Stale::Inode(id), attr.valid_for);
+            until > now() && ledger.pages(node).is_some_and(|it| it.confirm(&attr.value, until))
+        });
+        if !covered {
+            self.drop_pages(node, attr.map(|attr| attr.value.data_version)).await;
+        }
+        self.pages(node, Pages::end_check);
+    }
+}

@@ -1,0 +1,215 @@
+//! Requests about open files.
+
+use baton_client::{Access, File};
+use baton_fuse::{Caller, Errno, HandleId, NodeId};
+use baton_protocol::{Id, Inode};
+use bytes::Bytes;
+
+use crate::answer::Answer;
+use crate::caches::Caches;
+use crate::convert::Result;
+use crate::pages::Pages;
+use crate::serve::{FileSystem, done};
+
+/// The most that one `copy_file_range` copies. Callers loop.
+const COPY_MAX: u64 = 4 << 20;
+
+pub struct OpenFile {
+    pub file: File,
+    pub node: NodeId,
+    flags: i32,
+}
+
+pub fn access(flags: i32) -> Access {
+    if flags & libc::O_ACCMODE == libc::O_RDONLY { Access::Read } else { Access::Write }
+}
+
+impl OpenFile {
+    pub fn new(file: File, node: NodeId, flags: i32) -> OpenFile {
+        OpenFile { file, node, flags }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        access(self.flags) == Access::Write
+    }
+
+    /// Whatever can be read can be mapped.
+    pub fn uses_pages(&self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    /// The page cache would cut an append in two at a page boundary, and keep its bytes at an
+    /// offset that is only a guess. To a plain writer it is just one more copy.
+    pub fn is_direct(&self) -> bool {
+        !self.uses_pages() || (self.is_writable() && self.flags & libc::O_APPEND != 0)
+    }
+
+    pub async fn seek(&self, offset: u64, whence: i32) -> Result<Answer> {
+        Ok(Answer::Offset(match whence {
+            _ if offset > i64::MAX as u64 => return Err(Errno::NXIO.into()),
+            libc::SEEK_DATA => self.file.seek_data(offset).await?,
+            libc::SEEK_HOLE => self.file.seek_hole(offset).await?,
+            _ => return Err(Errno::INVAL.into()),
+        }))
+    }
+}
+
+/// A read or write for which the kernel has locked pages that it will then keep.
+struct Transfer<'a>(&'a Caches, NodeId);
+
+impl<'a> Transfer<'a> {
+    fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+        caches.pages(node, |pages| {
+            pages.filled();
+            pages.transfers += 1;
+        });
+        Transfer(caches, node)
+    }
+}
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        self.0.pages(self.1, |pages| pages.transfers = pages.transfers.saturating_sub(1));
+    }
+}
+
+impl FileSystem {
+    pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
+        let open = OpenFile::new(self.client.open(id, access(flags)), node, flags);
+        if open.uses_pages() && self.caches.pages(node, |pages| !pages.is_empty()) {
+            let inode = open.file.attr().await?.value;
+            if self.caches.pages(node, |pages| pages.is_stale(&inode)) {
+                self.caches.drop_pages(node, Some(inode.data_version)).await;
+            }
+        }
+        Ok(open)
+    }
+
+    /// The kernel is about to serve a `read` from its pages, as far as it believes the file to go.
+    ///
+    /// Any notice makes it ignore the attributes that it is waiting for, and carry on with the old
+    /// size. So a greater size goes by a notice too; and when the file has shrunk we send none, for
+    /// the kernel then drops the pages by itself.
+    pub async fn prepare_to_read(&self, open: &OpenFile, inode: &Inode) {
+        let (caches, node, size) = (&self.caches, open.node, inode.size);
+        if !open.uses_pages() || caches.pages(node, |pages| pages.may_seem_longer_than(size)) {
+            return;
+        }
+        if caches.pages(node, |pages| pages.is_stale(inode)) {
+            caches.drop_pages(node, Some(inode.data_version)).await;
+        }
+        if caches.pages(node, |pages| pages.may_seem_shorter_than(size))
+            && let Ok(&[last_byte]) = open.file.read(size - 1, 1).await.as_deref()
+        {
+            caches.grow(node, size, last_byte).await;
+        }
+    }
+
+    pub async fn read(&self, open: &OpenFile, offset: u64, size: u32) -> Result<Answer> {
+        let _transfer = Transfer::start(&self.caches, open.node);
+        Ok(Answer::Data(open.file.read(offset, size as usize).await?))
+    }
+
+    pub async fn write(
+        &self,
+        open: &OpenFile,
+        offset: u64,
+        data: Bytes,
+        flags: i32,
+        drop_setid: bool,
+    ) -> Result<Answer> {
+        let (len, appends) = (data.len(), flags & libc::O_APPEND != 0);
+        let is_write_back = access(flags) == Access::Read;
+        let holds_pages = is_write_back || !open.is_direct();
+        let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
+        if drop_setid {
+            self.drop_setid(open.file.id()).await?;
+        }
+        if appends {
+            open.file.append(data).await?;
+        } else {
+            open.file.write(offset, data).await?;
+        }
+        let may_be_mapped = self.caches.pages(open.node, |pages| {
+            pages.wrote(holds_pages && !appends);
+            pages.grown_to(offset + len as u64);
+            pages.may_be_mapped()
+        });
+        if may_be_mapped && !holds_pages {
+            self.caches.drop_pages(open.node, None).await;
+        }
+        // The kernel follows up with an `fsync` only when it has used its pages.
+        if flags & libc::O_DSYNC != 0 && !holds_pages {
+            open.file.sync().await?;
+        }
+        Ok(Answer::Count(len))
+    }
+
+    pub async fn fallocate(
+        &self,
+        open: &OpenFile,
+        caller: Caller,
+        offset: u64,
+        length: u64,
+        mode: i32,
+    ) -> Result<Answer> {
+        const ZEROING: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
+        if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        self.before_changing(open, caller).await?;
+        if mode & ZEROING != 0 {
+            open.file.punch_hole(offset, length).await?;
+        }
+        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            open.file.allocate(offset + length).await?;
+        }
+        Ok(Answer::Done)
+    }
+
+    /// Saves the trip through the kernel's pages and back.
+    pub async fn copy_range(
+        &self,
+        (from, from_offset): (&OpenFile, u64),
+        (to, to_offset): (&OpenFile, u64),
+        length: u64,
+        caller: Caller,
+    ) -> Result<Answer> {
+        let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
+        let len = data.len();
+        self.before_changing(to, caller).await?;
+        to.file.write(to_offset, data).await?;
+        if to.flags & libc::O_DSYNC != 0 {
+            to.file.sync().await?;
+        }
+        Ok(Answer::Count(len))
+    }
+
+    /// For changes other than `write`, about which the kernel does not say who is privileged.
+    async fn before_changing(&self, open: &OpenFile, caller: Caller) -> Result<()> {
+        self.caches.pages(open.node, |pages| pages.wrote(true));
+        if caller.uid != 0 {
+            self.drop_setid(open.file.id()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self, open: &OpenFile, lock_owner: u64) -> Result<Answer> {
+        let written = match open.is_writable() {
+            true if self.sync_close => open.file.sync().await,
+            true => open.file.check(),
+            false => Ok(()),
+        };
+        self.locks.closed_by(open, lock_owner).await;
+        done(written)
+    }
+
+    pub async fn release(&self, handle: HandleId) -> Result<Answer> {
+        let open = self.files.remove(handle)?;
+        if open.uses_pages() {
+            self.caches.pages(open.node, Pages::closed);
+        }
+        self.locks.released(&open, handle).await;
+        Ok(Answer::Done)
+    }
+}

@@ -1,0 +1,379 @@
+//! What the kernel has been allowed to cache, and until when. No I/O happens here.
+//!
+//! The kernel is one more cache under the client's capabilities. Every timeout that it gets is a
+//! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
+//! back and can skip the kernel altogether where nothing was promised.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_client::Stale;
+use baton_fuse::NodeId;
+use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::acl;
+use crate::pages::Pages;
+
+/// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
+pub const MARGIN: Duration = Duration::from_millis(150);
+/// How long the kernel caches no file's name in a directory that has just changed under it.
+const CONTENDED_FOR: Duration = Duration::from_secs(5);
+/// An answer that more revocations than this have overtaken is not cached.
+const REVOCATIONS_KEPT: usize = 256;
+
+/// One request from the kernel, from the moment at which it was read.
+#[derive(Clone, Copy)]
+pub struct Asking {
+    pub node: NodeId,
+    pub id: Id,
+    pub thread: u32,
+    /// Leases count from here, which is before the client worked them out.
+    at: Tick,
+    revocations_before: u64,
+}
+
+struct Node {
+    id: Id,
+    /// Entries sent, less those forgotten.
+    lookups: u64,
+    attrs_until: Tick,
+    /// The access ACL that the kernel may hold.
+    acl: Option<Bytes>,
+    names: FxHashMap<Name, Tick>,
+    contended_until: Tick,
+    pages: Pages,
+}
+
+impl Node {
+    fn promise_name(&mut self, name: &Name, until: Tick) {
+        let promised = self.names.entry(name.clone()).or_default();
+        *promised = until.max(*promised);
+    }
+}
+
+/// A thread that may not yet have put a promise into the kernel's cache.
+struct Told {
+    about: [NodeId; 2],
+    is_listing: bool,
+    at: Tick,
+}
+
+/// What the kernel must forget before a revocation is acknowledged.
+#[derive(Debug, Default, PartialEq)]
+pub struct Recall {
+    /// Wait for these to take in their answers first.
+    pub threads: Vec<(u32, Tick)>,
+    pub attrs: FxHashSet<NodeId>,
+    pub names: FxHashMap<NodeId, Vec<Name>>,
+    /// By when those names will have timed out anyway.
+    pub names_until: Tick,
+    pub pages: Vec<NodeId>,
+}
+
+impl Recall {
+    fn add_name(&mut self, node: NodeId, dir: &Node, name: &Name) {
+        if let Some(&until) = dir.names.get(name) {
+            self.names.entry(node).or_default().push(name.clone());
+            self.names_until = self.names_until.max(until);
+        }
+    }
+
+    fn add_inode(&mut self, node: NodeId, known: &mut Node) {
+        self.attrs.extend((known.attrs_until > Tick(0)).then_some(node));
+        self.pages.extend(known.pages.revoked().then_some(node));
+    }
+}
+
+pub struct Ledger {
+    nodes: FxHashMap<NodeId, Node>,
+    by_id: FxHashMap<Id, NodeId>,
+    /// Nodes with promises, and files open through the page cache.
+    live: FxHashSet<NodeId>,
+    told: FxHashMap<u32, Told>,
+    revocations: u64,
+    /// The latest revocations, newest first.
+    recent: VecDeque<Stale>,
+}
+
+impl Ledger {
+    pub fn new() -> Ledger {
+        let mut ledger = Ledger {
+            nodes: FxHashMap::default(),
+            by_id: FxHashMap::default(),
+            live: FxHashSet::default(),
+            told: FxHashMap::default(),
+            revocations: 0,
+            recent: VecDeque::new(),
+        };
+        ledger.remember(Entry::ROOT, &Inode::default());
+        ledger
+    }
+
+    pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<Asking> {
+        self.told.remove(&thread);
+        Some(Asking { node, id: self.id(node)?, thread, at, revocations_before: self.revocations })
+    }
+
+    pub fn id(&self, node: NodeId) -> Option<Id> {
+        Some(self.nodes.get(&node)?.id)
+    }
+
+    pub fn node(&self, id: Id) -> Option<NodeId> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn pages(&mut self, node: NodeId) -> Option<&mut Pages> {
+        Some(&mut self.nodes.get_mut(&node)?.pages)
+    }
+
+    /// Counts an entry that is about to be sent. Inode numbers serve as node ids.
+    pub fn remember(&mut self, entry: Entry, inode: &Inode) -> NodeId {
+        let node = NodeId(entry.ino.0);
+        let known = self.nodes.entry(node).or_insert_with(|| {
+            self.by_id.insert(entry.id, node);
+            Node {
+                id: entry.id,
+                lookups: 0,
+                attrs_until: Tick(0),
+                acl: acl::xattr(inode, acl::ACCESS).cloned(),
+                names: FxHashMap::default(),
+                contended_until: Tick(0),
+                pages: Pages::new(inode),
+            }
+        });
+        known.lookups += 1;
+        node
+    }
+
+    pub fn forget(&mut self, node: NodeId, lookups: u64) {
+        let Some(known) = self.nodes.get_mut(&node) else { return };
+        known.lookups = known.lookups.saturating_sub(lookups);
+        if known.lookups == 0 && node != NodeId::ROOT {
+            self.by_id.remove(&known.id);
+            self.nodes.remove(&node);
+            self.live.remove(&node);
+        }
+    }
+
+    pub fn opened(&mut self, node: NodeId) {
+        if let Some(known) = self.nodes.get_mut(&node) {
+            known.pages.handles += 1;
+            self.live.insert(node);
+        }
+    }
+
+    /// When a lease ends, unless it was revoked while its answer was on the way to us.
+    pub fn until(&self, asking: &Asking, subject: &Stale, valid_for: Duration) -> Tick {
+        let since = (self.revocations - asking.revocations_before) as usize;
+        let revoked = since > self.recent.len() || self.recent.range(..since).any(|s| s == subject);
+        if revoked { Tick(0) } else { asking.at + valid_for }
+    }
+
+    /// The timeout for a name, present as `kind` or absent, in the directory asked about.
+    pub fn promise_name(
+        &mut self,
+        asking: &Asking,
+        (name, kind): (&Name, Option<Kind>),
+        valid_for: Duration,
+        now: Tick,
+    ) -> Duration {
+        let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
+        let timeout = until - (now + MARGIN);
+        let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
+        // To take a name back the kernel must lock its directory, which our own change there may
+        // hold while it waits for another mount in the same plight.
+        if timeout.is_zero() || (now < dir.contended_until && kind != Some(Kind::Directory)) {
+            return Duration::ZERO;
+        }
+        dir.promise_name(name, until);
+        self.tell(asking, asking.node, now);
+        timeout
+    }
+
+    /// The timeout for attributes. `getattr` says whether they answer that very request, before
+    /// which the kernel drops its ACLs.
+    pub fn promise_attrs(
+        &mut self,
+        asking: &Asking,
+        (node, inode): (NodeId, &Inode),
+        getattr: bool,
+        valid_for: Duration,
+        now: Tick,
+    ) -> Duration {
+        let Some(id) = self.id(node) else { return Duration::ZERO };
+        let until = self.until(asking, &Stale::Inode(id), valid_for);
+        let known = self.nodes.get_mut(&node).expect("it has an id");
+        let acl = acl::xattr(inode, acl::ACCESS);
+        if getattr {
+            known.acl = acl.cloned();
+        }
+        let timeout = until - (now + MARGIN);
+        let may_be_read = known.pages.told(inode, until);
+        if timeout.is_zero() || !may_be_read || known.acl.as_ref() != acl {
+            return Duration::ZERO;
+        }
+        known.attrs_until = known.attrs_until.max(until);
+        self.tell(asking, node, now);
+        timeout
+    }
+
+    fn tell(&mut self, asking: &Asking, node: NodeId, at: Tick) {
+        self.live.insert(node);
+        let about = [asking.node, node];
+        let told = self.told.entry(asking.thread).or_insert(Told { about, is_listing: false, at });
+        if !told.about.contains(&node) {
+            told.is_listing |= told.about[0] != told.about[1];
+            told.about[1] = node;
+        }
+        told.at = at;
+    }
+
+    /// Whether the thread has sent nothing since it was told something at that time.
+    pub fn last_told_at(&self, thread: u32, at: Tick) -> bool {
+        self.told.get(&thread).is_some_and(|told| told.at == at)
+    }
+
+    /// A rename carries a name's timeout along to its new place.
+    pub fn renamed(&mut self, from: (NodeId, &Name), to: (NodeId, &Name)) {
+        let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1).copied());
+        if let Some((until, dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
+            dir.promise_name(to.1, until);
+            self.live.insert(to.0);
+        }
+    }
+
+    /// Takes promises back. They stay on the books until they run out, so that a second
+    /// revocation of the same thing cannot be acknowledged while the first is still at work.
+    pub fn revoke(&mut self, stale: Vec<Stale>, now: Tick) -> Recall {
+        let mut recall = Recall::default();
+        for subject in stale {
+            let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
+            if let Some(&node) = self.by_id.get(id) {
+                let known = self.nodes.get_mut(&node).expect("the two maps agree");
+                known.contended_until = now + CONTENDED_FOR;
+                match &subject {
+                    Stale::Name(_, name) => recall.add_name(node, known, name),
+                    Stale::Inode(_) => recall.add_inode(node, known),
+                }
+            }
+            self.revocations += 1;
+            self.recent.truncate(REVOCATIONS_KEPT - 1);
+            self.recent.push_front(subject);
+        }
+        self.with_threads(recall)
+    }
+
+    pub fn revoke_all(&mut self) -> Recall {
+        self.revocations += 1;
+        self.recent.clear();
+        let mut recall = Recall::default();
+        for &node in &self.live {
+            let known = self.nodes.get_mut(&node).expect("only known nodes are live");
+            known.names.keys().for_each(|name| recall.add_name(node, known, name));
+            recall.add_inode(node, known);
+        }
+        self.with_threads(recall)
+    }
+
+    fn with_threads(&self, mut recall: Recall) -> Recall {
+        if !recall.attrs.is_empty() || !recall.names.is_empty() {
+            let recalled = |node| recall.attrs.contains(node) || recall.names.contains_key(node);
+            let waiting = self.told.iter();
+            let waiting =
+                waiting.filter(|(_, told)| told.is_listing || told.about.iter().any(recalled));
+            recall.threads = waiting.map(|(&thread, told)| (thread, told.at)).collect();
+        }
+        recall
+    }
+
+    /// Strikes the promises that have run out, and lists the open files whose pages are trusted
+    /// for less than another margin.
+    pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
+        self.told.retain(|_, told| now - told.at < 4 * MARGIN);
+        let mut doubtful = Vec::new();
+        self.live.retain(|node| {
+            let known = self.nodes.get_mut(node).expect("only known nodes are live");
+            if known.attrs_until < now {
+                known.attrs_until = Tick(0);
+            }
+            known.names.retain(|_, until| *until >= now);
+            if known.names.is_empty() {
+                known.names.shrink_to_fit();
+            }
+            doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
+            known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.handles > 0
+        });
+        doubtful
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Ino;
+
+    use super::*;
+
+    const LEASE: Duration = Duration::from_secs(2);
+    const NOW: Tick = Tick(1_000_000_000);
+
+    fn name(text: &str) -> Name {
+        Name::new(text).unwrap()
+    }
+
+    fn revoke(ledger: &mut Ledger, text: &str) -> Recall {
+        ledger.revoke(vec![Stale::Name(Id::ROOT, name(text))], NOW)
+    }
+
+    fn promise(ledger: &mut Ledger, text: &str, kind: Option<Kind>) -> Duration {
+        let asking = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
+        ledger.promise_name(&asking, (&name(text), kind), LEASE, NOW)
+    }
+
+    #[test]
+    fn a_revocation_takes_back_its_own_name_and_waits_for_the_thread_that_was_told() {
+        let mut ledger = Ledger::new();
+        assert_eq!(promise(&mut ledger, "a", None), LEASE - MARGIN);
+        promise(&mut ledger, "b", None);
+
+        let recall = revoke(&mut ledger, "a");
+        assert_eq!(recall.names[&NodeId::ROOT], [name("a")]);
+        assert_eq!(recall.threads, [(7, NOW)]);
+        assert_eq!(revoke(&mut ledger, "never asked for"), Recall::default());
+    }
+
+    #[test]
+    fn an_answer_overtaken_by_its_revocation_is_not_cached() {
+        let mut ledger = Ledger::new();
+        let asking = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
+        revoke(&mut ledger, "a");
+        let kind = Some(Kind::Directory);
+        let mut timeout = |text| ledger.promise_name(&asking, (&name(text), kind), LEASE, NOW);
+        assert!(timeout("a").is_zero() && !timeout("b").is_zero());
+    }
+
+    #[test]
+    fn a_contended_directory_caches_only_its_subdirectories() {
+        let mut ledger = Ledger::new();
+        revoke(&mut ledger, "another frame.exr");
+        assert!(promise(&mut ledger, "frame.exr", Some(Kind::File)).is_zero());
+        assert!(!promise(&mut ledger, "logs", Some(Kind::Directory)).is_zero());
+    }
+
+    #[test]
+    fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
+        let mut ledger = Ledger::new();
+        let entry = Entry { id: Id::ROOT.file(Ino(9)), ino: Ino(9), kind: Kind::File };
+        let (asking, inode) = (ledger.begin(NodeId::ROOT, 7, NOW).unwrap(), Inode::default());
+        let node = ledger.remember(entry, &inode);
+        ledger.promise_attrs(&asking, (node, &inode), false, LEASE, NOW);
+        promise(&mut ledger, "a", Some(Kind::File));
+        assert!(ledger.revoke_all().attrs.contains(&node));
+
+        ledger.sweep(NOW + LEASE + MARGIN);
+        assert_eq!(ledger.revoke_all(), Recall::default());
+        ledger.forget(node, 1);
+        assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.len()), (1, 1, 0));
+    }
+}

@@ -1,0 +1,115 @@
+//! A mount: the kernel's requests, translated onto the client library.
+//!
+//! The kernel checks permissions and caches what we let it; the client does the rest.
+//! `docs/semantics.md` says what applications can rely on, and `journal/fuse.md` how we got there.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `serve` | the way from a request to its reply, and callers who stop waiting |
+//! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
+//! | `ledger`, `pages` | what the kernel may have cached |
+//! | `caches` | making the kernel forget it |
+
+mod acl;
+mod answer;
+mod attrs;
+mod caches;
+mod convert;
+mod files;
+mod handles;
+mod ledger;
+mod locks;
+mod names;
+mod pages;
+mod serve;
+mod threads;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use baton_client::{Client, Host};
+pub use baton_fuse::{MountError, MountOptions};
+use baton_fuse::{Session, SyncDelivery};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use crate::caches::{Caches, Forgetter};
+use crate::serve::FileSystem;
+
+/// Threads that read requests. None of them ever waits for the cluster.
+const READERS: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub kernel: MountOptions,
+    pub client: baton_client::Options,
+    /// `close` waits as `fsync` does.
+    pub sync_close: bool,
+}
+
+pub struct Mount {
+    mountpoint: PathBuf,
+    client: Client,
+    readers: mpsc::Receiver<io::Result<()>>,
+    sweeper: AbortHandle,
+}
+
+impl Mount {
+    /// Must be called within a Tokio runtime. The mount works when this returns.
+    pub fn start(
+        host: Arc<dyn Host>,
+        at: &Path,
+        mut options: Options,
+    ) -> Result<Mount, MountError> {
+        options.kernel.name = "baton";
+        let session = Arc::new(Session::mount(at, &options.kernel)?);
+        if let SyncDelivery::Missing(why) = session.sync_delivery() {
+            tracing::warn!(
+                "sync and syncfs will not reach this mount ({why}), so every write waits until it \
+                 is durable; mount as root, with loop devices, to make writes fast"
+            );
+            options.client.write_through = true;
+        }
+        let caches = Caches::new(session.kernel());
+        options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone())));
+        let client = Client::new(host, options.client);
+        let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();
+        let file_system = FileSystem::new(client.clone(), caches, options.sync_close);
+
+        let (ended, readers) = mpsc::channel(READERS);
+        for _ in 0..READERS {
+            let (session, file_system, ended) =
+                (session.clone(), file_system.clone(), ended.clone());
+            let runtime = tokio::runtime::Handle::current();
+            let read = move || {
+                let _context = runtime.enter();
+                let _ = ended
+                    .try_send(session.serve(|request, reply| file_system.take(request, reply)));
+            };
+            std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
+        }
+        Ok(Mount { mountpoint: at.into(), client, readers, sweeper })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns once the file system has been unmounted, by anybody, and its last file closed.
+    pub async fn unmounted(&mut self) -> io::Result<()> {
+        self.readers.recv().await.unwrap_or(Ok(()))
+    }
+
+    /// Takes the mount out of the namespace. Files that are open go on working.
+    pub async fn unmount(&self) -> io::Result<()> {
+        let mountpoint = self.mountpoint.clone();
+        tokio::task::spawn_blocking(move || baton_fuse::unmount(&mountpoint)).await?
+    }
+
+    /// Flushes everything and ends the session. Fails if any write has been lost unreported.
+    pub async fn shutdown(self) -> baton_client::Result<()> {
+        self.sweeper.abort();
+        self.client.shutdown().await
+    }
+}

@@ -1,0 +1,193 @@
+//! Requests about the names in a directory.
+
+use baton_client::{Created, DirPage, Error, Leased, RenameMode};
+use baton_fuse::{Errno, Listing, NodeId};
+use baton_protocol::AttrChange;
+use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
+use parking_lot::Mutex;
+
+use crate::acl;
+use crate::answer::{Answer, Found, Listed};
+use crate::convert::{Failure, Result};
+use crate::files::{OpenFile, access};
+use crate::ledger::Asking;
+use crate::serve::FileSystem;
+
+/// A name whose inode vanishes under us this often in a row is reported as stale.
+const LOOKUP_ATTEMPTS: usize = 16;
+/// The cookies that follow `.` and `..`. No name's hash is so small.
+const AFTER_DOT: u64 = 1;
+const AFTER_DOT_DOT: u64 = 2;
+
+/// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
+/// request, along with the cookie at which the page began.
+#[derive(Default)]
+pub struct OpenDirectory(Mutex<Option<(NameHash, DirPage)>>);
+
+/// To its users, a directory that is gone has no such name, and takes none.
+fn in_directory(error: Error) -> Failure {
+    if error == Error::Refused(Refusal::Stale) { Errno::NOENT.into() } else { error.into() }
+}
+
+fn found(name: Name, Created { entry, attr }: Created) -> Found {
+    Found { name, entry, attr }
+}
+
+impl FileSystem {
+    pub async fn lookup(&self, dir: Id, name: Name) -> Result<Answer> {
+        for _ in 0..LOOKUP_ATTEMPTS {
+            let Leased { value, valid_for } =
+                self.client.lookup(dir, &name).await.map_err(in_directory)?;
+            let Some(value) = value else {
+                return Ok(Answer::Absent(Leased { value: name, valid_for }));
+            };
+            match self.client.getattr(value.id).await {
+                Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
+                attr => {
+                    let entry = Leased { value, valid_for };
+                    return Ok(Answer::Found(Found { name, entry, attr: attr? }));
+                }
+            }
+        }
+        Err(Errno::STALE.into())
+    }
+
+    async fn inherit(&self, dir: Id, new: NewInode, umask: u32) -> Result<NewInode> {
+        let parent = self.client.getattr(dir).await.map_err(in_directory)?;
+        Ok(acl::inherit(new, umask as u16, &parent.value))
+    }
+
+    pub async fn make(&self, dir: Id, name: Name, new: NewInode, umask: u32) -> Result<Answer> {
+        let new = self.inherit(dir, new, umask).await?;
+        let created = self.client.create(dir, &name, new).await.map_err(in_directory)?;
+        Ok(Answer::Found(found(name, created)))
+    }
+
+    pub async fn create(
+        &self,
+        dir: Id,
+        name: Name,
+        new: NewInode,
+        umask: u32,
+        flags: i32,
+    ) -> Result<Answer> {
+        let new = self.inherit(dir, new, umask).await?;
+        loop {
+            match self.client.create_open(dir, &name, new.clone()).await {
+                Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL == 0 => {}
+                outcome => {
+                    let (created, file) = outcome.map_err(in_directory)?;
+                    let found = found(name, created);
+                    let open = OpenFile::new(file, found.node(), flags);
+                    return Ok(Answer::Created(found, open));
+                }
+            }
+            if let Answer::Found(found) = self.lookup(dir, name.clone()).await? {
+                return self.open_rival(found, new.uid, flags).await;
+            }
+        }
+    }
+
+    /// Another mount created the name since the kernel looked. The kernel checks no permission on
+    /// what it believes to have created, so unless the case is plain we answer `ESTALE`, upon which
+    /// it starts the whole call again. It does that only once.
+    async fn open_rival(&self, mut found: Found, uid: u32, flags: i32) -> Result<Answer> {
+        let (id, inode) = (found.entry.value.id, &found.attr.value);
+        let is_allowed = uid == 0 || (uid == inode.uid && inode.mode & 0o600 == 0o600);
+        let has_setid = inode.mode & (acl::SETUID | acl::SETGID) != 0;
+        if inode.kind != Kind::File || !is_allowed || has_setid {
+            return Err(Errno::STALE.into());
+        }
+        let open = self.open(found.node(), id, flags).await?;
+        if flags & libc::O_TRUNC != 0 && access(flags) == baton_client::Access::Write {
+            let change = AttrChange { size: Some(0), ..AttrChange::default() };
+            found.attr = self.client.setattr(id, change).await?;
+        }
+        Ok(Answer::Created(found, open))
+    }
+
+    fn id(&self, node: NodeId) -> Result<Id> {
+        Ok(self.caches.ledger().id(node).ok_or(Errno::STALE)?)
+    }
+
+    pub async fn link(&self, dir: Id, name: Name, target: NodeId) -> Result<Answer> {
+        let id = self.id(target)?;
+        let inode = self.client.getattr(id).await?.value;
+        let entry = Entry { id, ino: inode.ino, kind: inode.kind };
+        let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
+        Ok(Answer::Found(found(name, created)))
+    }
+
+    pub async fn rename(
+        &self,
+        from: (NodeId, Name),
+        to: (NodeId, Name),
+        flags: u32,
+    ) -> Result<Answer> {
+        let mode = match flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::INVAL.into()),
+        };
+        let (from, to) = ((from.0, &from.1), (to.0, &to.1));
+        // Booked beforehand, since the client may take the new name back before it returns to us.
+        self.caches.ledger().renamed(from, to);
+        self.caches.ledger().renamed(to, from);
+        let (from_dir, to_dir) = (self.id(from.0)?, self.id(to.0)?);
+        self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
+        Ok(Answer::Done)
+    }
+
+    pub async fn read_dir(
+        &self,
+        asking: &Asking,
+        open: &OpenDirectory,
+        cookie: u64,
+        size: u32,
+        with_entries: bool,
+    ) -> Result<Answer> {
+        let dir = asking.id;
+        let mut listing = Listing::new(size, with_entries);
+        if cookie < AFTER_DOT {
+            listing.push(b".", asking.node.0, libc::S_IFDIR, AFTER_DOT, None);
+        }
+        if cookie < AFTER_DOT_DOT {
+            let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
+            let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
+            listing.push(
+                b"..",
+                parent.unwrap_or(asking.node).0,
+                libc::S_IFDIR,
+                AFTER_DOT_DOT,
+                None,
+            );
+        }
+
+        let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
+        let rest = |page: &DirPage| page.names.partition_point(|(name, _)| name.hashed() <= after);
+        let kept = open.0.lock().take().filter(|(began, page)| {
+            *began < after && (rest(page) < page.names.len() || !page.more)
+        });
+        let (began, page) = match kept {
+            Some(kept) => kept,
+            None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
+        };
+        let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
+            let found = with_entries.then(|| self.cached(dir, name, *entry)).flatten();
+            (name.clone(), *entry, found)
+        });
+        let names = names.collect();
+        *open.0.lock() = Some((began, page));
+        Ok(Answer::Listing(Listed { listing, names }))
+    }
+
+    /// A listing may be old and must not prod every writer, so it carries only what is cached.
+    fn cached(&self, dir: Id, name: &Name, entry: Entry) -> Option<Found> {
+        let attr = self.client.cached_attr(entry.id)?;
+        let named =
+            self.client.cached_name(dir, name).filter(|named| named.value == Some(entry))?;
+        let entry = Leased { value: entry, valid_for: named.valid_for };
+        Some(Found { name: name.clone(), entry, attr })
+    }
+}

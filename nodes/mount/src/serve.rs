@@ -1,0 +1,198 @@
+//! The way from a request to its reply.
+//!
+//! Each request becomes a future that is polled once on the thread that read it. Whatever the
+//! client has cached is answered there and then; only what must wait goes to the runtime.
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use baton_client::Client;
+use baton_fuse::{Caller, Errno, Operation, Reply, Request, RequestId};
+use baton_net::clock::tick as now;
+use baton_protocol::{Kind, NewInode};
+
+use crate::answer::Answer;
+use crate::caches::Caches;
+use crate::convert::{self, Failure, Result, name};
+use crate::files::OpenFile;
+use crate::handles::Handles;
+use crate::ledger::Asking;
+use crate::locks::Locks;
+use crate::names::OpenDirectory;
+use crate::threads;
+
+/// How often we look whether the caller of a slow request has been killed.
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// How long an exiting process is kept while its files are closed.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct FileSystem {
+    pub client: Client,
+    pub caches: Arc<Caches>,
+    pub files: Handles<OpenFile>,
+    pub directories: Handles<OpenDirectory>,
+    pub locks: Locks,
+    pub sync_close: bool,
+}
+
+impl FileSystem {
+    pub fn new(client: Client, caches: Arc<Caches>, sync_close: bool) -> Arc<FileSystem> {
+        let (files, directories, locks) = (Handles::new(), Handles::new(), Locks::default());
+        Arc::new(FileSystem { client, caches, files, directories, locks, sync_close })
+    }
+
+    pub fn take(self: &Arc<Self>, request: Request, reply: Reply) {
+        let Request { node, caller, operation } = request;
+        tracing::trace!(node = node.0, caller.thread, "{:.200}", format!("{operation:?}"));
+        let node = match operation {
+            Operation::Forget(forgotten) => {
+                let mut ledger = self.caches.ledger();
+                return forgotten.into_iter().for_each(|(node, count)| ledger.forget(node, count));
+            }
+            Operation::Interrupt(request) => return self.locks.interrupt(request),
+            // These can outlive their node, or have none.
+            Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
+                baton_fuse::NodeId::ROOT
+            }
+            _ => node,
+        };
+        let Some(asking) = self.caches.ledger().begin(node, caller.thread, now()) else {
+            return reply.error(Errno::STALE);
+        };
+        let (this, id) = (self.clone(), reply.id());
+        let mut answer = Box::pin(async move { this.answer(id, asking, caller, operation).await });
+        if let std::task::Poll::Ready(answer) =
+            answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            return self.finish(&asking, answer, reply);
+        }
+        let this = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                answer = &mut answer => return this.finish(&asking, answer, reply),
+                () = until_dying(caller.thread) => reply.error(Errno::INTR),
+            }
+            // The kernel believes that the request failed, but it may yet change something.
+            drop(answer.await);
+            let recall = this.caches.ledger().revoke_all();
+            this.caches.recall(recall).await;
+        });
+    }
+
+    fn finish(&self, asking: &Asking, answer: Result<Answer>, reply: Reply) {
+        match answer {
+            Ok(answer) => self.send(asking, answer, reply),
+            Err(Failure(errno)) => reply.error(errno),
+        }
+    }
+
+    async fn answer(
+        &self,
+        request: RequestId,
+        asking: Asking,
+        caller: Caller,
+        operation: Operation,
+    ) -> Result<Answer> {
+        use Operation::*;
+        let Asking { node, id, .. } = asking;
+        let new = |mode, rdev| NewInode {
+            kind: convert::kind(mode),
+            mode: convert::permissions(mode),
+            uid: caller.uid,
+            gid: caller.gid,
+            rdev,
+            ..NewInode::default()
+        };
+        match operation {
+            Lookup { name: it } => self.lookup(id, name(it)?).await,
+            Make { name: it, mode, umask, rdev } => {
+                self.make(id, name(it)?, new(mode, rdev), umask).await
+            }
+            Symlink { name: it, target } => {
+                let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
+                self.make(id, name(it)?, link, 0).await
+            }
+            Create { name: it, mode, umask, flags } => {
+                self.create(id, name(it)?, new(mode, 0), umask, flags).await
+            }
+            Link { name: it, target } => self.link(id, name(it)?, target).await,
+            Unlink { name: it } => done(self.client.unlink(id, &name(it)?).await),
+            RemoveDir { name: it } => done(self.client.rmdir(id, &name(it)?).await),
+            Rename { name: it, to_dir, to_name, flags } => {
+                self.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await
+            }
+            OpenDir => Ok(Answer::Directory),
+            ReadDir { handle, cookie, size, with_entries } => {
+                self.read_dir(&asking, &*self.directories.get(handle)?, cookie, size, with_entries)
+                    .await
+            }
+            ReleaseDir { handle } => done(self.directories.remove(handle)),
+            // Changes to names are durable before they return.
+            FsyncDir => Ok(Answer::Done),
+
+            GetAttr { handle } => self.getattr(id, handle).await,
+            SetAttr(change) => self.setattr(id, change).await,
+            ReadLink => Ok(Answer::Data(self.client.getattr(id).await?.value.target.clone())),
+            GetXattr { name, size } => self.get_xattr(id, &name, size).await,
+            ListXattr { size } => self.list_xattrs(id, caller, size).await,
+            SetXattr { name, value, flags, drop_setgid } => {
+                self.set_xattr(id, name, value, flags, drop_setgid).await
+            }
+            RemoveXattr { name } => self.remove_xattr(id, name).await,
+            StatFs => self.statfs().await,
+            SyncFs => done(self.client.sync_all().await),
+
+            Open { flags } => self.open(node, id, flags).await.map(Answer::File),
+            Read { handle, offset, size } => {
+                self.read(&*self.files.get(handle)?, offset, size).await
+            }
+            Write { handle, offset, data, flags, drop_setid } => {
+                self.write(&*self.files.get(handle)?, offset, data, flags, drop_setid).await
+            }
+            Fallocate { handle, offset, length, mode } => {
+                self.fallocate(&*self.files.get(handle)?, caller, offset, length, mode).await
+            }
+            Seek { handle, offset, whence } => self.files.get(handle)?.seek(offset, whence).await,
+            CopyRange { from, from_offset, to, to_offset, length } => {
+                let (from, to) = (self.files.get(from)?, self.files.get(to)?);
+                self.copy_range((&from, from_offset), (&to, to_offset), length, caller).await
+            }
+            Fsync { handle } => done(self.files.get(handle)?.file.sync().await),
+            Flush { handle, lock_owner } => self.close(&*self.files.get(handle)?, lock_owner).await,
+            Release { handle } => self.release(handle).await,
+
+            TestLock(lock) => {
+                let open = self.files.get(lock.handle)?;
+                Ok(Answer::Lock(convert::conflict(
+                    open.file.test_lock(convert::lock(&lock)).await?,
+                )))
+            }
+            SetLock { request: lock, wait } => {
+                let open = self.files.get(lock.handle)?;
+                done(self.locks.set(&open, lock, wait.then_some(request)).await)
+            }
+            Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
+        }
+    }
+}
+
+pub fn done<T, E: Into<Failure>>(result: std::result::Result<T, E>) -> Result<Answer> {
+    result.map(|_| Answer::Done).map_err(Into::into)
+}
+
+/// Once we have read a request, the kernel holds its caller until we answer, through any signal.
+/// Answering `EINTR` to every interrupt would break programs that expect no such thing of `stat`,
+/// and a second, fatal signal sends no second interrupt. So we look for ourselves.
+async fn until_dying(thread: u32) {
+    let started = now();
+    loop {
+        tokio::time::sleep(WATCH_EVERY).await;
+        if threads::is_being_killed(thread)
+            || (now() - started > EXIT_PATIENCE && threads::is_exiting(thread))
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What `/proc` says of the application threads that wait for us.
+
+use std::time::{Duration, Instant};
+
+/// The fields of `/proc/TID/stat` that follow the command's name, which may itself hold anything.
+fn stat_field(thread: u32, number: usize) -> Option<String> {
+    let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+    Some(stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.to_owned())
+}
+
+fn has_bit(thread: u32, field: usize, bit: u64) -> bool {
+    stat_field(thread, field)
+        .and_then(|text| text.parse::<u64>().ok())
+        .is_some_and(|n| n & bit != 0)
+}
+
+/// The kernel turns every fatal signal into a pending `SIGKILL`.
+pub fn is_being_killed(thread: u32) -> bool {
+    const PENDING_SIGNALS: usize = 31;
+    has_bit(thread, PENDING_SIGNALS, 1 << (libc::SIGKILL - 1))
+}
+
+/// Such a thread is closing its files, and takes no more signals.
+pub fn is_exiting(thread: u32) -> bool {
+    const FLAGS: usize = 9;
+    const PF_EXITING: u64 = 4;
+    has_bit(thread, FLAGS, PF_EXITING)
+}
+
+/// Blocks until a thread that we have answered has taken the answer in.
+///
+/// It is the waiting thread, not our write, that puts an answer into the kernel's cache. A notice
+/// sent before that thread has run finds nothing to invalidate, and the old answer then settles in
+/// for its whole timeout. A thread has surely got that far once it sleeps again, has `moved_on` to
+/// another request, or has spent some time on a processor.
+pub fn wait_until_it_has_run(thread: u32, moved_on: impl Fn() -> bool) {
+    const ENOUGH_NS: u64 = 200_000;
+    const PATIENCE: Duration = Duration::from_millis(250);
+    let run_ns = || {
+        let times = std::fs::read_to_string(format!("/proc/{thread}/schedstat")).ok()?;
+        times.split(' ').next()?.parse::<u64>().ok()
+    };
+    let (started, mut enough) = (Instant::now(), None);
+    while stat_field(thread, 3).is_some_and(|state| state == "R") && !moved_on() {
+        let has_run = run_ns().is_some_and(|ns| ns >= *enough.get_or_insert(ns + ENOUGH_NS));
+        if has_run || started.elapsed() > PATIENCE {
+            return;
+        }
+        std::thread::sleep(Duration::from_micros(100));
+    }
+}
