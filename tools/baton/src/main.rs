@@ -6,6 +6,7 @@ mod drain;
 mod format;
 mod local;
 mod locate;
+mod mount;
 mod output;
 mod pin;
 mod relocate;
@@ -28,6 +29,7 @@ enum Command {
     Down(down::Args),
     Format(format::Args),
     Server(server::Args),
+    Mount(mount::Args),
     Status(status::Args),
     Where(locate::Args),
     Move(relocate::Args),
@@ -44,6 +46,7 @@ impl Command {
             Command::Down(args) => down::run(args).await,
             Command::Format(args) => format::run(args).await,
             Command::Server(args) => server::run(args).await,
+            Command::Mount(args) => mount::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Where(args) => locate::run(args).await,
             Command::Move(args) => relocate::run(args).await,
@@ -57,14 +60,14 @@ impl Command {
     /// The most threads that its runtime gets. A server's real work has threads of its own.
     fn workers(&self) -> usize {
         match self {
-            Command::Server(_) => 4,
+            Command::Server(_) | Command::Mount(_) => 4,
             _ => 2,
         }
     }
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let command = Command::parse_from(mount::arguments());
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
     log.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init();

@@ -1,0 +1,61 @@
+//! `mount` expects its helper to return. So we start ourselves again, detached, and wait until that
+//! copy has mounted or failed.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, bail};
+
+const IS_THE_DAEMON: &str = "BATON_MOUNT_DAEMON";
+const LOG_DIR: &str = "/var/log/baton";
+
+pub fn is_the_daemon() -> bool {
+    std::env::var_os(IS_THE_DAEMON).is_some()
+}
+
+pub fn announce_ready() {
+    if is_the_daemon() {
+        // The terminal that started us may now close.
+        let _ = rustix::process::setsid();
+        let _ = writeln!(io::stdout(), "mounted");
+    }
+}
+
+pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
+    let path = log.map_or_else(|| default_log(mountpoint), PathBuf::from);
+    let mut log =
+        (File::options().create(true).append(true).read(true).open(&path)).with_context(|| {
+            format!("give another --log, since {} cannot be written", path.display())
+        })?;
+    let start_of_ours = log.seek(SeekFrom::End(0))?;
+
+    let mut daemon = Command::new(std::env::current_exe()?);
+    daemon.arg0("baton").args(&super::arguments()[1..]).env(IS_THE_DAEMON, "1");
+    daemon.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+    let mut daemon = daemon.spawn().context("cannot start the mount's process")?;
+    let announcements = BufReader::new(daemon.stdout.take().expect("it is piped"));
+    let is_mounted = announcements.lines().next().is_some();
+
+    let mut log = File::open(&path)?;
+    log.seek(SeekFrom::Start(start_of_ours))?;
+    let said = io::read_to_string(log)?;
+    if !is_mounted {
+        let status = daemon.wait()?;
+        match said.lines().find_map(|line| line.strip_prefix("baton: ")) {
+            Some(why) => bail!("{why}"),
+            None => bail!("the mount's process ended ({status}); see {}", path.display()),
+        }
+    }
+    said.lines().filter(|line| line.contains("WARN")).for_each(|line| eprintln!("{line}"));
+    Ok(())
+}
+
+fn default_log(mountpoint: &Path) -> PathBuf {
+    // If this fails, so does opening the log, which says what to do.
+    let _ = fs::create_dir_all(LOG_DIR);
+    let name = mountpoint.to_string_lossy().trim_matches('/').replace('/', "-");
+    Path::new(LOG_DIR).join(name + ".log")
+}

@@ -1,0 +1,141 @@
+//! `baton mount`, which is also the `mount.baton` that `mount -t baton` and fstab call.
+
+mod background;
+mod options;
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use baton_client::{BlockCache, RealHost};
+use baton_mount::Mount;
+use bytesize::ByteSize;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How long files that are still open go on working once we have been told to stop.
+const OPEN_FILES_GRACE: Duration = Duration::from_secs(1);
+
+/// Mount the file system, and serve it until it is unmounted
+#[derive(clap::Args)]
+#[command(
+    args_override_self = true,
+    after_help = "Examples:
+  baton mount meta1:7420,meta2:7420 /film --cache-dir /var/cache/baton
+  mount -t baton meta1:7420,meta2:7420 /film -o sync_close,cache_dir=/var/cache/baton
+  umount /film"
+)]
+pub struct Args {
+    /// One or more of the cluster's servers
+    #[arg(value_name = "HOST:PORT[,...]")]
+    addresses: String,
+    mountpoint: PathBuf,
+    /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
+    #[arg(long)]
+    name: Option<String>,
+    /// Keep file data in this directory too, where it survives a remount
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// The most that the cache directory holds
+    #[arg(long, value_name = "SIZE", default_value = "20GiB", requires = "cache_dir")]
+    cache_size: ByteSize,
+    /// The most file data that is kept in memory, besides the kernel's page cache
+    #[arg(long, value_name = "SIZE", default_value = "256MiB")]
+    memory_cache: ByteSize,
+    /// Make close wait until the file is durable, as fsync does
+    #[arg(long)]
+    sync_close: bool,
+    /// Refuse all changes [-o ro]
+    #[arg(long)]
+    read_only: bool,
+    /// Honour setuid and setgid programs
+    #[arg(long)]
+    suid: bool,
+    /// Let device nodes be opened
+    #[arg(long)]
+    dev: bool,
+    /// Run no programs from the mount
+    #[arg(long)]
+    noexec: bool,
+    /// Use no loop device. sync(2) then cannot reach the mount, so every write waits until durable
+    #[arg(long)]
+    no_loop: bool,
+    /// Return once the mount works, and serve it in the background
+    #[arg(long)]
+    background: bool,
+    /// Where a mount in the background logs [default: /var/log/baton/MOUNTPOINT.log]
+    #[arg(long, value_name = "FILE")]
+    log: Option<PathBuf>,
+    /// Any of the above as in fstab, such as `-o ro,sync_close,cache_size=100GiB`
+    #[arg(short = 'o', value_name = "OPTION[,...]")]
+    _spelled_out_before_parsing: Vec<String>,
+}
+
+/// The command line, with `mount.baton` and its `-o` spelled out as `baton mount` and its flags.
+pub fn arguments() -> Vec<OsString> {
+    options::spell_out(std::env::args_os().collect())
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.background && !background::is_the_daemon() {
+        return background::start(&args.mountpoint, args.log.as_deref());
+    }
+    // Taken first, so that a signal from now on never leaves a dead mount behind.
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut told_to_stop = async || {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    };
+
+    let mountpoint = std::path::absolute(&args.mountpoint)?;
+    let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
+    let options = args.options(&mountpoint)?;
+    let mut mount = Mount::start(RealHost::connect(&addresses).await?, &mountpoint, options)?;
+    tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
+    background::announce_ready();
+
+    let is_unmounted = tokio::select! {
+        ended = mount.unmounted() => ended.map(|()| true).context("cannot read /dev/fuse")?,
+        () = told_to_stop() => false,
+    };
+    let stop = async {
+        if !is_unmounted {
+            mount.unmount().await.context("cannot unmount")?;
+            let _ = tokio::time::timeout(OPEN_FILES_GRACE, mount.unmounted()).await;
+        }
+        mount.shutdown().await.context("some writes were lost")
+    };
+    tokio::select! {
+        stopped = stop => stopped?,
+        () = told_to_stop() => bail!("stopped before the cluster answered; unsynced writes may be lost"),
+    }
+    tracing::info!("unmounted");
+    Ok(())
+}
+
+impl Args {
+    fn options(&self, mountpoint: &Path) -> anyhow::Result<baton_mount::Options> {
+        let mut blocks = BlockCache::new(self.memory_cache.as_u64() as usize);
+        if let Some(dir) = &self.cache_dir {
+            blocks = blocks.with_disk(dir, self.cache_size.as_u64()).with_context(|| {
+                format!("give another --cache-dir, since {} cannot be used", dir.display())
+            })?;
+        }
+        let name = self.name.clone().unwrap_or_else(|| {
+            let machine = rustix::system::uname();
+            format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
+        });
+        Ok(baton_mount::Options {
+            kernel: baton_mount::MountOptions {
+                read_only: self.read_only,
+                suid: self.suid,
+                dev: self.dev,
+                no_exec: self.noexec,
+                plain: self.no_loop,
+                ..Default::default()
+            },
+            client: baton_client::Options { name, blocks: Some(blocks), ..Default::default() },
+            sync_close: self.sync_close,
+        })
+    }
+}
