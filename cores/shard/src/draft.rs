@@ -6,11 +6,12 @@ use std::ops::Range;
 
 use baton_protocol::codec::{decode, encode};
 use baton_protocol::message::Cap;
-use baton_protocol::{Entry, Error, Id, Inode, Name, NameHash, Timestamp};
+use baton_protocol::{Entry, Error, FILE_SIZE_MAX, Id, Inode, Name, NameHash, Timestamp};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::audit::are_counts;
 use crate::pages::{Cache, Key, merge};
 use crate::state::{Cargo, Edit, Stamp};
 use crate::waiting::{Halt, Wait};
@@ -113,7 +114,10 @@ impl<'a> Draft<'a> {
 
     pub fn inode(&self, id: Id) -> Result<Inode, Halt> {
         self.heed(id, |cap| cap == Cap::Inode(id))?;
-        self.get(id.home(), Key::inode(id))?.ok_or(Error::Stale.into())
+        let inode: Inode = self.get(id.home(), Key::inode(id))?.ok_or(Error::Stale)?;
+        let is_sound =
+            inode.size.max(inode.stored) <= FILE_SIZE_MAX && are_counts([inode.data_version]);
+        if is_sound { Ok(inode) } else { Err(Error::Corrupt.into()) }
     }
 
     pub fn set_inode(&mut self, id: Id, inode: &Inode) {

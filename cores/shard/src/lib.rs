@@ -6,6 +6,7 @@
 //! buffer to recall), the draft is thrown away, the work [waits](waiting), and is later tried again
 //! from the top. So nothing is ever half done, and a subtree can leave between any two steps.
 
+mod audit;
 mod chores;
 mod compaction;
 mod draft;
@@ -25,6 +26,7 @@ mod state;
 mod transaction;
 mod waiting;
 
+pub use audit::{PREFIXES, inodes_in};
 pub use interface::*;
 pub use pages::format;
 pub use peer::PeerMessage;

@@ -10,6 +10,7 @@ use baton_protocol::{BlockId, Error, Id, MoveId, Outcome, Region, Seq, SessionId
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{Stored, are_counts};
 use crate::handoff::Ownership;
 use crate::holds::Hold;
 use crate::namespace::Step;
@@ -194,6 +195,19 @@ impl State {
             }
             Edit::Fence => self.epoch += 1,
         }
+    }
+}
+
+impl Stored for State {
+    fn is_sound(&self) -> bool {
+        are_counts([self.epoch, self.inos_drawn, self.exports])
+            && self.outbox.values().all(|(_, consignment)| consignment.is_sound())
+    }
+}
+
+impl Stored for Consignment {
+    fn is_sound(&self) -> bool {
+        are_counts([self.epoch])
     }
 }
 

@@ -170,8 +170,14 @@ impl Shard {
     pub(crate) fn obey(&mut self, call: Call, part: u16) -> Result<(), Wait> {
         let Some((id, order)) = self.post.orders.get(&(call, part)).cloned() else { return Ok(()) };
         if self.state.ownership.owns(id) {
-            let is_over = !matches!(self.state.own.progress(call, Some(part)), Progress::New);
+            // A client can raise its watermark too soon. That must neither strand an intent, nor
+            // leave the coordinator without a vote.
+            let is_over = !matches!(self.state.own.progress(call, Some(part)), Progress::New)
+                && !self.state.own.intents.contains_key(&(id, call));
             let letter = match &order.phase {
+                Phase::Prepare(_) if is_over => {
+                    Letter::Prepared { call, part, vote: Err(Error::Forgotten) }
+                }
                 _ if is_over => Letter::Finished { call, part },
                 Phase::Prepare(steps) => match self.prepare(id, call, steps) {
                     Ok(()) => Letter::Prepared { call, part, vote: Ok(()) },

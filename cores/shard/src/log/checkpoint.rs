@@ -7,6 +7,7 @@ use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::{LogIo, record_key};
+use crate::audit::{Stored, are_counts};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::State;
 use crate::{Claim, Config, Event, Stop};
@@ -157,5 +158,14 @@ impl Trimmed {
 impl Claim {
     pub(super) fn replay_from(&self) -> u64 {
         self.checkpoint.map_or(0, |(position, _)| position)
+    }
+}
+
+impl Stored for Claim {
+    /// A claim that trimmed beyond its checkpoint would delete the live log.
+    fn is_sound(&self) -> bool {
+        are_counts([self.term, self.replay_from()])
+            && self.trimmed.records.end <= self.replay_from()
+            && self.trimmed.checkpoint.is_none_or(|old| Some(old) != self.checkpoint)
     }
 }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::Trimmed;
 pub use self::recovery::{Recovered, Recovery};
+use crate::audit::{Stored, are_counts};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Edit, Stamp, State};
 use crate::{Config, Stop};
@@ -40,6 +41,13 @@ pub struct Record {
     term: u64,
     inos_drawn: u64,
     edits: Vec<Edit>,
+}
+
+impl Stored for Record {
+    fn is_sound(&self) -> bool {
+        let is_unsound = |edit: &Edit| matches!(edit, Edit::Import { consignment, .. } if !consignment.is_sound());
+        are_counts([self.term, self.inos_drawn]) && !self.edits.iter().any(is_unsound)
+    }
 }
 
 fn record_key(shard: ShardId, position: u64) -> String {

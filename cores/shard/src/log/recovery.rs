@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::Tick;
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
 use super::{Log, LogIo, Record, record_key};
+use crate::audit::{Stored, open};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Edit, Served, Stamp, State};
 use crate::{Claim, Config, Stop};
@@ -261,8 +261,8 @@ impl Recovery {
     }
 }
 
-fn read<T: DeserializeOwned>(key: &str, body: &[u8]) -> Result<T, Stop> {
-    unseal(key, body).map_err(|why| Stop::Damaged { key: key.into(), why: why.to_string() })
+fn read<T: Stored>(key: &str, body: &[u8]) -> Result<T, Stop> {
+    open(key, body).map_err(|why| Stop::Damaged { key: key.into(), why: why.to_string() })
 }
 
 fn missing(key: String) -> Stop {

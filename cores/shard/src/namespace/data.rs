@@ -44,7 +44,11 @@ impl Draft<'_> {
         mut visit: impl FnMut(Extent) -> bool,
     ) -> Result<(), Halt> {
         let keys = Key::extent(file, offset.saturating_add(1))..Key::extent(file, u64::MAX);
-        self.scan(file.home(), keys, |_, value| Ok(visit(read(value)?)))
+        self.scan(file.home(), keys, |key, value| {
+            let extent: Extent = read(value)?;
+            let is_sound = extent.is_well_formed() && key == Key::extent(file, extent.end());
+            if is_sound { Ok(visit(extent)) } else { Err(Error::Corrupt.into()) }
+        })
     }
 
     pub fn extents(&self, file: Id, range: Range<u64>) -> Result<Vec<Extent>, Halt> {
@@ -196,7 +200,7 @@ impl Draft<'_> {
         }
         for old in self.extents(file, range.clone())? {
             self.remove_extent(file, &old, cut);
-            inode.stored -= old.len;
+            inode.stored = inode.stored.checked_sub(old.len).ok_or(Error::Corrupt)?;
             for rest in [old.clipped(0..range.start), old.clipped(range.end..u64::MAX)] {
                 let Some(rest) = rest else { continue };
                 inode.stored += rest.len;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::data::{Wear, Written, layout_weight, window_range};
 pub use self::steps::{Plan, Step, plan};
+use crate::audit::are_counts;
 use crate::draft::Draft;
 use crate::pages::Key;
 use crate::state::Edit;
@@ -71,6 +72,9 @@ impl Draft<'_> {
     fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
         let home = dir.nursery();
         let mut nursery: Nursery = self.get(home, Key::Nursery)?.unwrap_or_default();
+        if !are_counts([nursery.subdirectories]) {
+            return Err(Error::Corrupt.into());
+        }
         nursery.subdirectories += 1;
         let id = dir.subdirectory(nursery.subdirectories, ino);
         nursery.has_deep_directories |= !id.is_subtree();

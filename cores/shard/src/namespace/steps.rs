@@ -190,7 +190,8 @@ impl Draft<'_> {
             _ => self.put(dir, Key::Name(hash), to.map(|entry| (name, entry)).as_ref()),
         }
         let subdirectories = |entry: Option<Entry>| entry.is_some_and(|it| it.id.is_directory());
-        inode.nlink = inode.nlink + u32::from(subdirectories(to)) - u32::from(subdirectories(from));
+        let gained = i32::from(subdirectories(to)) - i32::from(subdirectories(from));
+        inode.nlink = inode.nlink.checked_add_signed(gained).ok_or(Error::TooLarge)?;
         inode.mtime = inode.mtime.raised_to(self.wall);
         self.put(dir, Key::Directory, Some(&inode));
         self.end(Cap::Name(dir, hash));

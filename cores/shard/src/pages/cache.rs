@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::codec::unseal;
 use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
 use super::{Head, Key, LeafId, Page, PageId};
 use crate::Event;
+use crate::audit::open;
 use crate::io::{Answer, Io, Purpose};
 use crate::state::ids_in;
 use crate::waiting::{Halt, Wait};
@@ -102,14 +102,14 @@ impl Cache {
         let (home, key) = (page.home, page.key());
         let outcome = match (page.leaf, answer) {
             (None, Answer::Found(body, version)) => {
-                unseal(&key, &body).map(|head| self.set_head(home, head, Some(version)))
+                open(&key, &body).map(|head| self.set_head(home, head, Some(version)))
             }
             (None, _) => {
                 self.set_head(home, Head::default(), None);
                 Ok(())
             }
             (Some(leaf), Answer::Found(body, _)) => {
-                unseal(&key, &body).map(|page| self.set_leaf(home, leaf, page))
+                open(&key, &body).map(|page| self.set_leaf(home, leaf, page))
             }
             (Some(leaf), _) => {
                 // The last owner's final write may have replaced it. Only a head that is read

@@ -26,6 +26,7 @@ impl Entry {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DirtyHome {
     pub entries: BTreeMap<Key, Entry>,
+    #[serde(skip)]
     bytes: usize,
     #[serde(skip)]
     pub latest: Stamp,
@@ -37,9 +38,18 @@ pub struct DirtyHome {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<Id, DirtyHome>")]
 pub struct Dirty {
     pub homes: BTreeMap<Id, DirtyHome>,
+    #[serde(skip)]
     bytes: usize,
+}
+
+impl From<BTreeMap<Id, DirtyHome>> for Dirty {
+    fn from(mut homes: BTreeMap<Id, DirtyHome>) -> Dirty {
+        homes.values_mut().for_each(|it| it.bytes = it.entries.values().map(Entry::cost).sum());
+        Dirty { bytes: homes.values().map(|dirty| dirty.bytes).sum(), homes }
+    }
 }
 
 impl Dirty {

@@ -19,6 +19,7 @@ pub use self::cache::{Cache, Loaded};
 pub use self::dirty::Dirty;
 pub use self::page::{Key, Page, merge};
 pub use self::write_back::WriteBack;
+use crate::audit::{Stored, are_counts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeafId {
@@ -60,7 +61,7 @@ pub struct Head {
     /// Makes every state differ from all before it, for stores whose versions are content hashes.
     writes: u64,
     /// All the keys, unless there are leaves.
-    page: Page,
+    pub page: Page,
     /// Each with the least key that belongs to it. The first also takes all the keys below.
     leaves: Vec<(Key, LeafId)>,
 }
@@ -69,6 +70,21 @@ impl Head {
     /// The position of the leaf that a key belongs to.
     fn leaf_of(&self, key: Key) -> usize {
         self.leaves.partition_point(|(least, _)| *least <= key).saturating_sub(1)
+    }
+}
+
+impl Stored for Head {
+    fn is_sound(&self) -> bool {
+        are_counts([self.epoch, self.writes])
+            && self.leaves.is_sorted_by(|a, b| a.0 < b.0)
+            && self.leaves.last().is_none_or(|(least, _)| *least < Key::END)
+    }
+}
+
+/// Decoding a page checks it.
+impl Stored for Page {
+    fn is_sound(&self) -> bool {
+        true
     }
 }
 

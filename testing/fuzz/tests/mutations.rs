@@ -1,0 +1,67 @@
+//! Every target on the same mutations of its seeds each time, and on whatever once broke it.
+
+use std::panic::catch_unwind;
+use std::path::Path;
+
+use baton_fuzz::{TARGETS, Target};
+use fastrand::Rng;
+
+/// As variable-length integers, which is how nearly every field is encoded.
+fn extremes() -> impl Iterator<Item = Vec<u8>> {
+    let numbers = [0, 1 << 22, u32::MAX.into(), 1 << 60, 1 << 63, u64::MAX - 1, u64::MAX];
+    numbers.into_iter().map(|number: u64| baton_protocol::codec::encode(&number))
+}
+
+fn mutate(rng: &mut Rng, mut bytes: Vec<u8>) -> Vec<u8> {
+    for _ in 0..rng.usize(1..=2) {
+        let (at, from) = (rng.usize(..bytes.len()), rng.usize(..bytes.len()));
+        match rng.u8(..8) {
+            0 | 1 => bytes[at] ^= 1 << rng.u8(..8),
+            2 => bytes[at] = rng.u8(..),
+            3 => bytes[at] = bytes[from],
+            4 => bytes.truncate(at + 1),
+            _ => {
+                let rest = bytes[at..].iter().take_while(|byte| **byte >= 0x80).count();
+                let number = at..bytes.len().min(at + rest + 1);
+                bytes.splice(number, rng.choice(extremes().collect::<Vec<_>>()).unwrap());
+            }
+        }
+    }
+    bytes
+}
+
+fn attack(name: &str, rounds: usize) {
+    let Target { run, seeds, .. } = TARGETS.iter().find(|target| target.name == name).unwrap();
+    let (seeds, mut rng) = (seeds(), Rng::with_seed(1));
+    let regressions = Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions").join(name);
+    let regressions = std::fs::read_dir(regressions).into_iter().flatten();
+    let regressions = regressions.map(|file| std::fs::read(file.unwrap().path()).unwrap());
+    let mutations = seeds.iter().cycle().take(rounds).map(|seed| mutate(&mut rng, seed.clone()));
+    let inputs = regressions.chain(seeds.clone()).chain(mutations);
+    let fatal: Vec<_> = inputs.filter(|input| catch_unwind(|| run(input)).is_err()).collect();
+    let kept = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    for (number, input) in fatal.iter().enumerate() {
+        std::fs::write(kept.join(format!("fatal-{name}-{number}")), input).unwrap();
+    }
+    assert!(fatal.is_empty(), "{} inputs were fatal, and are in {}", fatal.len(), kept.display());
+}
+
+#[test]
+fn no_bytes_on_a_socket_break_a_decoder() {
+    attack("wire", 300_000);
+}
+
+#[test]
+fn nothing_that_a_client_says_stops_a_shard() {
+    attack("requests", 6_000);
+}
+
+#[test]
+fn no_forged_log_record_takes_a_server_down() {
+    attack("log", 6_000);
+}
+
+#[test]
+fn no_forged_page_takes_a_server_down() {
+    attack("page", 6_000);
+}
