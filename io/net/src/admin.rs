@@ -36,6 +36,8 @@ pub enum Order {
         drain: bool,
     },
     Balancer(bool),
+    /// The requests a second below which the balancer leaves a server alone.
+    BusyAbove(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub struct Pin {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
     pub balancer_off: bool,
+    pub busy_above: Option<u32>,
     pub pins: Vec<Pin>,
     pub drained: Vec<ShardId>,
 }

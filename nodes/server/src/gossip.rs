@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_balancer::{Move, Report};
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::Node;
 use crate::watch::News;
+use crate::{Node, balance};
 
 const QUEUED_MAX: usize = 256;
 const REDIAL: Duration = Duration::from_millis(100);
@@ -23,6 +24,22 @@ const GREETING: Duration = Duration::from_secs(2);
 pub enum Gossip {
     /// `revision` is that of the sender's roster.
     Heartbeat { from: ShardId, revision: u64, heartbeat: Heartbeat },
+    /// To the server that runs the balancer.
+    Load(Report),
+    /// From it, to the exporter's server.
+    Move(Move),
+}
+
+impl Gossip {
+    pub fn deliver(self, node: &Node) {
+        match self {
+            Gossip::Heartbeat { from, revision, heartbeat } => {
+                drop(node.warden.try_send(News::Heartbeat { from, revision, heartbeat }));
+            }
+            Gossip::Load(report) => drop(node.balancer.try_send(balance::News::Load(report))),
+            Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),
+        }
+    }
 }
 
 /// Keeps a connection to one server for as long as the process lives.
@@ -66,7 +83,6 @@ pub async fn listen(node: Arc<Node>, connection: Connection) -> Result<(), Error
     let mut connection = connection.limit(MESSAGE_MAX);
     connection.adopt()?;
     loop {
-        let gossip = connection.recv().await?;
-        node.warden.send(News::Gossip(gossip)).await.map_err(|_| Error::Closed)?;
+        connection.recv::<Gossip>().await?.deliver(&node);
     }
 }

@@ -4,8 +4,9 @@
 //! |---|---|
 //! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
 //! | The warden's ([`watch`]) | Heartbeats and takeovers, which must not wait for a busy shard |
-//! | The caller's runtime ([`door`]) | New connections, relays and operators' requests |
+//! | The caller's runtime ([`door`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
 
+mod balance;
 mod door;
 mod gossip;
 mod history;
@@ -13,6 +14,7 @@ mod host;
 mod objects;
 mod roster;
 mod superblock;
+mod sweep;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -27,10 +29,15 @@ use baton_store::Store;
 use parking_lot::Mutex;
 pub use roster::Roster;
 pub use superblock::{Superblock, format};
+pub use sweep::{Swept, sweep};
 use tokio::sync::mpsc;
 
+use crate::gossip::Gossip;
 use crate::history::History;
 use crate::host::Hosted;
+
+/// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
+const FIRST_SHARD: ShardId = ShardId(0);
 
 pub struct Options {
     pub url: String,
@@ -59,6 +66,9 @@ struct Node {
     shards: Mutex<BTreeMap<ShardId, Hosted>>,
     history: Mutex<History>,
     warden: mpsc::Sender<watch::News>,
+    balancer: mpsc::Sender<balance::News>,
+    /// To each other server.
+    peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
 }
 
 impl Server {
@@ -79,6 +89,7 @@ impl Server {
         let me = roster.servers.iter().find(|server| server.name == name);
 
         let (warden, news) = mpsc::channel(watch::NEWS_MAX);
+        let (balancer, loads) = mpsc::channel(balance::NEWS_MAX);
         let node = Arc::new(Node {
             me: me.context("the roster has lost this server")?.clone(),
             limits,
@@ -89,12 +100,16 @@ impl Server {
             shards: Mutex::default(),
             history: Mutex::default(),
             warden,
+            balancer,
+            peers: Mutex::default(),
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
         let shared = node.clone();
         on_own_thread("warden".into(), move || watch::run(shared, news))?;
         tokio::spawn(door::run(node.clone(), listener));
+        tokio::spawn(balance::run(node.clone(), loads));
+        tokio::spawn(sweep::run(node.clone()));
         Ok(Server(node))
     }
 
@@ -127,6 +142,20 @@ impl Node {
     fn host_name(&self, shard: ShardId) -> String {
         let cluster = self.dialer.cluster();
         cluster.host_of(shard).map_or_else(|| format!("shard {shard}"), |host| host.name.clone())
+    }
+
+    fn serves(&self, shard: ShardId) -> bool {
+        self.shards.lock().get(&shard).is_some_and(|hosted| hosted.reading().status.serving)
+    }
+
+    fn gossip_to_host_of(&self, shard: ShardId, gossip: Gossip) {
+        let Some(host) = self.dialer.cluster().host_of(shard).map(|host| host.shard) else {
+            return;
+        };
+        match self.peers.lock().get(&host) {
+            Some(peer) => drop(peer.try_send(gossip)),
+            None => gossip.deliver(self),
+        }
     }
 
     fn hosted(&self) -> Vec<Hosted> {

@@ -101,6 +101,7 @@ impl Roster {
                     ensure!(orders.drained.len() < servers.len(), "no other server would be left");
                 }
             }
+            Order::BusyAbove(rate) => orders.busy_above = Some(*rate),
             Order::Balancer(on) => orders.balancer_off = !on,
         }
         Ok(())

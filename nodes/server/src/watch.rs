@@ -8,7 +8,7 @@ use baton_net::{Cluster, Connection, clock};
 use baton_protocol::ShardId;
 use baton_shard::Claim;
 use baton_store::Condition;
-use baton_warden::{Config, Effect, Host, Input, NoAnswer, Pulse, Warden};
+use baton_warden::{Config, Effect, Heartbeat, Host, Input, NoAnswer, Pulse, Warden};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -30,7 +30,11 @@ pub enum News {
         nonce: u64,
         input: Input,
     },
-    Gossip(Gossip),
+    Heartbeat {
+        from: ShardId,
+        revision: u64,
+        heartbeat: Heartbeat,
+    },
     Caller(Connection),
 }
 
@@ -38,7 +42,6 @@ struct Watch {
     node: Arc<Node>,
     warden: Warden,
     effects: Vec<Effect>,
-    peers: BTreeMap<ShardId, mpsc::Sender<Gossip>>,
     camp: BTreeSet<ShardId>,
     roster_revision: u64,
     roster_is_stale: Arc<Notify>,
@@ -50,7 +53,6 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
         warden: Warden::new(Config { me: node.me.shard, nonce: fastrand::u64(..), leases }),
         node,
         effects: Vec::new(),
-        peers: BTreeMap::new(),
         camp: BTreeSet::new(),
         roster_revision: 0,
         roster_is_stale: Arc::default(),
@@ -79,7 +81,7 @@ impl Watch {
             let servers: Vec<_> = cluster.servers.iter().map(|server| server.shard).collect();
             for &server in servers.iter().filter(|&&server| server != self.node.me.shard) {
                 let speak = || gossip::speak_to(self.node.clone(), server);
-                self.peers.entry(server).or_insert_with(speak);
+                self.node.peers.lock().entry(server).or_insert_with(speak);
             }
             self.step(Input::Servers(servers));
         }
@@ -99,7 +101,7 @@ impl Watch {
                     self.step(input);
                 }
             }
-            News::Gossip(Gossip::Heartbeat { from, revision, heartbeat }) => {
+            News::Heartbeat { from, revision, heartbeat } => {
                 if revision > self.node.roster.borrow().revision {
                     self.roster_is_stale.notify_one();
                 }
@@ -117,7 +119,7 @@ impl Watch {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
                 let gossip = Gossip::Heartbeat { from, revision, heartbeat };
-                self.peers.values().for_each(|peer| drop(peer.try_send(gossip.clone())));
+                node.peers.lock().values().for_each(|peer| drop(peer.try_send(gossip.clone())));
                 self.log_changes_of_camp();
             }
             Effect::ReadClaim(shard) => self.ask_store(async move {

@@ -16,6 +16,7 @@
 //!   command while holding a file open on a paused mount.
 
 mod binary;
+mod clients;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -25,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use baton_net::admin::Status;
 pub use binary::binary;
+pub use clients::{Clients, Writers};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// For what must happen sooner or later, also on a slow machine that runs other tests.

@@ -7,6 +7,9 @@ use crate::target::Target;
 #[command(after_help = "Example:\n  baton balancer off")]
 pub struct Args {
     switch: Switch,
+    /// Requests a second that make a server busy [default: 5000, or as before]
+    #[arg(long, value_name = "RATE")]
+    busy_above: Option<u32>,
     #[command(flatten)]
     target: Target,
 }
@@ -19,7 +22,11 @@ enum Switch {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let on = args.switch == Switch::On;
-    args.target.connect().await?.order(Order::Balancer(on)).await?;
+    let dialer = args.target.connect().await?;
+    if let Some(rate) = args.busy_above {
+        dialer.order(Order::BusyAbove(rate)).await?;
+    }
+    dialer.order(Order::Balancer(on)).await?;
     println!("The balancer is {}.", if on { "on" } else { "off" });
     Ok(())
 }

@@ -4,6 +4,7 @@ mod balancer;
 mod down;
 mod drain;
 mod format;
+mod gc;
 mod local;
 mod locate;
 mod mount;
@@ -37,6 +38,7 @@ enum Command {
     Unpin(pin::UnpinArgs),
     Drain(drain::Args),
     Balancer(balancer::Args),
+    Gc(gc::Args),
 }
 
 impl Command {
@@ -54,6 +56,7 @@ impl Command {
             Command::Unpin(args) => pin::unpin(args).await,
             Command::Drain(args) => drain::run(args).await,
             Command::Balancer(args) => balancer::run(args).await,
+            Command::Gc(args) => gc::run(args).await,
         }
     }
 

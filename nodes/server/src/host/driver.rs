@@ -4,7 +4,6 @@
 //! to each link once. Links are visited in the order in which they became ready and get an equal
 //! share, so a client that floods the shard delays mostly itself.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
@@ -14,7 +13,7 @@ use std::time::Duration;
 
 use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Request, ToClient, ToShard};
-use baton_protocol::{Id, Op, ShardId, Tick};
+use baton_protocol::{Op, ShardId, Tick};
 use baton_shard::{Config, Effect, Event, Input, LinkId, PeerMessage, Shard, Stop};
 use baton_warden::Run;
 use futures::future::BoxFuture;
@@ -26,6 +25,7 @@ use tokio::time::{Instant, Sleep};
 
 use super::link::{Inbox, Waiting};
 use super::meter::{Meter, Reading};
+use super::wishes::Wishes;
 use super::{Command, peer};
 use crate::watch::News;
 use crate::{Node, history, objects};
@@ -36,7 +36,6 @@ const SHARE: usize = 8;
 const TURN: Duration = Duration::from_micros(500);
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
-const REASONS_KEPT: usize = 256;
 
 pub struct Driver {
     node: Arc<Node>,
@@ -53,8 +52,7 @@ pub struct Driver {
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     commands: mpsc::Sender<Command>,
-    /// Why each of the latest moves was asked for.
-    reasons: VecDeque<(Id, String)>,
+    wishes: Wishes,
     meter: Meter,
     reading: watch::Sender<Reading>,
     next_report: Tick,
@@ -89,7 +87,7 @@ impl Driver {
             shards_known: 0,
             stores: FuturesUnordered::new(),
             commands,
-            reasons: VecDeque::new(),
+            wishes: Wishes::default(),
             meter: Meter::new(clock::tick()),
             reading,
             next_report: Tick(0),
@@ -146,7 +144,7 @@ impl Driver {
             self.alarm = wake;
             timer.as_mut().reset(Instant::now() + (wake - now));
         }
-        if more || wake <= now || timer.poll(cx).is_ready() {
+        if more || !self.effects.is_empty() || wake <= now || timer.poll(cx).is_ready() {
             return Poll::Ready(ControlFlow::Continue(()));
         }
         Poll::Pending
@@ -190,6 +188,7 @@ impl Driver {
                 tokio::spawn(peer::listen(connection, from, self.commands.clone()));
             }
             Command::Input(input) => self.step(input),
+            Command::Move(wish) => self.wishes.add(clock::tick(), wish),
             Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
         }
     }
@@ -209,7 +208,7 @@ impl Driver {
         let (link, now) = (inbox.id, clock::now());
         for message in std::iter::from_fn(|| inbox.pop()).take(SHARE) {
             if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = &message {
-                self.note_reason(*dir, format!("asked for by {}", self.links[&link].name));
+                self.wishes.explain(*dir, format!("asked for by {}", self.links[&link].name));
             }
             self.shard.step(now, Input::Client { link, message }, &mut self.effects);
         }
@@ -251,7 +250,11 @@ impl Driver {
                         .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
                 }
                 Effect::Report(event) => {
-                    let reason = self.reason_for(&event);
+                    if let Event::Moved { .. } | Event::Imported { .. } = event {
+                        // Its subtrees have changed, and the next wish may be possible.
+                        self.next_report = Tick(0);
+                    }
+                    let reason = self.wishes.note(&event);
                     history::record(&self.node, self.id, event, reason);
                 }
                 Effect::Stop(stop) => return Err(stop),
@@ -268,22 +271,6 @@ impl Driver {
                 link.sender.flush();
             }
         }
-    }
-
-    fn note_reason(&mut self, dir: Id, reason: String) {
-        self.reasons.push_front((dir, reason));
-        self.reasons.truncate(REASONS_KEPT);
-    }
-
-    /// Also has the status read again, so that whoever sees a move counted sees its result.
-    fn reason_for(&mut self, event: &Event) -> Option<String> {
-        if let Event::Moved { .. } | Event::Imported { .. } = event {
-            self.next_report = Tick(0);
-        }
-        let (Event::Moved { dir, .. } | Event::MoveDropped { dir, .. }) = event else {
-            return None;
-        };
-        self.reasons.iter().find(|(asked, _)| asked == dir).map(|(_, reason)| reason.clone())
     }
 
     fn report(&mut self, now: Tick) {
@@ -305,6 +292,8 @@ impl Driver {
             reading.status = status;
             self.meter.measure(now, &mut self.shard, reading);
         });
+
+        self.wishes.open(now).into_iter().for_each(|wish| self.step(wish));
 
         let cluster = self.node.dialer.cluster();
         if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {

@@ -1,6 +1,7 @@
 //! How a shard is doing and how hard it works.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::admin::{HotDirectory, ShardReport};
@@ -16,7 +17,8 @@ pub struct Reading {
     pub status: Status,
     pub busy: f64,
     pub requests_per_s: f64,
-    pub hot: Vec<(Id, f64)>,
+    /// Requests a second, by home directory.
+    pub loads: Arc<Vec<(Id, f64)>>,
 }
 
 pub struct Meter {
@@ -36,10 +38,8 @@ impl Meter {
             return;
         }
         let rate = |(dir, requests)| (dir, requests as f64 / period.as_secs_f64());
-        reading.hot = shard.take_load().into_iter().map(rate).collect();
-        reading.requests_per_s = reading.hot.iter().fold(0.0, |sum, (_, rate)| sum + rate);
-        reading.hot.sort_by(|a, b| b.1.total_cmp(&a.1));
-        reading.hot.truncate(HOT_SHOWN);
+        reading.loads = Arc::new(shard.take_load().into_iter().map(rate).collect());
+        reading.requests_per_s = reading.loads.iter().fold(0.0, |sum, (_, rate)| sum + rate);
         reading.busy = self.worked.div_duration_f64(period);
         *self = Meter::new(now);
     }
@@ -50,6 +50,8 @@ impl Reading {
         let status = &self.status;
         let mut gauges = numbers(status);
         gauges.remove("term");
+        let mut busiest = self.loads.to_vec();
+        busiest.sort_by(|a, b| b.1.total_cmp(&a.1));
         let hot = |&(dir, requests_per_s)| HotDirectory { dir, requests_per_s };
         ShardReport {
             id: self.shard,
@@ -60,7 +62,7 @@ impl Reading {
             subtrees: status.subtrees.clone(),
             gauges,
             counters: numbers(&status.counters),
-            hot: self.hot.iter().map(hot).collect(),
+            hot: busiest.iter().take(HOT_SHOWN).map(hot).collect(),
         }
     }
 }

@@ -4,10 +4,12 @@ mod driver;
 mod link;
 mod meter;
 mod peer;
+mod wishes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_balancer::Move;
 use baton_net::Connection;
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId};
@@ -26,6 +28,7 @@ pub enum Command {
     Link { connection: Connection, session: SessionId, name: String, rights: Rights },
     Peer { connection: Connection, from: ShardId },
     Input(Input),
+    Move(Move),
     Clients(oneshot::Sender<Vec<ClientStatus>>),
 }
 
@@ -76,6 +79,11 @@ impl Hosted {
         let mut reading = self.reading.clone();
         let claimed = reading.wait_for(|reading| reading.status.term > 0);
         Some(timeout(CLAIMING, claimed).await.ok()?.ok()?.status.term)
+    }
+
+    /// Dropped if the shard is too busy to take it.
+    pub fn suggest(&self, command: Command) {
+        let _ = self.commands.try_send(command);
     }
 
     /// A shard that has stopped drops the command, and with it any connection.

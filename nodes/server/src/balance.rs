@@ -1,0 +1,67 @@
+//! Reports this server's load, and drives the balancer while shard 0 runs here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_balancer::{Balancer, Move, Report, Rules, summarise};
+use baton_net::admin::Orders;
+use baton_net::clock;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::gossip::Gossip;
+use crate::host::{Command, Reading};
+use crate::{FIRST_SHARD, Node};
+
+pub const NEWS_MAX: usize = 2048;
+
+pub enum News {
+    Load(Report),
+    Move(Move),
+}
+
+pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
+    let mut balancer = Balancer::default();
+    let mut second = interval(Duration::from_secs(1));
+    second.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(news) = news.recv() => match news {
+                News::Load(report) => balancer.hear(clock::tick(), report),
+                News::Move(wish) => {
+                    let exporter = node.shards.lock().get(&wish.from).cloned();
+                    exporter.inspect(|exporter| exporter.suggest(Command::Move(wish)));
+                }
+            },
+            _ = second.tick() => {
+                node.hosted().iter().for_each(|hosted| report(&node, hosted.reading()));
+                if node.serves(FIRST_SHARD) {
+                    let rules = rules(&node.roster.borrow().orders);
+                    for wish in balancer.decide(clock::tick(), &rules) {
+                        node.gossip_to_host_of(wish.from, Gossip::Move(wish));
+                    }
+                } else {
+                    balancer = Balancer::default();
+                }
+            }
+        }
+    }
+}
+
+fn report(node: &Node, Reading { shard, status, busy, loads, .. }: Reading) {
+    if status.serving {
+        let (loads, subtrees) = (summarise(&loads, &status.subtrees), status.subtrees);
+        let report = Report { shard, server: node.me.shard, utilisation: busy, subtrees, loads };
+        node.gossip_to_host_of(FIRST_SHARD, Gossip::Load(report));
+    }
+}
+
+fn rules(orders: &Orders) -> Rules {
+    let pins = orders.pins.iter().flat_map(|pin| pin.dirs.iter().map(|&dir| (dir, pin.to)));
+    Rules {
+        off: orders.balancer_off,
+        busy_above: orders.busy_above,
+        pins: pins.collect(),
+        drained: orders.drained.clone(),
+    }
+}

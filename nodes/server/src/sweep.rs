@@ -1,0 +1,115 @@
+//! Deletes the blocks that nothing refers to: those that a client uploaded and did not live to
+//! commit. Shards delete all others as they go.
+//!
+//! Age proves nothing. A block goes only when its file's owner says that no extent uses it, and
+//! that the hold under which it could be committed is gone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use baton_net::{Dialer, Errand, ErrandError};
+use baton_protocol::{BlockId, Error, Id, Op, Outcome};
+use baton_store::{Listed, Store, StoreOp};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use serde::Serialize;
+
+use crate::{FIRST_SHARD, Node, objects};
+
+/// A sweep lists the whole store and asks about every file, to win back what crashes have leaked.
+const FIRST_SWEEP: Duration = Duration::from_secs(3600);
+const SWEEP_GAP: Duration = Duration::from_secs(24 * 3600);
+/// Sorted together, so that the files of one directory are asked about while its page is loaded.
+const BATCH: usize = 100_000;
+const BLOCKS_PER_QUESTION: usize = 1024;
+const ERRANDS: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Swept {
+    pub blocks_seen: u64,
+    pub blocks_deleted: u64,
+    pub bytes_freed: u64,
+    /// Their files' metadata is damaged, so they were kept.
+    pub blocks_in_doubt: u64,
+}
+
+/// Safe at any time, and from several places at once.
+pub async fn sweep(
+    dialer: &Dialer,
+    store: &dyn Store,
+    mut progress: impl FnMut(Swept),
+) -> anyhow::Result<Swept> {
+    let mut errands: Vec<_> = (0..ERRANDS).map(|_| Errand::new(dialer)).collect();
+    let mut batches = store.list("data/").chunks(BATCH);
+    let mut total = Swept::default();
+    while let Some(batch) = batches.next().await {
+        let mut files = BTreeMap::<Id, BTreeMap<BlockId, u64>>::new();
+        for listed in batch {
+            let Listed { key, size } = listed?;
+            if let Some((file, block)) = BlockId::from_key(&key) {
+                files.entry(file).or_default().insert(block, size);
+            }
+        }
+        let files = Vec::from_iter(files);
+        let shares = errands.iter_mut().zip(files.chunks(files.len() / ERRANDS + 1));
+        let shares: Vec<_> =
+            shares.map(|(errand, files)| sweep_files(errand, store, files)).collect();
+        for share in try_join_all(shares).await? {
+            total.blocks_seen += share.blocks_seen;
+            total.blocks_deleted += share.blocks_deleted;
+            total.bytes_freed += share.bytes_freed;
+            total.blocks_in_doubt += share.blocks_in_doubt;
+        }
+        progress(total);
+    }
+    Ok(total)
+}
+
+async fn sweep_files(
+    errand: &mut Errand,
+    store: &dyn Store,
+    files: &[(Id, BTreeMap<BlockId, u64>)],
+) -> anyhow::Result<Swept> {
+    let mut swept = Swept::default();
+    for (id, sizes) in files {
+        for blocks in Vec::from_iter(sizes.keys().copied()).chunks(BLOCKS_PER_QUESTION) {
+            swept.blocks_seen += blocks.len() as u64;
+            let garbage = match errand.ask(Op::FindGarbage { id: *id, blocks: blocks.into() }).await
+            {
+                Ok((Outcome::Garbage(garbage), _)) => garbage,
+                Err(ErrandError::Refused(Error::Corrupt)) => {
+                    swept.blocks_in_doubt += blocks.len() as u64;
+                    continue;
+                }
+                Ok((other, _)) => bail!("asked about the blocks of {id}, a shard said {other:?}"),
+                Err(error) => bail!("cannot ask about the blocks of {id}: {error}"),
+            };
+            swept.blocks_deleted += garbage.len() as u64;
+            swept.bytes_freed += garbage.iter().filter_map(|block| sizes.get(block)).sum::<u64>();
+            let delete =
+                |block: BlockId| objects::execute(store, StoreOp::Delete { key: block.key(*id) });
+            let deletions = futures::stream::iter(garbage).map(delete).buffer_unordered(4);
+            deletions.try_for_each(async |_| Ok(())).await?;
+        }
+    }
+    Ok(swept)
+}
+
+/// Sweeps once a day, if shard 0 runs here.
+pub async fn run(node: Arc<Node>) {
+    let mut gap = FIRST_SWEEP;
+    loop {
+        tokio::time::sleep(std::mem::replace(&mut gap, FIRST_SWEEP)).await;
+        if node.serves(FIRST_SHARD) {
+            match sweep(&node.dialer, &*node.store, drop).await {
+                Ok(swept) => {
+                    tracing::info!(?swept, "swept the store");
+                    gap = SWEEP_GAP;
+                }
+                Err(error) => tracing::warn!(%error, "the sweep failed, and will be tried again"),
+            }
+        }
+    }
+}
