@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_protocol::message::{MESSAGE_MAX, ToClient, ToShard};
+use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
 use baton_protocol::{SessionId, ShardId, Tick};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::greeting::{self, Hello, Purpose, Welcome};
-use crate::security::SessionSecret;
+use crate::security::{Credential, SessionSecret};
 use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock};
 
 /// How long one dial goes on trying.
@@ -40,6 +40,7 @@ pub struct Dialer(Arc<Shared>);
 
 struct Shared {
     seeds: Vec<String>,
+    credential: Option<Credential>,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<ShardId, Links>>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
@@ -78,15 +79,26 @@ impl Silence {
 }
 
 impl Dialer {
-    /// Fails unless one of the `seeds`, each `HOST:PORT`, answers.
+    /// Fails unless one of the `seeds`, each `HOST:PORT`, answers. Shows the credential that
+    /// `BATON_CREDENTIAL` names, if any.
     pub async fn connect(seeds: &[String]) -> Result<Dialer, Error> {
-        Ok(Dialer::knowing(survey(seeds.to_vec(), None).await?, seeds))
+        Dialer::connect_with(seeds, Credential::from_environment()?).await
+    }
+
+    /// With a credential, every connection uses TLS, and only that cluster's servers are believed.
+    pub async fn connect_with(
+        seeds: &[String],
+        credential: Option<Credential>,
+    ) -> Result<Dialer, Error> {
+        let cluster = survey(seeds.to_vec(), None, credential.as_ref()).await?;
+        Ok(Dialer::knowing(cluster, seeds, credential))
     }
 
     /// For a server, which learns of the cluster from the store.
-    pub fn knowing(cluster: Cluster, seeds: &[String]) -> Dialer {
+    pub fn knowing(cluster: Cluster, seeds: &[String], credential: Option<Credential>) -> Dialer {
         let shared = Arc::new(Shared {
             seeds: seeds.to_vec(),
+            credential,
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             sessions: Mutex::default(),
@@ -99,6 +111,11 @@ impl Dialer {
     /// The latest that is known.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.cluster.lock().clone()
+    }
+
+    /// What the servers will let this dialer's clients do.
+    pub fn rights(&self) -> Rights {
+        self.credential().map_or(Rights::ALL, |credential| credential.role().rights())
     }
 
     /// An id that only this dialer can link as. Servers that check credentials take no other.
@@ -150,8 +167,7 @@ impl Dialer {
     /// A connection straight to one server, whatever it runs.
     pub async fn call(&self, server: &Server, purpose: Purpose) -> Result<Connection, Error> {
         let stream = timeout(CONNECT, TcpStream::connect(&server.address)).await??;
-        let hello = Hello { cluster: Some(self.cluster().id), purpose };
-        match greeting::call(stream, None, &hello).await? {
+        match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             _ => Err(Error::Junk),
         }
@@ -187,13 +203,26 @@ impl Dialer {
         addresses.extend(self.0.seeds.iter().cloned());
         addresses.sort();
         addresses.dedup();
-        if let Ok(news) = survey(addresses, Some(cluster.id)).await {
+        if let Ok(news) = survey(addresses, Some(cluster.id), self.credential()).await {
             self.learn(news);
         }
         *surveyed = clock::tick();
     }
 
+    fn credential(&self) -> Option<&Credential> {
+        self.0.credential.as_ref()
+    }
+
+    fn hello(&self, purpose: Purpose) -> Hello {
+        let secret = match purpose {
+            Purpose::Link { session, .. } => self.0.sessions.lock().get(&session).copied(),
+            _ => None,
+        };
+        Hello { cluster: Some(self.cluster().id), purpose, secret }
+    }
+
     async fn find(&self, shard: ShardId, purpose: &Purpose) -> Result<(Connection, u64), Error> {
+        let hello = self.hello(purpose.clone());
         loop {
             let cluster = self.cluster();
             let overtaken = async {
@@ -203,7 +232,7 @@ impl Dialer {
                 }
             };
             let greeted = tokio::select! {
-                greeted = greet_host(&cluster, shard, purpose) => greeted,
+                greeted = greet_host(&cluster, shard, self.credential(), &hello) => greeted,
                 () = overtaken => continue,
             };
             match greeted {
@@ -223,26 +252,30 @@ impl Dialer {
 async fn greet_host(
     cluster: &Cluster,
     shard: ShardId,
-    purpose: &Purpose,
+    credential: Option<&Credential>,
+    hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
     let host = cluster.host_of(shard).ok_or(Error::Silent)?;
-    let hello = Hello { cluster: Some(cluster.id), purpose: purpose.clone() };
     if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
-        return greeting::call(stream, None, &hello).await;
+        return greeting::call(stream, None, credential, hello).await;
     }
     let others: Vec<_> = cluster.servers.iter().filter(|server| *server != host).collect();
     let relay = fastrand::choice(others).ok_or(Error::Silent)?;
     let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;
-    timeout(2 * CONNECT, greeting::call(stream, Some(host.shard), &hello)).await?
+    timeout(2 * CONNECT, greeting::call(stream, Some(host.shard), credential, hello)).await?
 }
 
 /// Asks the servers in a random order, so that one with old news is not believed for long.
-async fn survey(mut addresses: Vec<String>, cluster: Option<u64>) -> Result<Cluster, Error> {
+async fn survey(
+    mut addresses: Vec<String>,
+    cluster: Option<u64>,
+    credential: Option<&Credential>,
+) -> Result<Cluster, Error> {
     let mut failure = Error::Unreachable(addresses.join(", "));
     fastrand::shuffle(&mut addresses);
     let ask = async |address: String| {
-        let hello = Hello { cluster, purpose: Purpose::Survey };
-        match greeting::call(TcpStream::connect(address).await?, None, &hello).await? {
+        let hello = Hello { cluster, purpose: Purpose::Survey, secret: None };
+        match greeting::call(TcpStream::connect(address).await?, None, credential, &hello).await? {
             (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
             _ => Err(Error::Junk),
         }

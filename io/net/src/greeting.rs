@@ -1,10 +1,12 @@
 //! How every connection begins.
 //!
-//! 1. The caller sends eight bytes: a magic word, its version, and whom to relay to, if anyone.
-//!    A relay passes them on, and from then on copies bytes both ways without looking.
+//! 1. The caller sends eight bytes: a magic word that says whether TLS follows, its version, and
+//!    whom to relay to, if anyone. A relay passes them on, and from then on copies bytes both ways
+//!    without looking, so TLS runs from end to end.
 //! 2. The server answers with its own eight. They never change, so any two releases can tell each
 //!    other apart.
-//! 3. The caller sends a [`Hello`], and the server a [`Welcome`].
+//! 3. A caller with a credential makes a TLS handshake.
+//! 4. The caller sends a [`Hello`], and the server a [`Welcome`].
 
 use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
@@ -13,10 +15,12 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 
+use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
 use crate::{Cluster, Connection, Error};
 
-const MAGIC: [u8; 4] = *b"BATN";
+const PLAIN: [u8; 4] = *b"BATN";
+const SECURE: [u8; 4] = *b"BATS";
 const DIRECT: u16 = u16::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub struct Hello {
     /// The [`Cluster::id`] that the caller expects, once it knows one.
     pub cluster: Option<u64>,
     pub purpose: Purpose,
+    /// Shows that the session of a [`Purpose::Link`] is the caller's.
+    pub secret: Option<SessionSecret>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,32 +67,21 @@ pub enum Arrival {
 pub struct Relay {
     /// That server, known by its own shard.
     pub server: ShardId,
+    secure: bool,
     caller: Socket,
 }
 
 impl Relay {
+    pub(crate) fn new(server: ShardId, secure: bool, caller: Socket) -> Relay {
+        Relay { server, secure, caller }
+    }
+
     /// Returns when either side hangs up.
     pub async fn run(mut self, address: &str) -> Result<(), Error> {
         let mut server = Socket::dialled(TcpStream::connect(address).await?)?;
-        server.write_all(&preamble(DIRECT)).await?;
+        Preamble { secure: self.secure, beyond: None }.send(&mut server).await?;
         copy_bidirectional(&mut self.caller, &mut server).await?;
         Ok(())
-    }
-}
-
-pub async fn accept(stream: TcpStream) -> Result<Arrival, Error> {
-    let mut socket = Socket::accepted(stream)?;
-    let route = read_preamble(&mut socket).await;
-    if let Ok(DIRECT) | Err(Error::Version(_)) = route {
-        socket.write_all(&preamble(DIRECT)).await?;
-    }
-    match route? {
-        DIRECT => {
-            let mut connection = Connection::new(Box::new(socket));
-            let hello = connection.recv().await?;
-            Ok(Arrival::Caller { connection, hello, rights: Rights::ALL })
-        }
-        server => Ok(Arrival::Relay(Relay { server: ShardId(server), caller: socket })),
     }
 }
 
@@ -94,30 +89,56 @@ pub async fn accept(stream: TcpStream) -> Result<Arrival, Error> {
 pub(crate) async fn call(
     stream: TcpStream,
     beyond: Option<ShardId>,
+    credential: Option<&Credential>,
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
     let mut socket = Socket::dialled(stream)?;
-    socket.write_all(&preamble(beyond.map_or(DIRECT, |server| server.0))).await?;
-    read_preamble(&mut socket).await?;
-    let mut connection = Connection::new(Box::new(socket));
+    Preamble { secure: credential.is_some(), beyond }.send(&mut socket).await?;
+    Preamble::read(&mut socket).await?;
+    let mut connection = Connection::new(match credential {
+        Some(credential) => credential.connect(socket).await.map_err(explain)?,
+        None => Box::new(socket),
+    });
     connection.send(hello).await?;
-    match connection.recv().await? {
+    // Our half of the handshake ends before the server has judged us, so this is where we hear.
+    match connection.recv().await.map_err(explain)? {
         Welcome::Refused(why) => Err(Error::Refused(why)),
         welcome => Ok((connection, welcome)),
     }
 }
 
-fn preamble(route: u16) -> Vec<u8> {
-    [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &route.to_le_bytes()].concat()
+pub(crate) struct Preamble {
+    pub secure: bool,
+    pub beyond: Option<ShardId>,
 }
 
-async fn read_preamble(socket: &mut Socket) -> Result<u16, Error> {
-    let mut bytes = [0; 8];
-    socket.read_exact(&mut bytes).await?;
-    let number = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
-    match number(4) {
-        _ if bytes[..4] != MAGIC => Err(Error::Junk),
-        WIRE_VERSION => Ok(number(6)),
-        other => Err(Error::Version(other)),
+impl Preamble {
+    pub async fn send(&self, socket: &mut Socket) -> Result<(), Error> {
+        let magic = if self.secure { SECURE } else { PLAIN };
+        let route = self.beyond.map_or(DIRECT, |server| server.0);
+        let bytes = [&magic[..], &WIRE_VERSION.to_le_bytes(), &route.to_le_bytes()].concat();
+        Ok(socket.write_all(&bytes).await?)
+    }
+
+    /// For a server: a caller of another release is told ours.
+    pub async fn receive(socket: &mut Socket) -> Result<Preamble, Error> {
+        let preamble = Preamble::read(socket).await;
+        if let Err(Error::Version(_)) = preamble {
+            Preamble { secure: false, beyond: None }.send(socket).await?;
+        }
+        preamble
+    }
+
+    async fn read(socket: &mut Socket) -> Result<Preamble, Error> {
+        let mut bytes = [0; 8];
+        socket.read_exact(&mut bytes).await?;
+        let number = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
+        let secure = bytes[..4] == SECURE;
+        match (number(4), number(6)) {
+            _ if !secure && bytes[..4] != PLAIN => Err(Error::Junk),
+            (WIRE_VERSION, DIRECT) => Ok(Preamble { secure, beyond: None }),
+            (WIRE_VERSION, server) => Ok(Preamble { secure, beyond: Some(ShardId(server)) }),
+            (other, _) => Err(Error::Version(other)),
+        }
     }
 }

@@ -53,6 +53,8 @@ pub enum Error {
     Version(u16),
     #[error("refused: {0}")]
     Refused(String),
+    #[error("cannot use {0} as a credential ({1}); get one from `baton credential issue`")]
+    Credential(String, String),
     #[error("no server answers at {0}; check the address, and that a server is running there")]
     Unreachable(String),
 }

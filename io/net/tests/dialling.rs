@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::greeting::{self, Arrival, Purpose, Welcome};
+use baton_net::greeting::{Arrival, Purpose, Welcome};
+use baton_net::security::{Authority, Gate};
 use baton_net::{Cluster, Dialer, Error, Host, Link, Server};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{SessionId, ShardId};
@@ -16,6 +17,7 @@ use tokio::net::TcpStream;
 struct Farm {
     told: Arc<Mutex<Cluster>>,
     addresses: Vec<String>,
+    gate: Arc<Gate>,
 }
 
 impl Farm {
@@ -26,7 +28,9 @@ impl Farm {
             listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
         let server = |(n, address)| Server { name: format!("s{n}"), shard: ShardId(n), address };
         let servers = (0..).zip(addresses.clone()).map(server).collect();
+        let own = Authority::new(0).unwrap().for_own_use("test").unwrap();
         let farm = Farm {
+            gate: Arc::new(Gate::new(&own, false)),
             told: Arc::new(Mutex::new(Cluster { servers, ..Cluster::default() })),
             addresses,
         };
@@ -47,7 +51,7 @@ impl Farm {
     }
 
     async fn serve(self, me: ShardId, stream: TcpStream) -> Result<(), Error> {
-        let (mut connection, hello) = match greeting::accept(stream).await? {
+        let (mut connection, hello) = match self.gate.accept(stream).await? {
             Arrival::Relay(relay) => {
                 let address = &self.addresses[usize::from(relay.server.0)];
                 return relay.run(address).await;

@@ -1,0 +1,121 @@
+//! The key that signs a cluster's credentials, and the list of what it has signed.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+
+use baton_protocol::Timestamp;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use serde::{Deserialize, Serialize};
+
+use super::role::{ANY_SERVER, Holder, SECOND};
+use super::{Credential, Role};
+
+/// The serial of the credentials that servers make for themselves. They are never written down.
+const UNLISTED: u64 = 0;
+
+/// Kept with the metadata. Whoever can read that is trusted with everything already.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Authority {
+    cluster: u64,
+    key: String,
+    certificate: String,
+    /// Only grows, and an entry only changes by being revoked: no state ever comes back.
+    issued: Vec<Issued>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub name: String,
+    pub serial: u64,
+    pub role: Role,
+    pub expires: Timestamp,
+    pub revoked: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("cannot sign a certificate: {0}")]
+    Signing(#[from] rcgen::Error),
+    #[error("no credential is named {0:?}; `baton credential list` shows them")]
+    Unknown(String),
+}
+
+impl Authority {
+    pub fn new(cluster: u64) -> Result<Authority, AuthorityError> {
+        let key = KeyPair::generate()?;
+        let certificate = own_parameters(cluster).self_signed(&key)?.pem();
+        Ok(Authority { cluster, key: key.serialize_pem(), certificate, issued: Vec::new() })
+    }
+
+    /// Returns the credential as PEM. Store the authority before handing that out, or it could not
+    /// be revoked. A name may be used again, to replace a credential before it expires.
+    pub fn issue(
+        &mut self,
+        name: &str,
+        role: Role,
+        expires: Timestamp,
+    ) -> Result<String, AuthorityError> {
+        let serial = self.issued.len() as u64 + 1;
+        let pem = self.sign(name, Holder { role, serial, expires })?;
+        self.issued.push(Issued { name: name.into(), serial, role, expires, revoked: false });
+        Ok(pem)
+    }
+
+    /// A credential for a server that has read this authority, to last as long as its process.
+    pub fn for_own_use(&self, server: &str) -> Result<Credential, AuthorityError> {
+        let holder = Holder { role: Role::Server, serial: UNLISTED, expires: Timestamp(i64::MAX) };
+        Ok(Credential::from_pem(&self.sign(server, holder)?).expect("we have just made it"))
+    }
+
+    /// Revokes every credential with this name, or the one with this serial. Returns how many.
+    pub fn revoke(&mut self, which: &str) -> Result<usize, AuthorityError> {
+        let named = |issued: &&mut Issued| {
+            issued.name == which || which.strip_prefix('@') == Some(&issued.serial.to_string())
+        };
+        match self.issued.iter_mut().filter(named).map(|issued| issued.revoked = true).count() {
+            0 => Err(AuthorityError::Unknown(which.into())),
+            count => Ok(count),
+        }
+    }
+
+    pub fn issued(&self) -> &[Issued] {
+        &self.issued
+    }
+
+    pub fn revoked(&self) -> BTreeSet<u64> {
+        self.issued.iter().filter(|issued| issued.revoked).map(|issued| issued.serial).collect()
+    }
+
+    fn sign(&self, name: &str, holder: Holder) -> Result<String, rcgen::Error> {
+        let mut parameters = CertificateParams::new([holder.dns_name()])?;
+        parameters.distinguished_name = common_name(name);
+        let seconds = u64::try_from(holder.expires.0 / SECOND).unwrap_or(0);
+        parameters.not_after = (UNIX_EPOCH + Duration::from_secs(seconds)).into();
+        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        if holder.role == Role::Server {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            parameters.subject_alt_names.push(rcgen::SanType::DnsName(ANY_SERVER.try_into()?));
+        }
+        let issuer = Issuer::new(own_parameters(self.cluster), KeyPair::from_pem(&self.key)?);
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &issuer)?;
+        Ok([certificate.pem(), self.certificate.clone(), key.serialize_pem()].concat())
+    }
+}
+
+fn own_parameters(cluster: u64) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name = common_name(&format!("batonfs {cluster:016x}"));
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages.push(KeyUsagePurpose::KeyCertSign);
+    parameters
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut distinguished = DistinguishedName::new();
+    distinguished.push(DnType::CommonName, name);
+    distinguished
+}

@@ -1,0 +1,107 @@
+//! One PEM file: the holder's certificate, the authority's certificate, and the holder's key.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+
+use super::Role;
+use super::role::{ANY_SERVER, Holder};
+use crate::Error;
+use crate::transport::{Socket, Transport};
+
+/// Names the file that [`Credential::from_environment`] reads.
+pub const VARIABLE: &str = "BATON_CREDENTIAL";
+
+pub(super) const EXPIRED: &str =
+    "the credential has expired; get a new one from `baton credential issue`";
+const FOREIGN: &str = "the credential was not issued by this cluster; check the address, or get \
+                       one from `baton credential issue`";
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Credential {
+    role: Role,
+    connector: TlsConnector,
+    /// No caller will accept it unless the role is that of a server.
+    pub(super) acceptor: TlsAcceptor,
+}
+
+impl Credential {
+    pub fn from_environment() -> Result<Option<Credential>, Error> {
+        let file = std::env::var_os(VARIABLE).filter(|file| !file.is_empty());
+        file.map(|file| Credential::read(file.as_ref())).transpose()
+    }
+
+    pub fn read(file: &Path) -> Result<Credential, Error> {
+        let unusable = |why: String| Error::Credential(file.display().to_string(), why);
+        let pem = std::fs::read_to_string(file).map_err(|error| unusable(error.to_string()))?;
+        Credential::from_pem(&pem).map_err(|error| unusable(error.to_string()))
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Credential, Box<dyn std::error::Error + Send + Sync>> {
+        let certificates = CertificateDer::pem_slice_iter(pem.as_bytes());
+        let [own, authority]: [_; 2] = (certificates.collect::<Result<Vec<_>, _>>()?.try_into())
+            .map_err(|_| "it does not hold two certificates")?;
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
+        let role = Holder::of(&own).ok_or("its certificate names no role")?.role;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+
+        // No resumption: links are long, and after a takeover they go to a server without tickets.
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
+        client.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(vec![own], key)?;
+        server.send_tls13_tickets = 0;
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Credential { role, connector, acceptor })
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub(crate) async fn connect(&self, socket: Socket) -> Result<Box<dyn Transport>, Error> {
+        let name = ServerName::try_from(ANY_SERVER).expect("it is a valid name");
+        Ok(Box::new(self.connector.connect(name, socket).await?))
+    }
+}
+
+impl Transport for TlsStream<Socket> {
+    fn socket(&mut self) -> &mut Socket {
+        self.get_mut().0
+    }
+}
+
+/// Puts a caller's failed handshake into words, if a person has to do something about it.
+pub(crate) fn explain(error: Error) -> Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    let cause = match &error {
+        Error::Io(error) => io::Error::get_ref(error).and_then(|cause| cause.downcast_ref()),
+        _ => None,
+    };
+    match cause {
+        Some(AlertReceived(AlertDescription::CertificateExpired)) => Error::Refused(EXPIRED.into()),
+        Some(
+            AlertReceived(AlertDescription::UnknownCA | AlertDescription::BadCertificate)
+            | InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature),
+        ) => Error::Refused(FOREIGN.into()),
+        _ => error,
+    }
+}
