@@ -30,4 +30,5 @@ test: ## Install what is missing, and run every check
 	scripts/setup
 	$(MAKE) lint build
 	cargo test --locked --workspace --no-run
-	timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast
+	BATON_BINARY=$(abspath $(BATON)) \
+		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast

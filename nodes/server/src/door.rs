@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::admin::{ClientReport, Reply, Request};
-use baton_net::greeting::{self, Arrival, Hello, Purpose, Welcome};
+use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
+use baton_net::security::Gate;
 use baton_net::{Cluster, Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::Rights;
@@ -22,14 +23,14 @@ const GREETINGS_MAX: usize = 4096;
 const GREETING: Duration = Duration::from_secs(5);
 const CLIENT_NAME_MAX: usize = 255;
 
-pub async fn run(node: Arc<Node>, listener: TcpListener) {
+pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
     let greetings = Arc::new(Semaphore::new(GREETINGS_MAX));
     while let Ok(place) = greetings.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let node = node.clone();
+                let (node, gate) = (node.clone(), gate.clone());
                 tokio::spawn(async move {
-                    match admit(&node, stream, place).await {
+                    match admit(&node, &gate, stream, place).await {
                         Ok(()) | Err(Error::Io(_) | Error::Closed) => {}
                         Err(error) => tracing::warn!(%from, %error, "turned a caller away"),
                     }
@@ -43,8 +44,13 @@ pub async fn run(node: Arc<Node>, listener: TcpListener) {
     }
 }
 
-async fn admit(node: &Node, stream: TcpStream, place: OwnedSemaphorePermit) -> Result<(), Error> {
-    let arrival = timeout(GREETING, greeting::accept(stream)).await??;
+async fn admit(
+    node: &Node,
+    gate: &Gate,
+    stream: TcpStream,
+    place: OwnedSemaphorePermit,
+) -> Result<(), Error> {
+    let arrival = timeout(GREETING, gate.accept(stream)).await??;
     match arrival {
         Arrival::Caller { connection, hello, rights } => {
             serve(node, connection, hello, rights).await
@@ -75,7 +81,6 @@ async fn serve(
             let link = |connection| Command::Link { connection, session, name, rights };
             hand_over(node, shard, connection, link).await
         }
-        _ if !rights.admin => refuse(connection, "this needs an admin credential").await,
         Purpose::Peer { from, to } => {
             hand_over(node, to, connection, |connection| Command::Peer { connection, from }).await
         }

@@ -7,6 +7,7 @@
 //! | The caller's runtime ([`door`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
 
 mod balance;
+pub mod credentials;
 mod door;
 mod gossip;
 mod history;
@@ -33,6 +34,7 @@ pub use sweep::{Swept, sweep};
 use tokio::sync::mpsc;
 
 use crate::gossip::Gossip;
+use crate::credentials::Security;
 use crate::history::History;
 use crate::host::Hosted;
 
@@ -47,6 +49,7 @@ pub struct Options {
     pub advertise: Option<String>,
     /// For each shard that it runs.
     pub limits: Limits,
+    pub security: Security,
 }
 
 /// It runs until the process ends. There is nothing to shut down: all that it has acknowledged is
@@ -74,7 +77,7 @@ struct Node {
 impl Server {
     /// Returns once it listens and is in the roster. Its shard follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, limits } = options;
+        let Options { url, name, listen, advertise, limits, security } = options;
         let store = baton_store::open(&url).await?;
         let Superblock { id, leases } = Superblock::read(&*store, &url).await?;
         let listener = baton_net::listen(&listen).await.map_err(|error| {
@@ -83,7 +86,9 @@ impl Server {
         let address = advertise.unwrap_or(reachable(listener.local_addr()?));
 
         let data_url = baton_store::data_url(&url)?;
-        let dialer = Dialer::knowing(Cluster { id, leases, data_url, ..Cluster::default() }, &[]);
+        let (gate, credential) = security.establish(&store, &name, listener.local_addr()?).await?;
+        let cluster = Cluster { id, leases, data_url, ..Cluster::default() };
+        let dialer = Dialer::knowing(cluster, &[], credential);
         refuse_a_namesake(&dialer, &Roster::read(&*store).await?, &name, &address).await?;
         let roster = Roster::update(&*store, |roster| roster.enrol(&name, &address)).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
@@ -107,9 +112,9 @@ impl Server {
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
         let shared = node.clone();
         on_own_thread("warden".into(), move || watch::run(shared, news))?;
-        tokio::spawn(door::run(node.clone(), listener));
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(sweep::run(node.clone()));
+        tokio::spawn(door::run(node.clone(), gate, listener));
         Ok(Server(node))
     }
 

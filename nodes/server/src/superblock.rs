@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use baton_net::clock;
+use baton_net::security::Authority;
 use baton_protocol::Leases;
 use baton_store::{Condition, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::objects;
+use crate::{credentials, objects};
 
 const KEY: &str = "superblock";
 /// A lease must outlast a few appends to the log.
@@ -41,6 +42,8 @@ pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
     let store = baton_store::create(url).await?;
     let superblock = Superblock { id: fastrand::u64(..), leases };
     if Superblock::find(&*store).await?.is_none() {
+        baton_store::probe(&*store).await?;
+        unless_lost(credentials::found(&*store, &Authority::new(superblock.id)?).await)?;
         baton_store::probe(&*store).await?;
         unless_lost(objects::execute(&*store, baton_shard::format(clock::wall())).await.map(drop))?;
         unless_lost(objects::put(&*store, KEY, &superblock, Condition::Absent).await)?;

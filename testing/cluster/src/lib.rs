@@ -55,6 +55,12 @@ impl Builder {
         self.option("--read-lease", &shown(read)).option("--write-lease", &shown(write))
     }
 
+    /// Its servers want credentials, which are in `credentials/` of its directory.
+    pub fn tls(mut self) -> Builder {
+        self.options.push("--tls".into());
+        self
+    }
+
     /// Any other option of `baton up`, such as `--store`.
     pub fn option(mut self, name: &str, value: &str) -> Builder {
         self.options.push(format!("{name}={value}"));
@@ -235,7 +241,7 @@ impl Drop for Cluster {
 /// `baton`, with no cluster chosen.
 pub fn command(arguments: &[&str]) -> Command {
     let mut command = Command::new(binary());
-    command.args(arguments).env_remove("BATON_CLUSTER");
+    command.args(arguments).env_remove("BATON_CLUSTER").env_remove("BATON_CREDENTIAL");
     command
 }
 

@@ -6,7 +6,8 @@ use baton_protocol::Leases;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton format rados://batonfs")]
 pub struct Args {
-    /// /a/directory, rados://POOL (honours CEPH_CONF) or s3://BUCKET/PREFIX
+    /// /a/directory, rados://POOL (honours CEPH_CONF) or s3://BUCKET/PREFIX. With
+    /// METADATA,data=DATA, file data goes to a second store, the only one that clients need keys to
     url: String,
     #[command(flatten)]
     leases: LeaseArgs,
@@ -34,5 +35,9 @@ impl LeaseArgs {
 pub async fn run(Args { url, leases }: Args) -> anyhow::Result<()> {
     baton_server::format(&url, leases.or(Leases::default())).await?;
     println!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
+    println!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
+    if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {
+        println!("Clients will hold keys to the metadata too; METADATA,data=DATA keeps it apart.");
+    }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The `baton` command. Each subcommand is a module with an `Args` and a `run`.
 
 mod balancer;
+mod credential;
 mod down;
 mod drain;
 mod format;
@@ -31,6 +32,7 @@ enum Command {
     Format(format::Args),
     Server(server::Args),
     Mount(mount::Args),
+    Credential(credential::Args),
     Status(status::Args),
     Where(locate::Args),
     Move(relocate::Args),
@@ -49,6 +51,7 @@ impl Command {
             Command::Format(args) => format::run(args).await,
             Command::Server(args) => server::run(args).await,
             Command::Mount(args) => mount::run(args).await,
+            Command::Credential(args) => credential::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Where(args) => locate::run(args).await,
             Command::Move(args) => relocate::run(args).await,

@@ -1,3 +1,7 @@
+use std::path::PathBuf;
+
+use baton_net::security::Credential;
+use baton_server::credentials::Security;
 use baton_server::{Limits, Options, Server};
 use bytesize::ByteSize;
 
@@ -20,6 +24,19 @@ pub struct Args {
     /// Memory for directories, for each shard that it runs
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     cache: ByteSize,
+    /// Whether callers must use TLS and show a credential. `auto`: unless it listens on loopback
+    #[arg(long, env = "BATON_TLS", default_value = "auto")]
+    tls: Tls,
+    /// One issued with --role server [default: it signs one for itself]
+    #[arg(long, value_name = "FILE")]
+    credential: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Tls {
+    Auto,
+    On,
+    Off,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -30,8 +47,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         std::process::abort();
     }));
 
-    let Args { url, name, listen, advertise, cache } = args;
+    let Args { url, name, listen, advertise, cache, tls, credential } = args;
+    let credential = credential.as_deref().map(Credential::read).transpose()?;
+    let security = Security { tls: (tls != Tls::Auto).then_some(tls == Tls::On), credential };
     let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
-    let server = Server::start(Options { url, name, listen, advertise, limits }).await?;
+    let server = Server::start(Options { url, name, listen, advertise, limits, security }).await?;
     Err(server.replaced().await)
 }

@@ -1,18 +1,22 @@
 //! The cluster that a command works on, and the servers and paths that it names.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
+use baton_net::security::{self, Credential};
 use baton_net::{Dialer, Errand, ErrandError, Server};
 use baton_protocol::{Entry, Error};
 
-use crate::local::Local;
+use crate::local::{ADMIN, Local};
 
 #[derive(clap::Args)]
 pub struct Target {
     /// A directory made by `baton up`, or the HOST:PORT of one or more servers
     #[arg(long, env = "BATON_CLUSTER", value_name = "DIR|ADDRESS")]
     pub cluster: Option<String>,
+    /// A file from `baton credential issue`. Servers off loopback want one
+    #[arg(long, env = security::VARIABLE, value_name = "FILE")]
+    pub credential: Option<PathBuf>,
 }
 
 impl Target {
@@ -27,9 +31,22 @@ impl Target {
         Ok(cluster.split(',').map(String::from).collect())
     }
 
-    pub async fn connect(&self) -> anyhow::Result<Dialer> {
-        Ok(Dialer::connect(&self.seeds()?).await?)
+    /// The one that was given, or else the one that `baton up --tls` made.
+    pub fn credential(&self) -> Option<PathBuf> {
+        let local = || Local::find(self.cluster.as_ref()?.as_ref()).ok()??.credential(ADMIN);
+        self.credential.clone().or_else(local)
     }
+
+    pub async fn connect(&self) -> anyhow::Result<Dialer> {
+        Ok(connect(&self.seeds()?, self.credential().as_deref()).await?)
+    }
+}
+
+pub async fn connect(
+    seeds: &[String],
+    credential: Option<&Path>,
+) -> Result<Dialer, baton_net::Error> {
+    Dialer::connect_with(seeds, credential.map(Credential::read).transpose()?).await
 }
 
 pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {

@@ -6,16 +6,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use baton_net::Dialer;
 use baton_net::admin::{ServerStatus, Status};
+use baton_net::security::Role;
 use baton_protocol::Leases;
-use baton_server::{Roster, Superblock};
+use baton_server::{Roster, Superblock, credentials};
 use bytesize::ByteSize;
 use tokio::time::sleep;
 
+use crate::credential;
 use crate::format::LeaseArgs;
-use crate::local::{Local, Process, Settings};
+use crate::local::{ADMIN, Local, MOUNTS, Process, Settings};
 use crate::output::progress;
+use crate::target::connect;
 
 const PATIENCE: Duration = Duration::from_secs(90);
+const CREDENTIAL_LIFETIME: Duration = Duration::from_hours(24 * 3650);
 const GLANCE: Duration = Duration::from_millis(25);
 
 /// Start a cluster on this machine, or whatever of it is not running
@@ -36,6 +40,9 @@ pub struct Args {
     /// Each server's memory for directories [default: 1GiB, or as much as before]
     #[arg(long, value_name = "SIZE")]
     cache: Option<ByteSize>,
+    /// Have the servers want credentials, as they do off loopback, and make some in DIR/credentials
+    #[arg(long)]
+    tls: bool,
     #[command(flatten)]
     leases: LeaseArgs,
 }
@@ -81,6 +88,11 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
         bail!("{} is running; for fewer mounts, first run `baton down {dir}`", extra.name);
     }
     local.settings.mounts = mounts;
+    if args.tls && !local.settings.tls {
+        let is_idle = local.servers().iter().chain(&local.mounts()).all(|it| !it.is_running());
+        ensure!(is_idle, "{dir} is running without TLS; first run `baton down {dir}`");
+        local.settings.tls = true;
+    }
     if let Some(cache) = args.cache {
         local.settings.cache = Some(cache.as_u64().to_string());
     }
@@ -126,9 +138,18 @@ async fn prepare_store(local: &Local, leases: &LeaseArgs, is_new: bool) -> anyho
         leases.or(had) == had,
         "{url} was formatted with leases of {read:?} and {write:?}; for others, use a new store"
     );
-    if is_new && let Ok(others) = Dialer::connect(&addresses(&Roster::read(&*store).await?)).await {
+    // As a server, since the cluster that may be running may want a credential.
+    let probe = credentials::read(&*store).await?.for_own_use("up")?;
+    let earlier = addresses(&Roster::read(&*store).await?);
+    if is_new && let Ok(others) = Dialer::connect_with(&earlier, Some(probe)).await {
         let at = others.cluster().servers.first().map(|server| server.address.clone());
         bail!("a cluster is running on {url}; use it with --cluster {}", at.unwrap_or_default());
+    }
+    for (name, role) in [(ADMIN, Role::Admin), (MOUNTS, Role::ReadWrite)] {
+        if let Some(file) = local.credential(name).filter(|file| !file.exists()) {
+            fs::create_dir_all(file.with_file_name(""))?;
+            credential::issue(&*store, name, role, CREDENTIAL_LIFETIME, &file).await?;
+        }
     }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.
     let enrol = |roster: &mut Roster| {
@@ -149,7 +170,8 @@ pub async fn start_servers(local: &Local) -> anyhow::Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         servers.iter_mut().try_for_each(Process::check)?;
-        let late = match Dialer::connect(&local.settings.servers).await {
+        let late = match connect(&local.settings.servers, local.credential(ADMIN).as_deref()).await
+        {
             Ok(dialer) => unready(&dialer, &dialer.status().await?, &servers),
             Err(error) if error.is_final() => return Err(error.into()),
             Err(_) => servers.iter().collect(),

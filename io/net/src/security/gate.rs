@@ -98,7 +98,7 @@ impl Gate {
             Err((error, socket)) => {
                 // Closing with bytes unread would reset the connection, and our alert with it.
                 let _ = tokio::io::copy(&mut socket.take(64 << 10), &mut tokio::io::sink()).await;
-                return Err(error.into());
+                return Err(Error::Refused(error.to_string()));
             }
         };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);

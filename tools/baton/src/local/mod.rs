@@ -11,6 +11,9 @@ pub use process::Process;
 use serde::{Deserialize, Serialize};
 
 const SETTINGS: &str = "cluster.json";
+/// The names of the credentials of a cluster with TLS.
+pub const ADMIN: &str = "admin";
+pub const MOUNTS: &str = "mounts";
 
 pub struct Local {
     pub dir: PathBuf,
@@ -26,6 +29,8 @@ pub struct Settings {
     pub servers: Vec<String>,
     pub mounts: usize,
     pub cache: Option<String>,
+    #[serde(default)]
+    pub tls: bool,
 }
 
 impl Local {
@@ -65,6 +70,11 @@ impl Local {
         self.settings.store.clone().unwrap_or_else(own)
     }
 
+    /// `None` without TLS.
+    pub fn credential(&self, name: &str) -> Option<PathBuf> {
+        self.settings.tls.then(|| self.dir.join(format!("credentials/{name}.pem")))
+    }
+
     pub fn mountpoint(&self, number: usize) -> PathBuf {
         self.dir.join("mnt").join(number.to_string())
     }
@@ -75,6 +85,7 @@ impl Local {
             let mut arguments = vec!["server".into(), self.store(), "--name".into(), name.clone()];
             arguments.extend(["--listen".into(), address.clone()]);
             arguments.extend(self.settings.cache.iter().map(|size| format!("--cache={size}")));
+            arguments.extend(self.settings.tls.then(|| "--tls=on".into()));
             Process::new(self, name, arguments, address.clone())
         };
         self.settings.servers.iter().enumerate().map(server).collect()

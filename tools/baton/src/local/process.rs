@@ -7,9 +7,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use baton_net::security::VARIABLE;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::Local;
+use super::{Local, MOUNTS};
 
 pub struct Process {
     pub name: String,
@@ -17,6 +18,7 @@ pub struct Process {
     /// An argument that tells it from another process that has got its pid since.
     mark: String,
     ceph_conf: Option<PathBuf>,
+    credential: Option<PathBuf>,
     pid_file: PathBuf,
     pub log: PathBuf,
     child: Option<Child>,
@@ -33,6 +35,7 @@ impl Process {
             pid_file: local.dir.join(format!("run/{name}.pid")),
             log: local.dir.join(format!("log/{name}.log")),
             ceph_conf: local.settings.ceph_conf.clone(),
+            credential: local.credential(MOUNTS),
             name,
             arguments,
             mark,
@@ -48,6 +51,7 @@ impl Process {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(&self.arguments).envs(self.ceph_conf.iter().map(|path| ("CEPH_CONF", path)));
+        command.env_remove(VARIABLE).envs(self.credential.iter().map(|file| (VARIABLE, file)));
         // In a group of its own, so that a later Ctrl-C in this terminal spares it.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("cannot start {}", self.name))?;

@@ -128,7 +128,7 @@ impl<F: FileSystem> Render<F> {
         self.say(&log, &file).await?;
         self.watch.call(self.fs.close(file)).await.context(log.path)?;
 
-        let output = self.watch.waited - steps.iter().sum();
+        let output = self.watch.waited - steps.iter().sum::<Duration>();
         for (timing, took) in
             [Timing::Software, Timing::Scene, Timing::Textures].into_iter().zip(steps)
         {

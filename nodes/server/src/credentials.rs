@@ -1,0 +1,90 @@
+//! The cluster's authority in the store, and a server's use of it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use baton_net::clock;
+use baton_net::security::{Authority, AuthorityError, Credential, Gate, Role};
+use baton_store::{Condition, Store, StoreError, Version};
+
+use crate::objects;
+
+const KEY: &str = "authority";
+/// How long a revocation can take to reach a server.
+const REVIEW: Duration = Duration::from_secs(2);
+const ATTEMPTS: usize = 100;
+
+/// How a server treats callers, and who it says it is.
+#[derive(Clone, Default)]
+pub struct Security {
+    /// Whether callers need a credential. By default they do, unless it listens on loopback.
+    pub tls: Option<bool>,
+    /// By default it signs one for itself.
+    pub credential: Option<Credential>,
+}
+
+impl Security {
+    /// Returns the gate, and the credential to show other servers if they will want one.
+    pub(crate) async fn establish(
+        self,
+        store: &Arc<dyn Store>,
+        name: &str,
+        listening: SocketAddr,
+    ) -> anyhow::Result<(Arc<Gate>, Option<Credential>)> {
+        let authority = read(&**store).await?;
+        let own = self.credential.map_or_else(|| authority.for_own_use(name), Ok)?;
+        let role = own.role();
+        ensure!(role == Role::Server, "that credential is {role}; issue one with --role server");
+        let on_loopback = listening.ip().to_canonical().is_loopback();
+        let tls = self.tls.unwrap_or(!on_loopback);
+        if !tls && !on_loopback {
+            tracing::warn!(%listening, "TLS is off: whoever reaches this port can do anything");
+        }
+        let gate = Arc::new(Gate::new(&own, tls));
+        gate.review(authority.revoked(), clock::wall());
+        tokio::spawn(follow_revocations(store.clone(), gate.clone()));
+        Ok((gate, tls.then_some(own)))
+    }
+}
+
+async fn follow_revocations(store: Arc<dyn Store>, gate: Arc<Gate>) {
+    loop {
+        tokio::time::sleep(REVIEW).await;
+        // Without the store, credentials still expire, and the shards soon promise nothing anyway.
+        let revoked = read(&*store).await.map(|authority| authority.revoked());
+        gate.review(revoked.unwrap_or_default(), clock::wall());
+    }
+}
+
+/// Loses to an authority that is there already.
+pub(crate) async fn found(store: &dyn Store, authority: &Authority) -> Result<(), StoreError> {
+    objects::put(store, KEY, authority, Condition::Absent).await
+}
+
+pub async fn read(store: &dyn Store) -> anyhow::Result<Authority> {
+    Ok(read_with_version(store).await?.0)
+}
+
+/// Returns what `change` returned, once the change is in the store. It may run several times.
+pub async fn update<T>(
+    store: &dyn Store,
+    change: impl Fn(&mut Authority) -> Result<T, AuthorityError>,
+) -> anyhow::Result<T> {
+    for _ in 0..ATTEMPTS {
+        let (mut authority, version) = read_with_version(store).await?;
+        let result = change(&mut authority)?;
+        match objects::put(store, KEY, &authority, Condition::Matches(version)).await {
+            Ok(()) => return Ok(result),
+            Err(StoreError::Lost) => {}
+            Err(error) => bail!("cannot write the authority: {error}; try again"),
+        }
+    }
+    bail!("too many credentials are being changed at once; try again")
+}
+
+async fn read_with_version(store: &dyn Store) -> anyhow::Result<(Authority, Version)> {
+    let found = objects::get(store, KEY).await?;
+    found.context("the store has no authority; check the URL, and that `baton format` was run")
+}
