@@ -33,8 +33,8 @@ pub use superblock::{Superblock, format};
 pub use sweep::{Swept, sweep};
 use tokio::sync::mpsc;
 
-use crate::gossip::Gossip;
 use crate::credentials::Security;
+use crate::gossip::Gossip;
 use crate::history::History;
 use crate::host::Hosted;
 
