@@ -7,6 +7,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::process::Signal;
 
+use super::Options;
 use super::cluster::Cluster;
 use super::lab::{Host, Partition, shell};
 use super::store::{self, OSDS};
@@ -26,17 +27,24 @@ pub enum Target {
 pub struct Fault {
     pub name: &'static str,
     pub target: Target,
-    /// The only store on which it can happen.
-    pub needs: Option<store::Kind>,
+    pub possible: fn(&Options) -> bool,
     pub cause: fn(&Strike) -> Result<()>,
 }
 
 const fn fault(name: &'static str, target: Target, cause: fn(&Strike) -> Result<()>) -> Fault {
-    Fault { name, target, needs: None, cause }
+    Fault { name, target, possible: |_| true, cause }
 }
 
 const fn on_rados(fault: Fault) -> Fault {
-    Fault { needs: Some(store::Kind::Rados), ..fault }
+    Fault { possible: |options| options.store == store::Kind::Rados, ..fault }
+}
+
+const fn on_mount(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { name, target: Target::Client, possible: |options| options.mounts > 0, cause }
+}
+
+const fn on_library(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { name, target: Target::Client, possible: |options| options.libraries > 0, cause }
 }
 
 pub const FAULTS: &[Fault] = {
@@ -64,12 +72,12 @@ pub const FAULTS: &[Fault] = {
         on_rados(fault("server-deaf-to-store", Servers, |s| {
             s.cut_servers(1, Reach::Store, Way::In)
         })),
-        fault("kill-mount", Client, |s| s.kill_client(s.a_mount())),
-        fault("kill-library", Client, |s| s.kill_client(s.a_library())),
-        fault("pause-mount", Client, |s| s.pause_client(s.a_mount(), s.around_read_lease())),
-        fault("pause-library", Client, |s| s.pause_client(s.a_library(), s.around_read_lease())),
-        fault("expire-mount", Client, |s| s.pause_client(s.a_mount(), s.past_write_lease())),
-        fault("expire-library", Client, |s| s.pause_client(s.a_library(), s.past_write_lease())),
+        on_mount("kill-mount", |s| s.kill_client(s.a_mount())),
+        on_library("kill-library", |s| s.kill_client(s.a_library())),
+        on_mount("pause-mount", |s| s.pause_client(s.a_mount(), s.around_read_lease())),
+        on_library("pause-library", |s| s.pause_client(s.a_library(), s.around_read_lease())),
+        on_mount("expire-mount", |s| s.pause_client(s.a_mount(), s.past_write_lease())),
+        on_library("expire-library", |s| s.pause_client(s.a_library(), s.past_write_lease())),
         fault("isolate-client", Client, |s| s.cut_client(Way::Both, s.past_write_lease())),
         fault("deaf-client", Client, |s| s.cut_client(Way::In, s.past_takeover())),
         fault("client-from-owner", Client, |s| s.cut_from_owner(Way::Both)),
@@ -263,7 +271,7 @@ impl<'a> Strike<'a> {
             Ok(())
         })?;
         wait(self.around_read_lease())?;
-        self.cluster.start_client(seat)
+        self.cluster.record("load", seat)
     }
 
     /// Of a mount only the daemon is frozen, so its applications go on asking the kernel's caches.
@@ -367,7 +375,7 @@ impl<'a> Strike<'a> {
 
     fn cut_power(&self) -> Result<()> {
         let mut seats = 0..self.cluster.seats.len() as Seat;
-        self.cut_power_then(|| seats.try_for_each(|seat| self.cluster.start_client(seat)))
+        self.cut_power_then(|| seats.try_for_each(|seat| self.cluster.record("load", seat)))
     }
 }
 

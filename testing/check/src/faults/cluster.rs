@@ -194,7 +194,7 @@ impl<'a> Cluster<'a> {
         format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
     }
 
-    pub fn mount(&self, seat: Seat) -> Result<()> {
+    fn mount(&self, seat: Seat) -> Result<()> {
         let mountpoint = self.mountpoint(seat);
         fs::create_dir_all(&mountpoint)?;
         let mut command = self.on(&self.seats[usize::from(seat)]);
@@ -206,11 +206,14 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    /// Starts `baton-check record PART` in a seat.
+    /// Starts `baton-check record PART` in a seat, after its mount if that is not running.
     pub fn record(&self, part: &str, seat: Seat) -> Result<()> {
         let this = std::env::current_exe()?;
         let mut command;
         if self.is_mount(seat) {
+            if !self.running.lock().expect("no panics").contains_key(&self.client_process(seat)) {
+                self.mount(seat)?;
+            }
             command = Command::new(this);
             command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
         } else {
@@ -238,13 +241,6 @@ impl<'a> Cluster<'a> {
         })?;
         ensure!(status.is_some_and(|status| status.success()), "{name} failed; see its log");
         Ok(())
-    }
-
-    pub fn start_client(&self, seat: Seat) -> Result<()> {
-        if self.is_mount(seat) {
-            self.mount(seat)?;
-        }
-        self.record("load", seat)
     }
 
     pub fn kill_client(&self, seat: Seat) {

@@ -49,7 +49,7 @@ pub struct Options {
     pub each_once: bool,
     #[arg(long, default_value_t = 5)]
     servers: usize,
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..50))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
     /// Clients through the library. The last of them cheats
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(0..50))]
@@ -68,15 +68,15 @@ impl Options {
     }
 
     fn faults(&self) -> Result<Vec<&'static Fault>> {
-        let possible =
-            FAULTS.iter().filter(|fault| fault.needs.is_none_or(|kind| kind == self.store));
+        let possible = FAULTS.iter().filter(|fault| (fault.possible)(self));
         if self.faults.is_empty() {
             return Ok(possible.collect());
         }
         let named = self.faults.iter().filter(|name| *name != "none").map(|name| {
             let fault = possible.clone().find(|fault| fault.name == name);
-            fault
-                .with_context(|| format!("no fault `{name}` on this store; see `baton-check list`"))
+            fault.with_context(|| {
+                format!("no fault `{name}` in this cluster; see `baton-check list`")
+            })
         });
         named.collect()
     }
@@ -119,14 +119,12 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
     let mut seats = 0..cluster.seats.len() as Seat;
     cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
     cluster.await_servers()?;
-    cluster.mount(0)?;
     cluster.record("prepare", 0)?;
     cluster.await_record(0)?;
     for disk in cluster.servers.iter().map(|server| cluster.disk(server)) {
         lab::shell(&format!("cp -a '{0}' '{0}.old'", disk.display()))?;
     }
-    cluster.record("load", 0)?;
-    seats.clone().skip(1).try_for_each(|seat| cluster.start_client(seat))?;
+    seats.clone().try_for_each(|seat| cluster.record("load", seat))?;
 
     let mut rng = Rng::with_seed(seed);
     let calm = AtomicBool::new(false);
@@ -145,7 +143,6 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
 
     // The audit must find everything in the store, not in anybody's memory.
     Strike::new(cluster, "final-power-cut", seed).cut_power_then(|| {
-        cluster.mount(0)?;
         cluster.record("audit", 0)?;
         cluster.await_record(0)
     })?;
