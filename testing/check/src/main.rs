@@ -117,7 +117,9 @@ fn run(options: &faults::Options) -> Result<bool> {
             );
             return Ok(false);
         }
-        std::fs::remove_dir_all(history)?;
+        if !options.keep {
+            std::fs::remove_dir_all(history)?;
+        }
         left -= length;
         if left == 0 || options.each_once {
             break;

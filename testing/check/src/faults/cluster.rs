@@ -199,6 +199,8 @@ impl<'a> Cluster<'a> {
         fs::create_dir_all(&mountpoint)?;
         let mut command = self.on(&self.seats[usize::from(seat)]);
         command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
+        // A small memory, so that the cache on disk is used.
+        command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
         self.spawn(&self.client_process(seat), &mut command)?;
         let entry = format!(" {} ", mountpoint.display());
         wait_for("a mount", || {

@@ -47,6 +47,9 @@ pub struct Options {
     /// End once each fault has been caused, instead of after --seconds
     #[arg(long)]
     pub each_once: bool,
+    /// Keep the history of a round that passes too
+    #[arg(long)]
+    pub keep: bool,
     #[arg(long, default_value_t = 5)]
     servers: usize,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(0..50))]
