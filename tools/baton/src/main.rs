@@ -1,6 +1,7 @@
 //! The `baton` command. Each subcommand is a module with an `Args` and a `run`.
 
 mod balancer;
+mod bench;
 mod credential;
 mod down;
 mod drain;
@@ -41,6 +42,7 @@ enum Command {
     Drain(drain::Args),
     Balancer(balancer::Args),
     Gc(gc::Args),
+    Bench(Box<bench::Args>),
 }
 
 impl Command {
@@ -60,6 +62,7 @@ impl Command {
             Command::Drain(args) => drain::run(args).await,
             Command::Balancer(args) => balancer::run(args).await,
             Command::Gc(args) => gc::run(args).await,
+            Command::Bench(args) => bench::run(*args).await,
         }
     }
 
@@ -67,6 +70,7 @@ impl Command {
     fn workers(&self) -> usize {
         match self {
             Command::Server(_) | Command::Mount(_) => 4,
+            Command::Bench(_) => 16,
             _ => 2,
         }
     }

@@ -113,6 +113,10 @@ impl Host for AilingHost {
         self.real.new_session()
     }
 
+    fn end_session(&self, session: SessionId) {
+        self.real.end_session(session);
+    }
+
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.real.store(op)
     }
