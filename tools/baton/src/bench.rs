@@ -6,6 +6,7 @@ use crate::target::Target;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton bench night --cluster /tmp/farm --clients 500")]
 #[command(mut_arg("cluster", |cluster| cluster.global(true)))]
+#[command(mut_arg("credential", |credential| credential.global(true)))]
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
@@ -17,7 +18,7 @@ pub struct Args {
 pub async fn run(Args { target, bench }: Args) -> anyhow::Result<()> {
     let cluster = match &target.cluster {
         Some(cluster) => Some(baton_bench::Cluster {
-            addresses: target.seeds()?,
+            dialer: target.connect().await?,
             directory: Some(PathBuf::from(cluster)).filter(|path| path.is_dir()),
         }),
         None => None,

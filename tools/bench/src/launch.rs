@@ -69,18 +69,14 @@ pub struct Launch {
 }
 
 impl Launch {
-    pub async fn new(
-        scenario: Scenario,
-        common: Common,
-        cluster: Option<Cluster>,
-    ) -> Result<Launch> {
+    pub fn new(scenario: Scenario, common: Common, cluster: Option<Cluster>) -> Result<Launch> {
         let assignment = Assignment::of_this_process()?;
         let assigned = assignment.as_ref().map(|assignment| assignment.directory.clone());
         let directory = assigned.or(common.name.clone()).unwrap_or_else(|| {
             let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
             format!("bench-{}-{now}", scenario.name())
         });
-        let operator = Operator::new(cluster, common.peer.clone(), directory.clone()).await?;
+        let operator = Operator::new(cluster, common.peer.clone(), directory.clone());
         let settings = common.settings(&scenario);
         Ok(Launch { scenario, common, settings, directory, assignment, operator })
     }
@@ -90,11 +86,12 @@ impl Launch {
         if !self.common.mounts.is_empty() {
             return self.run_with(self.mounts()).await;
         }
-        let cluster = self.operator.cluster.as_ref();
-        let cluster =
-            cluster.context("name a cluster with --cluster, or any file system with --mounts")?;
+        let dialer = self.operator.dialer().ok();
+        let dialer =
+            dialer.context("name a cluster with --cluster, or any file system with --mounts")?;
+        let store = baton_store::open(&dialer.cluster().data_url).await?;
         let library = Library {
-            host: RealHost::connect(&cluster.addresses).await?,
+            host: RealHost::new(dialer.clone(), store),
             cache_bytes: self.common.client_cache_mib << 20,
             directory: self.directory.as_str().into(),
         };

@@ -34,10 +34,10 @@ pub use launch::Launch;
 use launch::Outcome;
 pub use report::Report;
 
-/// Where a batonfs cluster is.
-#[derive(Clone, Debug)]
+/// A running batonfs.
+#[derive(Clone)]
 pub struct Cluster {
-    pub addresses: Vec<String>,
+    pub dialer: baton_net::Dialer,
     /// If `baton up` made it, and so can start a killed server again.
     pub directory: Option<PathBuf>,
 }
@@ -53,7 +53,7 @@ pub async fn run(args: Args, cluster: Option<Cluster>) -> Result<()> {
             Outcome::join(shares)?.report(Duration::from_millis(clock_error_ms))
         }
         Command::Scenario(scenario) => {
-            let launch = Launch::new(scenario, common.clone(), cluster).await?;
+            let launch = Launch::new(scenario, common.clone(), cluster)?;
             let Some(report) = launch.run().await? else { return Ok(()) };
             report
         }

@@ -32,7 +32,7 @@ pub enum System {
 /// Servers are known by their place in the cluster's list, and paths start at the run's directory.
 pub struct Operator {
     pub system: System,
-    pub cluster: Option<Cluster>,
+    made_by_up: Option<PathBuf>,
     directory: String,
     /// Where each directory of a peer was last sent, since a peer cannot be asked.
     sent: Mutex<HashMap<String, usize>>,
@@ -41,18 +41,14 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub async fn new(
-        cluster: Option<Cluster>,
-        peer: Option<PathBuf>,
-        directory: String,
-    ) -> Result<Operator> {
-        let system = match (peer, &cluster) {
-            (Some(program), _) => System::Peer(program),
-            (None, Some(cluster)) => System::Baton(Dialer::connect(&cluster.addresses).await?),
-            (None, None) => System::Plain,
+    pub fn new(cluster: Option<Cluster>, peer: Option<PathBuf>, directory: String) -> Operator {
+        let (system, made_by_up) = match (peer, cluster) {
+            (Some(program), _) => (System::Peer(program), None),
+            (None, Some(cluster)) => (System::Baton(cluster.dialer), cluster.directory),
+            (None, None) => (System::Plain, None),
         };
         let (sent, turn, killed) = Default::default();
-        Ok(Operator { system, cluster, directory, sent, turn, killed })
+        Operator { system, made_by_up, directory, sent, turn, killed }
     }
 
     /// Of batonfs.
@@ -64,7 +60,7 @@ impl Operator {
         matches!(self.system, System::Peer(_)) || self.servers() > 1
     }
 
-    fn dialer(&self) -> Result<&Dialer> {
+    pub fn dialer(&self) -> Result<&Dialer> {
         match &self.system {
             System::Baton(dialer) => Ok(dialer),
             _ => bail!("this needs a batonfs cluster; name it with --cluster"),
@@ -192,8 +188,9 @@ impl Operator {
 
     /// Starts the servers that were killed, if the cluster was made by `baton up`.
     pub async fn revive(&self) -> Result<()> {
-        let directory = self.cluster.as_ref().and_then(|cluster| cluster.directory.as_ref());
-        if let Some(directory) = directory.filter(|_| self.killed.swap(false, Relaxed)) {
+        if let Some(directory) =
+            self.made_by_up.as_ref().filter(|_| self.killed.swap(false, Relaxed))
+        {
             output_of(Command::new(std::env::current_exe()?).arg("up").arg(directory)).await?;
         }
         Ok(())

@@ -130,7 +130,7 @@ async fn night_with(lie: Lie) -> Report {
     let more = ["--patience", patience, "--mounts", disk.path().to_str().unwrap()];
     let Args { command, common } = Line::parse_from(line.split(' ').chain(more)).args;
     let Command::Scenario(scenario) = command else { unreachable!() };
-    let launch = Launch::new(scenario, common, None).await.unwrap();
+    let launch = Launch::new(scenario, common, None).unwrap();
     let liar = Liar { honest: launch.mounts(), lie, told: Arc::default() };
     launch.run_with(liar).await.unwrap().unwrap()
 }
