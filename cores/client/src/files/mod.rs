@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::ToShard;
 use baton_protocol::{
-    AttrChange, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id, Lock, Op,
-    Seq, Tick, Timestamp, Token, WINDOW,
+    AttrChange, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id, Lock,
+    LockMode, Op, Seq, Tick, Timestamp, Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -116,9 +116,16 @@ impl Core {
 
     /// Never waits for another holder: it fails with `Locked`.
     pub fn lock(&mut self, ticket: Ticket, handle: Handle, lock: Lock) {
+        let opened = self.files.handles.get(&handle).and_then(|it| Some(it.as_ref()?.id));
         match self.files.opening(handle).map(|opening| opening.id) {
             Ok(id) => self.files.submit(&mut self.session, id, Job::Lock(Some(ticket), lock)),
-            Err(error) => self.session.turn.done(ticket, Err(error)),
+            Err(error) => {
+                // A lock that waited through the loss was taken under a new hold, and is real.
+                if let Some(id) = opened.filter(|_| lock.mode == LockMode::Unlock) {
+                    self.files.submit(&mut self.session, id, Job::Lock(None, lock));
+                }
+                self.session.turn.done(ticket, Err(error));
+            }
         }
     }
 
