@@ -183,6 +183,10 @@ impl Shard {
         if let Some(reader) = self.readers.of_session(writer).filter(|reader| reader.is_linked())
             && !self.nudges.recalls.contains_key(&id)
         {
+            // A recall that overtook the grant would mean nothing to its writer.
+            if reader.awaits_a_hold() {
+                return Err(Wait::Log);
+            }
             self.nudges.recalls.insert(id, self.served);
             reader.send(ToClient::Recall { id }, &mut self.io);
         }

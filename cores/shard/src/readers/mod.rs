@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Fact, Reply, Rights, ToClient};
-use baton_protocol::{Id, Seq, SessionId, Tick};
+use baton_protocol::{Id, Outcome, Seq, SessionId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,12 @@ impl Reader {
 
     pub fn is_linked(&self) -> bool {
         matches!(self.link, Link::Up(_))
+    }
+
+    /// Whether a reply that may give it a hold is waiting for the log.
+    pub fn awaits_a_hold(&self) -> bool {
+        let mut outcomes = self.held.iter().map(|(_, reply)| &reply.outcome);
+        outcomes.any(|it| matches!(it, Ok(Outcome::Held { .. } | Outcome::Created { .. })))
     }
 
     /// Answers a request, one way or another.
