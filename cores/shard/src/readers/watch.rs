@@ -101,8 +101,13 @@ impl Readers {
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
     pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ReaderId, now: Tick) {
+        let listers = self.watches.get(&dir).and_then(|watch| watch.slots.get(&Slot::Listing));
+        let is_first = listers.is_none_or(Vec::is_empty);
         self.grant(Cap::Home(dir), reader, now);
         let watch = self.watches.get_mut(&dir).expect("just granted");
+        if is_first {
+            watch.holes.extend(left_out.iter().map(|serial| Slot::File(*serial)));
+        }
         watch.holes.retain(|hole| matches!(hole, Slot::File(serial) if left_out.contains(serial)));
     }
 
