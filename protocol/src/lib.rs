@@ -13,6 +13,7 @@ pub mod message;
 mod name;
 mod op;
 mod region;
+pub mod sabotage;
 pub mod store;
 mod time;
 

@@ -17,8 +17,9 @@
 //! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
 //!    same link, once every cache above (the kernel's) has dropped it too.
 //! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
-//!    until the lease already held runs out, and no renewal at the exporter extends that. If any
-//!    are, and that lease has not lapsed, link to the importer and renew there.
+//!    until the lease already held runs out, and no renewal at the exporter extends that. Unless
+//!    that lease has lapsed by the exporter's count too, link to the importer and renew there, even
+//!    with nothing in transit: it takes the exporter's word, and its writers would wait.
 //! 5. On [`ToClient::Adopted`], the homes in transit under **that very move** get this link as
 //!    their sponsor. If its `Moved` has not been seen, the exporter's last grants may still be on
 //!    their way: drop the whole region, and take no grant from the reply to any request that has

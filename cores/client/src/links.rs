@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::message::ToShard;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{ShardId, Tick, shorten_for_drift};
 
 use crate::interface::Turn;
@@ -26,6 +27,8 @@ pub(crate) struct Links {
     dials: u32,
     /// Differs between clients, so that they do not all dial a successor in the same instant.
     jitter_percent: u32,
+    /// The end of the last lease that a move has taken along, by its shard's count.
+    carried_until: Tick,
 }
 
 #[derive(Default)]
@@ -37,6 +40,8 @@ struct Peer {
     /// Since the shard last gave a lease.
     dials: u32,
     in_use_until: Tick,
+    /// The end of our lease by the shard's count, which starts from its answer and not our request.
+    awaited_until: Tick,
 }
 
 struct Link {
@@ -60,6 +65,7 @@ impl Links {
             read_lease: config.leases.read,
             dials: 0,
             jitter_percent: (config.session.0 % 50) as u32,
+            carried_until: Tick(0),
         }
     }
 
@@ -106,6 +112,22 @@ impl Links {
         {
             link.lease_until = link.lease_until.max(asked + shorten_for_drift(lease));
             peer.dials = 0;
+        }
+    }
+
+    pub fn promised(&mut self, shard: ShardId, until: Tick) {
+        let peer = self.peers.entry(shard).or_default();
+        peer.awaited_until = peer.awaited_until.max(until);
+    }
+
+    /// Links to the importer if it might otherwise keep a writer waiting for us. That goes by what
+    /// the exporter believes, since we may have dropped what it lists, or count our lease as over.
+    pub fn follow_move(&mut self, turn: &mut Turn, from: ShardId, to: ShardId) {
+        let awaited_until = self.peers.get(&from).map_or(Tick(0), |peer| peer.awaited_until);
+        self.carried_until = self.carried_until.max(awaited_until);
+        if turn.now < self.carried_until {
+            self.use_shard(turn, to);
+            self.renew(turn, to);
         }
     }
 
@@ -161,7 +183,7 @@ impl Links {
     fn dial(&mut self, turn: &mut Turn, shard: ShardId) {
         let peer = self.peers.entry(shard).or_default();
         if peer.dial.is_none() && turn.reached(peer.dial_at) {
-            self.dials += 1;
+            self.dials += u32::from(!is_off(Defence::BrokenLinksDropTheCache));
             let id = LinkId { shard, number: self.dials };
             let pause = (REDIAL_FIRST * (1 << peer.dials.min(8))).min(REDIAL_MAX);
             peer.dial_at = turn.now + (pause - pause * self.jitter_percent / 100);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use baton_protocol::message::{Cap, Reply, ToClient};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Tick};
 
 use crate::answer::Learned;
@@ -132,6 +133,9 @@ impl Core {
             Heard::Current => {}
             Heard::Greeting => requests.relinked(turn, links, link.shard),
         }
+        if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
+            links.promised(link.shard, turn.now + lease);
+        }
         match message {
             ToClient::Reply(reply) => self.replied(link, reply),
             ToClient::Redirect { seq, subtree, shard } => {
@@ -139,7 +143,8 @@ impl Core {
             }
             ToClient::Map(map) => requests.map.greeted(link.shard, map),
             ToClient::Renewed { nonce, lease } => {
-                links.extend_lease(link, Tick(nonce).min(turn.now), lease);
+                let asked = if is_off(Defence::LeaseFromSending) { turn.now } else { Tick(nonce) };
+                links.extend_lease(link, asked.min(turn.now), lease);
             }
             ToClient::Revoke { number, cap } => {
                 turn.stats.revocations += 1;
@@ -151,17 +156,20 @@ impl Core {
             ToClient::Prod { id, nonce } => self.files.prodded(&mut self.session, id, link, nonce),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
             ToClient::Unlocked { id } => turn.effects.push(Effect::Unlocked(id)),
+            ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
             ToClient::Moved { id, region, to } => {
                 requests.map.moved(&region, to);
-                let until = links.lease_until(link);
-                if cache.moved(link, until, id, &region) && turn.now < until {
-                    links.use_shard(turn, to);
-                    links.renew(turn, to);
+                cache.moved(link, links.lease_until(link), id, &region);
+                links.follow_move(turn, link.shard, to);
+                if is_off(Defence::OnlyTheImporterAdopts)
+                    && let Some(importer) = links.current(to)
+                {
+                    cache.adopted(importer, id, &region);
                 }
             }
             ToClient::Adopted { id, region } => {
                 requests.map.moved(&region, link.shard);
-                if !cache.adopted(link, id, &region) {
+                if !cache.adopted(link, id, &region) && !is_off(Defence::LateGrantsAreRefused) {
                     requests.distrust_sent(None);
                 }
             }
@@ -194,7 +202,9 @@ impl Core {
 
     /// The link has ended, or could not be made.
     pub fn unlinked(&mut self, link: LinkId) {
-        if self.session.links.broke(&mut self.session.turn, link) {
+        if self.session.links.broke(&mut self.session.turn, link)
+            && !is_off(Defence::BrokenLinksDropTheCache)
+        {
             self.session.cache.unlinked(link);
         }
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
 use rustc_hash::FxHashMap;
 
@@ -215,27 +216,23 @@ impl Cache {
         self.drop_homes(|_, home| home.sponsor == Sponsor::Link(link));
     }
 
-    /// Returns whether anything is now in transit.
-    pub fn moved(&mut self, link: LinkId, until: Tick, by: MoveId, region: &Region) -> bool {
+    pub fn moved(&mut self, link: LinkId, until: Tick, by: MoveId, region: &Region) {
         if self.moves_seen.len() == MOVES_REMEMBERED {
             self.moves_seen.pop_front();
         }
         self.moves_seen.push_back(by);
-        let mut any = false;
         for (id, home) in &mut self.homes {
             if home.sponsor == Sponsor::Link(link) && region.contains(id) {
                 home.sponsor = Sponsor::InTransit { by, until };
-                any = true;
             }
         }
-        any
     }
 
     /// Returns whether the exporter's notice came first.
     pub fn adopted(&mut self, link: LinkId, id: MoveId, region: &Region) -> bool {
         self.drop_homes(|dir, home| match home.sponsor {
             _ if !region.contains(dir) => false,
-            Sponsor::InTransit { by, .. } if by == id => {
+            Sponsor::InTransit { by, .. } if by == id || is_off(Defence::AdoptionNamesTheMove) => {
                 home.sponsor = Sponsor::Link(link);
                 false
             }
