@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, SessionId, ShardId, Tick, stretch_for_drift};
 use rustc_hash::FxHashMap;
 
@@ -239,6 +240,7 @@ impl Shard {
     fn recovered(&mut self, Recovered { state, log, fenced, replayed, took }: Recovered) {
         self.io.report(Event::Serving { term: log.term, replayed, took });
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
+        let fenced = fenced.filter(|_| !is_off(Defence::SuccessorWaits));
         self.grace_until =
             fenced.map_or(Tick(0), |at| at + stretch_for_drift(self.config.leases.read));
     }

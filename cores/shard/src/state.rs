@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{BlockId, Error, Id, MoveId, Outcome, Region, Seq, SessionId, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -233,7 +234,7 @@ pub enum Progress<'a> {
 
 impl Cargo {
     pub fn progress(&self, call: Call, part: Part) -> Progress<'_> {
-        match self.sessions.get(&call.session) {
+        match self.sessions.get(&call.session).filter(|_| !is_off(Defence::CompletionRecords)) {
             Some(session) if call.seq < session.answered_below => Progress::Answered,
             Some(session) => {
                 session.completed.get(&(call.seq, part)).map_or(Progress::New, Progress::Completed)

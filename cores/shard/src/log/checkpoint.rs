@@ -2,6 +2,7 @@
 //! The state holds only what is not yet in pages, so its size does not follow the number of files.
 
 use baton_protocol::codec::{seal, unseal};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
@@ -150,7 +151,9 @@ impl Trimmed {
         if let Some(checkpoint) = self.checkpoint.take() {
             return Some(checkpoint_key(shard, checkpoint));
         }
-        let position = self.records.find(|position| !self.fences.contains(position))?;
+        let is_kept =
+            |position: &u64| self.fences.contains(position) && !is_off(Defence::FencesAreKept);
+        let position = self.records.find(|position| !is_kept(position))?;
         Some(record_key(shard, position))
     }
 }

@@ -12,6 +12,7 @@ mod recovery;
 use std::time::Duration;
 
 use baton_protocol::codec::seal;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
@@ -107,7 +108,8 @@ impl Log {
         let body = seal(&key, &Record { term: self.term, inos_drawn: state.inos_drawn, edits });
         let bytes = body.len();
         io.counters.appends += 1;
-        io.put(Purpose::Log(LogIo::Append), key, body, Condition::Absent);
+        let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
+        io.put(Purpose::Log(LogIo::Append), key, body, when);
         self.open_bytes = 0;
         self.heartbeat_due = now + config.leases.read / 8;
         self.in_flight = Some(Append { started: now, through: self.latest, epoch: state.epoch });

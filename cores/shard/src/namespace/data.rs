@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockId, Error, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Id, Inode,
     Kind, Layout, SessionId, Source, WINDOW,
@@ -114,7 +115,7 @@ impl Draft<'_> {
         if end > FILE_SIZE_MAX {
             return Err(Error::TooLarge.into());
         }
-        if end > inode.size.max(granted) {
+        if end > inode.size.max(granted) && !is_off(Defence::SizeCheck) {
             return Err(Error::PastGrant.into());
         }
         let (mut written, mut cut) = (Written::new(), Cut::new());

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient};
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick, stretch_for_drift};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -110,7 +111,9 @@ impl Readers {
                 }
             };
             let reader = self.all.get_mut(&reader_id).expect("just found or added");
-            reader.lease_until = reader.lease_until.max(deadline(listed.lease_left));
+            if !is_off(Defence::LeasesMove) {
+                reader.lease_until = reader.lease_until.max(deadline(listed.lease_left));
+            }
             let silent_for = listed.silent_for.as_nanos() as u64;
             reader.heard = reader.heard.max(Served(served.0.saturating_sub(silent_for)));
             reader.send(ToClient::Adopted { id, region: region.clone() }, io);
@@ -130,7 +133,9 @@ impl Readers {
             self.capabilities -= self.watches.insert(home, watch).map_or(0, |old| old.capabilities);
         }
         // Their answers went to the exporter, so they are asked again, by the old deadline.
-        for (cap, waiting) in roll.revocations {
+        for (cap, waiting) in
+            roll.revocations.into_iter().filter(|_| !is_off(Defence::RevocationsMove))
+        {
             let waiting =
                 waiting.iter().filter_map(|(it, left)| Some((ours(it)?, deadline(*left))));
             self.revoke(cap, waiting.collect(), now, io);

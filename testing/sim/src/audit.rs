@@ -1,0 +1,145 @@
+//! How every run ends: collect the garbage, read everything back, and check the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_client::Access;
+use baton_protocol::store::StoreOp;
+use baton_protocol::{BlockId, Id, Kind};
+
+use crate::check;
+use crate::history::{Ask, CELL, NEVER, Told, Victim};
+use crate::nodes::{Actor, Cluster};
+use crate::world::{Store, ms, now, secs, sleep, within, world};
+
+/// One pass of the collector: any block that its file's owner calls garbage is deleted.
+pub async fn sweep(sweeper: &Actor) {
+    let mut by_file = BTreeMap::<Id, Vec<BlockId>>::new();
+    for (key, _) in world().store.list("data/") {
+        let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
+        by_file.entry(file).or_default().push(block);
+    }
+    for (file, blocks) in by_file {
+        for block in sweeper.client.find_garbage(file, blocks).await.unwrap_or_default() {
+            world().trace.count("garbage: blocks swept");
+            drop(Store::execute(sweeper.pid, StoreOp::Delete { key: block.key(file) }));
+        }
+    }
+}
+
+/// Fails the run, naming the calls of living clients that have not returned.
+pub fn hung(cluster: &Cluster) -> ! {
+    let history = cluster.history.borrow();
+    let lives = |client| history.troubled(Victim::Client(client), now()..now() + ms(1)).is_zero();
+    let waiting = history.calls.iter().filter(|call| call.end == NEVER && lives(call.client));
+    let witness = waiting.rev().take(8).cloned().collect();
+    panic!(
+        "{}",
+        check::Violation { what: "all was healed, and still something never finished", witness }
+    );
+}
+
+/// With `cold`, every server is killed first, so that all that is read comes from the store.
+pub async fn conclude(cluster: &Cluster, cold: bool) {
+    if cold {
+        let killed: Vec<_> =
+            (0..cluster.settings.servers).map(|server| cluster.kill_server(server)).collect();
+        killed.into_iter().for_each(|fault| fault.heal());
+    }
+    let auditor = cluster.client();
+    let audit = async {
+        moves_come_to_rest(cluster).await;
+        // A transaction may still be under way for a client that is dead.
+        sleep(3 * cluster.settings.leases.read).await;
+        sweep(&auditor).await;
+        sleep(ms(200)).await;
+        walk(cluster, &auditor).await
+    };
+    let tree = within(secs(300), audit).await.unwrap_or_else(|| hung(cluster));
+
+    let history = cluster.history.borrow();
+    if let Err(violation) = check::all(&history) {
+        panic!("{violation}");
+    }
+    if let Err(flaw) = tree {
+        panic!("the final tree is unsound: {flaw}");
+    }
+    let trace = &world().trace;
+    trace.add("calls checked", history.calls.len() as u64);
+    for call in &history.calls {
+        match (&call.ask, &call.told) {
+            (_, Told::Failed(baton_client::Error::Lost)) => trace.count("calls: losses reported"),
+            (_, Told::Nothing) => trace.count("calls: abandoned"),
+            (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),
+            (Ask::Read { .. }, Told::Cells(_)) => trace.count("calls: reads"),
+            (Ask::Rename { .. }, Told::Done) => trace.count("calls: renames"),
+            (Ask::Stat { .. }, Told::Attr(attr)) if attr.nlink == 0 => {
+                trace.count("calls: stats of unlinked files")
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Then every subtree has exactly one owner.
+async fn moves_come_to_rest(cluster: &Cluster) {
+    loop {
+        let statuses: Vec<_> = cluster.running().iter().map(|running| running.status()).collect();
+        let at_rest = statuses.iter().all(|status| status.serving && status.moves_in_flight == 0);
+        if at_rest && statuses.len() == cluster.settings.servers {
+            let subtrees: Vec<Id> =
+                statuses.into_iter().flat_map(|status| status.subtrees).collect();
+            let distinct: BTreeSet<&Id> = subtrees.iter().collect();
+            assert!(
+                distinct.contains(&Id::ROOT) && distinct.len() == subtrees.len(),
+                "owners: {subtrees:?}"
+            );
+            return;
+        }
+        sleep(ms(100)).await;
+    }
+}
+
+/// Reads every name, every inode, and every cell that was ever written to a file that is left.
+async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
+    let failed = |error| format!("{error:?}");
+    let (mut dirs, mut names) = (vec![(Id::ROOT, None)], BTreeMap::<Id, u32>::new());
+    while let Some((dir, parent)) = dirs.pop() {
+        let entries = auditor.list(dir).await.map_err(failed)?;
+        let subdirs = entries.iter().filter(|(_, entry)| entry.kind == Kind::Directory);
+        let attr = auditor.stat(dir).await.map_err(failed)?;
+        if (attr.nlink, attr.parent) != (2 + subdirs.clone().count() as u32, parent) {
+            return Err(format!("{dir} is {attr:?}, but is in {parent:?} and holds {entries:?}"));
+        }
+        dirs.extend(subdirs.map(|(_, entry)| (entry.id, Some(dir))));
+        for (_, entry) in entries {
+            *names.entry(entry.id).or_default() += 1;
+        }
+    }
+
+    let mut written = BTreeMap::<Id, BTreeSet<u64>>::new();
+    for call in &cluster.history.borrow().calls {
+        let cells = match (&call.ask, &call.told) {
+            (Ask::Write { cells, .. }, _) => cells.clone(),
+            (Ask::Append { len, .. }, Told::Landed(at)) => at / CELL..at / CELL + len,
+            _ => continue,
+        };
+        let chunks = cells.start / CHUNK..cells.end.div_ceil(CHUNK);
+        written.entry(call.ask.file().expect("a write")).or_default().extend(chunks);
+    }
+    for (id, count) in names.into_iter().filter(|(id, _)| !id.is_directory()) {
+        let attr = auditor.stat(id).await.map_err(failed)?;
+        if attr.nlink != count {
+            return Err(format!("{id} is {attr:?}, but has {count} names"));
+        }
+        let (file, mut chunks) =
+            (auditor.open(id, Access::Read), written.remove(&id).unwrap_or_default());
+        chunks.insert((attr.size / CELL).saturating_sub(1) / CHUNK);
+        for chunk in chunks {
+            file.read(chunk * CHUNK..(chunk + 1) * CHUNK).await.map_err(failed)?;
+        }
+    }
+    Ok(())
+}
+
+/// Cells that the audit reads at once.
+const CHUNK: u64 = 32;

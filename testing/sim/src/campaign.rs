@@ -1,0 +1,44 @@
+//! Many seeds on many threads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use crate::workload;
+use crate::world::{Counts, simulate};
+
+#[derive(Debug, Default)]
+pub struct Campaign {
+    pub seeds: u64,
+    pub simulated: Duration,
+    pub counts: Counts,
+    pub failures: BTreeMap<u64, String>,
+}
+
+impl Campaign {
+    /// `progress` hears of each seed once it has been counted.
+    pub fn run(
+        seeds: Range<u64>,
+        threads: usize,
+        progress: impl Fn(u64, &Campaign) + Sync,
+    ) -> Campaign {
+        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Campaign::default()));
+        let next = || seeds.lock().expect("no panic escapes a run").next();
+        let work = || {
+            while let Some(seed) = next() {
+                let ending = simulate(seed, false, workload::run());
+                let mut campaign = campaign.lock().expect("no panic escapes a run");
+                campaign.seeds += 1;
+                campaign.simulated += ending.took;
+                for (what, count) in ending.counts {
+                    *campaign.counts.entry(what).or_default() += count;
+                }
+                campaign.failures.extend(ending.result.err().map(|why| (seed, why)));
+                progress(seed, &campaign);
+            }
+        };
+        std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        campaign.into_inner().expect("no panic escapes a run")
+    }
+}

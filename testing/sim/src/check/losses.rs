@@ -1,0 +1,49 @@
+//! A call on a file fails only for a reason that the promises allow.
+
+use std::time::Duration;
+
+use baton_client::Error;
+use baton_protocol::Error as Refusal;
+
+use super::{Verdict, violation};
+use crate::history::{Ask, History, Told, Victim};
+
+pub(super) fn check(history: &History) -> Verdict {
+    for call in &history.calls {
+        let Told::Failed(error) = &call.told else { continue };
+        let expired = || history.may_have_expired(call.client, call.end);
+        let troubled = |victim| !history.troubled(victim, Duration::ZERO..call.end).is_zero();
+        let on_open_file = call.ask.handle().is_some() || call.ask.is_sync();
+        let (allowed, what) = match error {
+            Error::Lost => (expired(), "a client that was reachable lost its write lease"),
+            Error::Refused(Refusal::Stale) if on_open_file => {
+                (expired(), "an open file vanished from under a client that was reachable")
+            }
+            Error::StoreFull => (troubled(Victim::Room), "a call blamed a store that had room"),
+            Error::Store(_) => (
+                troubled(Victim::Store) || troubled(Victim::Client(call.client)),
+                "a call blamed a healthy store",
+            ),
+            Error::Refused(Refusal::Locked) => (matches!(call.ask, Ask::Lock { .. }), UNEXPECTED),
+            // Whether these were the right answers is for the check of names to say.
+            Error::Refused(
+                Refusal::Stale
+                | Refusal::NotFound
+                | Refusal::Exists
+                | Refusal::NotEmpty
+                | Refusal::IsDirectory
+                | Refusal::NotDirectory,
+            ) => (!on_open_file, UNEXPECTED),
+            Error::Refused(Refusal::Invalid) => {
+                (matches!(call.ask, Ask::Rename { .. }), UNEXPECTED)
+            }
+            _ => (false, UNEXPECTED),
+        };
+        if !allowed {
+            return violation(what, [call]);
+        }
+    }
+    Ok(())
+}
+
+const UNEXPECTED: &str = "a call failed in a way that nothing explains";

@@ -1,0 +1,52 @@
+//! The promises, checked against a [`History`] and with no knowledge of how they are kept.
+//!
+//! | Promise | Checker |
+//! |---|---|
+//! | 1, synced data survives; 2, reads are fresh; coherence without `fsync` | [`contents`] |
+//! | 3, size and mtime never go backward | [`attributes`] |
+//! | 4, only an unreachable client loses anything | [`losses`], [`locks`] |
+//! | 5, every sync finishes in a bounded time | [`progress`] |
+//! | Exactly once and in order | [`names`], and [`contents`] for appends |
+
+pub mod attributes;
+pub mod contents;
+mod file;
+pub mod locks;
+pub mod losses;
+pub mod names;
+pub mod progress;
+
+use std::fmt;
+
+use crate::history::{Call, History};
+
+/// A broken promise, with the few calls that prove it.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub what: &'static str,
+    pub witness: Vec<Call>,
+}
+
+pub type Verdict = Result<(), Violation>;
+
+fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>) -> Verdict {
+    Err(Violation { what, witness: witness.into_iter().cloned().collect() })
+}
+
+pub fn all(history: &History) -> Verdict {
+    for file in file::files(history) {
+        contents::check(&file)?;
+        attributes::check(&file)?;
+        locks::check(&file)?;
+    }
+    names::check(history)?;
+    losses::check(history)?;
+    progress::check(history)
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.what)?;
+        self.witness.iter().try_for_each(|call| write!(f, "\n  {call}"))
+    }
+}

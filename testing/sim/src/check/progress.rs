@@ -1,0 +1,44 @@
+//! No call waits long while the servers and the store are well and its own client can reach them.
+//!
+//! Moves are no excuse, nor are other clients' troubles beyond the leases that bound them.
+
+use std::time::Duration;
+
+use baton_protocol::{Leases, stretch_for_drift};
+
+use super::{Verdict, violation};
+use crate::history::{Ask, Call, History, NEVER, Victim};
+
+/// What the last fault may still cost once it has healed: a store operation that it left to time
+/// out, a takeover, and the longest backoff.
+const AFTERMATH: Duration = Duration::from_secs(9);
+
+pub fn bound(leases: Leases, ask: &Ask) -> Duration {
+    let other_writers = if ask.is_sync() { Duration::ZERO } else { 2 * leases.write };
+    AFTERMATH + stretch_for_drift(2 * leases.read + other_writers)
+}
+
+pub(super) fn check(history: &History) -> Verdict {
+    let slow = |call: &&Call| {
+        let bound = bound(history.leases, &call.ask);
+        let waits_by_choice = call.end == NEVER || matches!(call.ask, Ask::Lock { .. });
+        !waits_by_choice && call.end - call.start > bound && longest_calm(history, call) > bound
+    };
+    match history.calls.iter().find(slow) {
+        Some(call) => violation("a call took too long, with no fault to blame", [call]),
+        None => Ok(()),
+    }
+}
+
+fn longest_calm(history: &History, call: &Call) -> Duration {
+    let (mut longest, mut calm_since) = (Duration::ZERO, call.start);
+    for trouble in history.troubles.iter().filter(|it| it.during.start < call.end) {
+        let over = match trouble.victim {
+            Victim::Client(other) if other != call.client => trouble.during.start,
+            _ => trouble.during.end,
+        };
+        longest = longest.max(trouble.during.start.saturating_sub(calm_since));
+        calm_since = calm_since.max(over);
+    }
+    longest.max(call.end.saturating_sub(calm_since))
+}

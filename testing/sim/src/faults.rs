@@ -1,0 +1,172 @@
+//! The faults that a test can inflict.
+//!
+//! A fault tells the history whom it troubles. The checkers excuse nothing else.
+
+use std::time::Duration;
+
+use baton_shard::Input;
+
+use crate::history::Victim;
+use crate::nodes::{Actor, Cluster, Running, session_of};
+use crate::trace;
+use crate::world::{Machine, Pid, Room, Weather, ms, now, secs, sleep, world};
+
+/// When TCP gives up on a connection that is cut.
+const GIVE_UP: Duration = secs(2);
+
+/// A fault in force.
+#[must_use]
+pub struct Fault(Box<dyn FnOnce()>);
+
+impl Fault {
+    pub fn all(faults: impl IntoIterator<Item = Fault>) -> Fault {
+        let faults: Vec<Fault> = faults.into_iter().collect();
+        Fault(Box::new(|| faults.into_iter().for_each(Fault::heal)))
+    }
+
+    pub fn heal(self) {
+        self.0();
+    }
+
+    pub async fn lasting(self, duration: Duration) {
+        sleep(duration).await;
+        self.heal();
+    }
+
+    pub fn heal_after(self, duration: Duration) {
+        Pid::DIRECTOR.detach(self.lasting(duration));
+    }
+}
+
+impl Cluster {
+    fn fault(&self, what: &'static str, victim: Victim, heal: impl FnOnce() + 'static) -> Fault {
+        trace!(Machine::Director, "FAULT {what} ({victim:?})");
+        world().trace.count(what);
+        let over = self.trouble(victim);
+        Fault(Box::new(move || {
+            trace!(Machine::Director, "HEALED {what} ({victim:?})");
+            heal();
+            over();
+        }))
+    }
+
+    /// Service is owed again at once, as long as most servers work.
+    fn lose_server(&self, what: &'static str, mend: impl FnOnce() + 'static) -> Fault {
+        let works = |number: &usize| self.server(*number).is_some_and(|it| !it.pid.is_paused());
+        if 2 * (0..self.settings.servers).filter(works).count() <= self.settings.servers {
+            return self.fault(what, Victim::Service, mend);
+        }
+        self.fault(what, Victim::Service, || {}).heal();
+        Fault(Box::new(mend))
+    }
+
+    /// Healing it starts the server again.
+    pub fn kill_server(&self, number: usize) -> Fault {
+        self.server(number).inspect(|server| server.pid.kill());
+        let cluster = self.clone();
+        self.lose_server("fault: server killed", move || cluster.revive(number))
+    }
+
+    pub fn pause_server(&self, number: usize) -> Fault {
+        let pid = self.server(number).map(|server| server.pid).inspect(|pid| pid.pause());
+        self.lose_server("fault: server paused", move || pid.into_iter().for_each(Pid::resume))
+    }
+
+    pub fn kill_client(&self, actor: &Actor) {
+        actor.pid.kill();
+        drop(self.fault("fault: client killed", Victim::Client(actor.number), || {}));
+    }
+
+    pub fn pause_client(&self, actor: &Actor) -> Fault {
+        let pid = actor.pid;
+        pid.pause();
+        self.fault("fault: client paused", Victim::Client(actor.number), move || pid.resume())
+    }
+
+    pub fn slow_client(&self, actor: &Actor, lag: Duration) -> Fault {
+        let (machine, over) = (actor.machine(), self.trouble(Victim::Client(actor.number)));
+        world().net.set_lag(machine, lag);
+        self.fault("fault: client slowed", Victim::Client(actor.number), move || {
+            world().net.set_lag(machine, Duration::ZERO);
+            // What is already on its way stays slow.
+            Fault(Box::new(over)).heal_after(2 * lag);
+        })
+    }
+
+    pub fn break_client_links(&self, actor: &Actor, which: impl Fn(&Running) -> bool) {
+        self.break_links(ms(100), |host, client| client == actor.number && which(host));
+        self.fault("fault: links broken", Victim::Client(actor.number), || {}).heal_after(ms(300));
+    }
+
+    pub fn evict(&self, actor: &Actor) {
+        self.running().iter().for_each(|host| host.tell(Input::Evict(session_of(actor.number))));
+        // A paused server gets to it at any time.
+        drop(self.fault("fault: client evicted", Victim::Client(actor.number), || {}));
+        self.history.borrow_mut().evicted.insert(actor.number);
+    }
+
+    /// Stops what the first of each pair sends to the second.
+    pub fn cut(&self, what: &'static str, victim: Victim, pairs: Vec<(Machine, Machine)>) -> Fault {
+        trace!(Machine::Director, "cutting {pairs:?}");
+        pairs.iter().for_each(|&(from, to)| world().net.cut(from, to));
+        let cluster = self.clone();
+        Pid::DIRECTOR.detach(async move {
+            sleep(GIVE_UP).await;
+            cluster.break_links(secs(1), |host, client| {
+                let (net, server, client) =
+                    (&world().net, host.pid.machine(), Machine::Client(client));
+                !net.reaches(server, client) || !net.reaches(client, server)
+            });
+        });
+        let over = self.trouble(victim);
+        self.fault(what, victim, move || {
+            pairs.iter().for_each(|&(from, to)| world().net.mend(from, to));
+            // Links that were given up on may still be breaking.
+            Fault(Box::new(over)).heal_after(ms(1200));
+        })
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = Machine> + use<> {
+        (0..self.settings.servers).map(Machine::Server)
+    }
+
+    pub fn isolate_client(&self, actor: &Actor) -> Fault {
+        let pairs = both_ways(actor.machine(), self.servers());
+        self.cut("fault: client cut off", Victim::Client(actor.number), pairs)
+    }
+
+    pub fn stall_store(&self, duration: Duration) -> Fault {
+        let stalled_until = &world().store.stalled_until;
+        stalled_until.set(stalled_until.get().max(now() + duration));
+        self.fault("fault: store stalled", Victim::Store, || {})
+    }
+
+    pub fn fill_store(&self, room: Room) -> Fault {
+        world().store.room.set(room);
+        self.fault("fault: store full", Victim::Room, || world().store.room.set(Room::Plenty))
+    }
+
+    pub fn unsettle_store(&self, weather: Weather) -> Fault {
+        let (before, over) = (world().store.weather.replace(weather), self.trouble(Victim::Store));
+        self.fault("fault: store slow and unsure", Victim::Store, move || {
+            world().store.weather.set(before);
+            Fault(Box::new(over)).heal_after(2 * weather.spike);
+        })
+    }
+
+    pub fn unsettle_network(&self, weather: Weather) -> Fault {
+        let (before, over) =
+            (world().net.weather.replace(weather), self.trouble(Victim::AllClients));
+        self.fault("fault: network slow and lossy", Victim::AllClients, move || {
+            world().net.weather.set(before);
+            Fault(Box::new(over)).heal_after(2 * weather.spike);
+        })
+    }
+}
+
+pub fn both_ways(
+    one: Machine,
+    others: impl IntoIterator<Item = Machine>,
+) -> Vec<(Machine, Machine)> {
+    others.into_iter().flat_map(|other| [(one, other), (other, one)]).collect()
+}

@@ -1,0 +1,202 @@
+//! What clients asked and were told, and what was done to them. The checkers see nothing else.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_client::{Error, RenameMode};
+use baton_protocol::{Entry, Id, Leases, Lock, Name, Timestamp};
+
+/// Files are written and read in cells of this many bytes, and offsets here count cells.
+pub const CELL: u64 = 8;
+/// The end of a call that never returned, or of a fault that never healed.
+pub const NEVER: Duration = Duration::MAX;
+
+/// Tells one write from every other. Zero is a hole.
+pub type Stamp = u32;
+
+/// What a write puts in each of its cells, so that a read shows where its bytes came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Cell {
+    pub stamp: Stamp,
+    /// Its place in the write.
+    pub index: u32,
+}
+
+/// One open file of one client.
+pub type Handle = u32;
+
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Write { file: Id, handle: Handle, cells: Range<u64>, stamp: Stamp },
+    Append { file: Id, handle: Handle, len: u64, stamp: Stamp },
+    Punch { file: Id, handle: Handle, cells: Range<u64> },
+    Allocate { file: Id, handle: Handle, size: u64 },
+    Read { file: Id, handle: Handle, cells: Range<u64> },
+    Sync { file: Id, handle: Handle },
+    SyncAll,
+    Lock { file: Id, handle: Handle, lock: Lock },
+    Truncate { file: Id, size: u64 },
+    Utimens { file: Id, mtime: Timestamp },
+    Chgrp { file: Id, gid: Stamp },
+    Stat { file: Id },
+    Lookup { dir: Id, name: Name },
+    List { dir: Id },
+    Create { dir: Id, name: Name, directory: bool },
+    Link { dir: Id, name: Name, file: Id },
+    Remove { dir: Id, name: Name, directory: bool },
+    Rename { from: (Id, Name), to: (Id, Name), mode: RenameMode },
+}
+
+#[derive(Clone, Debug)]
+pub enum Told {
+    Done,
+    Landed(u64),
+    Cells(Vec<Cell>),
+    Attr(Attr),
+    Entry(Option<Entry>),
+    Names(Vec<(Name, Entry)>),
+    Failed(Error),
+    /// The client died or gave up. The call may yet take effect, at any time.
+    Nothing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attr {
+    /// In bytes.
+    pub size: u64,
+    pub mtime: Timestamp,
+    pub gid: Stamp,
+    pub nlink: u32,
+    pub parent: Option<Id>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub client: usize,
+    pub ask: Ask,
+    pub told: Told,
+    pub start: Duration,
+    pub end: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victim {
+    /// It was dead, frozen, slow or cut off.
+    Client(usize),
+    /// As if each of them were.
+    AllClients,
+    /// Servers or their network: calls may wait, but nobody may lose anything.
+    Service,
+    /// As with `Service`, but reads and uploads of blocks may also fail.
+    Store,
+    /// The store is full, so what was buffered may be refused. The writer must be told.
+    Room,
+}
+
+#[derive(Clone, Debug)]
+pub struct Trouble {
+    pub victim: Victim,
+    pub during: Range<Duration>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub leases: Leases,
+    /// In order of their starts.
+    pub calls: Vec<Call>,
+    pub troubles: Vec<Trouble>,
+    pub evicted: BTreeSet<usize>,
+}
+
+impl Ask {
+    pub fn file(&self) -> Option<Id> {
+        match self {
+            Ask::Write { file, .. }
+            | Ask::Append { file, .. }
+            | Ask::Punch { file, .. }
+            | Ask::Allocate { file, .. }
+            | Ask::Read { file, .. }
+            | Ask::Sync { file, .. }
+            | Ask::Lock { file, .. }
+            | Ask::Truncate { file, .. }
+            | Ask::Utimens { file, .. }
+            | Ask::Chgrp { file, .. }
+            | Ask::Stat { file } => Some(*file),
+            _ => None,
+        }
+    }
+
+    pub fn handle(&self) -> Option<Handle> {
+        match self {
+            Ask::Write { handle, .. }
+            | Ask::Append { handle, .. }
+            | Ask::Punch { handle, .. }
+            | Ask::Allocate { handle, .. }
+            | Ask::Read { handle, .. }
+            | Ask::Sync { handle, .. }
+            | Ask::Lock { handle, .. } => Some(*handle),
+            _ => None,
+        }
+    }
+
+    pub fn is_sync(&self) -> bool {
+        matches!(self, Ask::Sync { .. } | Ask::SyncAll)
+    }
+}
+
+impl Call {
+    pub fn succeeded(&self) -> bool {
+        !matches!(self.told, Told::Failed(_) | Told::Nothing)
+    }
+}
+
+impl History {
+    /// For how much of a span of time the victim was in trouble, counting overlaps twice.
+    pub fn troubled(&self, victim: Victim, during: Range<Duration>) -> Duration {
+        let one_of_all = matches!(victim, Victim::Client(_)).then_some(Victim::AllClients);
+        let theirs =
+            self.troubles.iter().filter(|it| it.victim == victim || Some(it.victim) == one_of_all);
+        let overlap = |trouble: &Trouble| {
+            let start = trouble.during.start.max(during.start);
+            trouble.during.end.min(during.end).saturating_sub(start)
+        };
+        theirs.map(overlap).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Whether the client could flush whenever it was asked to.
+    pub fn answered(&self, client: usize, during: Range<Duration>) -> bool {
+        let calm = |victim| self.troubled(victim, during.clone()).is_zero();
+        calm(Victim::Client(client)) && calm(Victim::Store) && calm(Victim::Room)
+    }
+
+    /// Whether writes that the client had in its buffer may rightly have been dropped.
+    pub fn may_have_lost(&self, client: usize, during: Range<Duration>) -> bool {
+        self.may_have_expired(client, during.end) || !self.troubled(Victim::Room, during).is_zero()
+    }
+
+    /// Whether the client's own troubles, and nobody else's, can explain a lost write lease. A
+    /// third of a lease is enough, since that is how often a client renews one.
+    pub fn may_have_expired(&self, client: usize, by: Duration) -> bool {
+        self.evicted.contains(&client)
+            || self.troubled(Victim::Client(client), Duration::ZERO..by) >= self.leases.write / 3
+    }
+}
+
+impl fmt::Debug for Cell {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.stamp, self.index)
+    }
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{:.6}, ", self.start.as_secs_f64())?;
+        match self.end {
+            NEVER => write!(f, "never]")?,
+            end => write!(f, "{:.6}]", end.as_secs_f64())?,
+        }
+        write!(f, " c{} {:?} -> {:?}", self.client, self.ask, self.told)
+    }
+}

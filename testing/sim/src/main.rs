@@ -1,0 +1,68 @@
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use baton_sim::campaign::Campaign;
+use baton_sim::workload;
+use baton_sim::world::simulate;
+use clap::Parser;
+
+/// Runs batonfs under simulated faults, and checks every answer.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Run this one seed instead, and print all that happens.
+    #[arg(long, value_name = "SEED")]
+    trace: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let passed = match arguments.trace {
+        Some(seed) => trace(seed),
+        None => campaign(&arguments),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn trace(seed: u64) -> bool {
+    let ending = simulate(seed, true, workload::run());
+    let verdict = ending.result.as_ref().err().map_or("passed", String::as_str);
+    // Whoever closed the pipe has seen enough.
+    drop(writeln!(std::io::stdout(), "{}\nseed {seed}: {verdict}", ending.trace.join("\n")));
+    ending.result.is_ok()
+}
+
+fn campaign(&Arguments { seeds, from, threads, .. }: &Arguments) -> bool {
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    // Each failure is printed below, with its seed.
+    std::panic::set_hook(Box::new(|_| {}));
+    let began = Instant::now();
+    let campaign =
+        Campaign::run(from..from + seeds, threads.unwrap_or_else(cores), |seed, so_far| {
+            if let Some(why) = so_far.failures.get(&seed) {
+                println!("seed {seed}: {why}");
+            }
+            if so_far.seeds % 10_000 == 0 {
+                eprintln!("{} of {seeds} seeds, {} failed", so_far.seeds, so_far.failures.len());
+            }
+        });
+    campaign.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    let (hours, failed) = (campaign.simulated.as_secs_f64() / 3600.0, campaign.failures.len());
+    println!(
+        "{seeds} seeds, {hours:.1} simulated hours in {:.0?}, {failed} failed",
+        began.elapsed()
+    );
+    if let Some(seed) = campaign.failures.keys().next() {
+        println!("To see why, run again with --trace {seed}");
+    }
+    failed == 0
+}

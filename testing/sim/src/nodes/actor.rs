@@ -1,0 +1,262 @@
+//! The real client library on a simulated machine, with every call written into the history.
+
+use std::future::Future;
+use std::ops::Range;
+use std::rc::Rc;
+
+use baton_client::{Access, Client, Error, File, Options, RenameMode};
+use baton_protocol::{AttrChange, Entry, Id, Kind, Lock, Name, NameHash, NewInode, Timestamp};
+use bytes::Bytes;
+
+use super::Cluster;
+use super::host::SimulatedHost;
+use crate::history::{Ask, Attr, CELL, Call, Cell, Handle, NEVER, Stamp, Told};
+use crate::trace;
+use crate::world::{Machine, Pid, Task, moment};
+
+type Result<T> = std::result::Result<T, Error>;
+
+/// A call made from the test's own task goes on while the client is paused: to freeze a call with
+/// its client, make it inside [`Actor::spawn`].
+#[derive(Clone)]
+pub struct Actor {
+    pub number: usize,
+    pub pid: Pid,
+    pub client: Client,
+    cluster: Cluster,
+}
+
+/// Closed when the last clone is dropped.
+#[derive(Clone)]
+pub struct Opened {
+    pub id: Id,
+    handle: Handle,
+    file: Rc<File>,
+    actor: Actor,
+}
+
+pub fn name(text: &str) -> Name {
+    Name::new(text).expect("a valid name")
+}
+
+fn done<T>(_: &T) -> Told {
+    Told::Done
+}
+
+fn attr_of(inode: &baton_protocol::Inode) -> Attr {
+    let baton_protocol::Inode { size, mtime, gid, nlink, parent, .. } = *inode;
+    Attr { size, mtime, gid, nlink, parent }
+}
+
+impl Actor {
+    pub(super) fn start(cluster: &Cluster, number: usize, drift: u64, options: Options) -> Actor {
+        let pid = Pid::start(Machine::Client(number), drift);
+        let client = Client::new(SimulatedHost::start(cluster, number, pid), options);
+        Actor { number, pid, client, cluster: cluster.clone() }
+    }
+
+    pub fn machine(&self) -> Machine {
+        Machine::Client(self.number)
+    }
+
+    /// Runs a program on this client. The answer is `None` if the client dies first.
+    pub fn spawn<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        program: impl FnOnce(Actor) -> F,
+    ) -> Task<T> {
+        self.pid.spawn(program(self.clone()))
+    }
+
+    async fn record<T>(
+        &self,
+        ask: Ask,
+        call: impl Future<Output = Result<T>>,
+        told: impl FnOnce(&T) -> Told,
+    ) -> Result<T> {
+        trace!(self.machine(), "CALL {ask:?}");
+        let index = {
+            let calls = &mut self.cluster.history.borrow_mut().calls;
+            calls.push(Call {
+                client: self.number,
+                ask,
+                told: Told::Nothing,
+                start: moment(),
+                end: NEVER,
+            });
+            calls.len() - 1
+        };
+        let result = call.await;
+        let call = &mut self.cluster.history.borrow_mut().calls[index];
+        call.told = result.as_ref().map_or_else(|error| Told::Failed(error.clone()), told);
+        call.end = moment();
+        trace!(self.machine(), "RETURN {:?} -> {:?}", call.ask, call.told);
+        result
+    }
+
+    pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Option<Entry>> {
+        let call = async { Ok(self.client.lookup(dir, name).await?.value) };
+        self.record(Ask::Lookup { dir, name: name.clone() }, call, |entry| Told::Entry(*entry))
+            .await
+    }
+
+    pub async fn list(&self, dir: Id) -> Result<Vec<(Name, Entry)>> {
+        let call = async {
+            let mut names: Vec<(Name, Entry)> = Vec::new();
+            loop {
+                let after = names.last().map_or(NameHash(0), |(name, _)| name.hashed());
+                let page = self.client.readdir(dir, after).await?;
+                names.extend(page.names);
+                if !page.more {
+                    assert!(names.is_sorted_by(|a, b| a.0.hashed() < b.0.hashed()), "{names:?}");
+                    return Ok(names);
+                }
+            }
+        };
+        self.record(Ask::List { dir }, call, |names| Told::Names(names.clone())).await
+    }
+
+    pub async fn stat(&self, file: Id) -> Result<Attr> {
+        let call = async { Ok(attr_of(&self.client.getattr(file).await?.value)) };
+        self.record(Ask::Stat { file }, call, |attr| Told::Attr(*attr)).await
+    }
+
+    pub async fn create(&self, dir: Id, name: &Name, kind: Kind) -> Result<Entry> {
+        let new = NewInode { kind, mode: 0o755, ..NewInode::default() };
+        let ask = Ask::Create { dir, name: name.clone(), directory: kind == Kind::Directory };
+        let call = async { Ok(self.client.create(dir, name, new).await?.entry.value) };
+        self.record(ask, call, |entry| Told::Entry(Some(*entry))).await
+    }
+
+    pub async fn create_open(&self, dir: Id, name: &Name) -> Result<Opened> {
+        let new = NewInode { mode: 0o644, ..NewInode::default() };
+        let ask = Ask::Create { dir, name: name.clone(), directory: false };
+        let call = self.client.create_open(dir, name, new);
+        let (_, file) =
+            self.record(ask, call, |(made, _)| Told::Entry(Some(made.entry.value))).await?;
+        Ok(self.opened(file))
+    }
+
+    pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<()> {
+        let ask = Ask::Link { dir, name: name.clone(), file: entry.id };
+        self.record(ask, self.client.link(dir, name, entry), done).await.map(drop)
+    }
+
+    pub async fn unlink(&self, dir: Id, name: &Name) -> Result<()> {
+        let ask = Ask::Remove { dir, name: name.clone(), directory: false };
+        self.record(ask, self.client.unlink(dir, name), done).await
+    }
+
+    pub async fn rmdir(&self, dir: Id, name: &Name) -> Result<()> {
+        let ask = Ask::Remove { dir, name: name.clone(), directory: true };
+        self.record(ask, self.client.rmdir(dir, name), done).await
+    }
+
+    pub async fn rename(&self, from: (Id, Name), to: (Id, Name), mode: RenameMode) -> Result<()> {
+        let ask = Ask::Rename { from: from.clone(), to: to.clone(), mode };
+        self.record(ask, self.client.rename(from.0, &from.1, to.0, &to.1, mode), done).await
+    }
+
+    async fn set(&self, file: Id, ask: Ask, change: AttrChange) -> Result<()> {
+        self.record(ask, self.client.setattr(file, change), done).await.map(drop)
+    }
+
+    pub async fn truncate(&self, file: Id, size: u64) -> Result<()> {
+        let change = AttrChange { size: Some(size * CELL), ..AttrChange::default() };
+        self.set(file, Ask::Truncate { file, size }, change).await
+    }
+
+    pub async fn utimens(&self, file: Id, mtime: Timestamp) -> Result<()> {
+        let change = AttrChange { mtime: Some(mtime), ..AttrChange::default() };
+        self.set(file, Ask::Utimens { file, mtime }, change).await
+    }
+
+    pub async fn chgrp(&self, file: Id) -> Result<()> {
+        let gid = self.cluster.serial();
+        self.set(
+            file,
+            Ask::Chgrp { file, gid },
+            AttrChange { gid: Some(gid), ..AttrChange::default() },
+        )
+        .await
+    }
+
+    pub async fn sync_all(&self) -> Result<()> {
+        self.record(Ask::SyncAll, self.client.sync_all(), done).await
+    }
+
+    pub fn open(&self, file: Id, access: Access) -> Opened {
+        self.opened(self.client.open(file, access))
+    }
+
+    fn opened(&self, file: File) -> Opened {
+        let handle = self.cluster.serial();
+        trace!(self.machine(), "OPEN {} as {handle}", file.id());
+        Opened { id: file.id(), handle, file: Rc::new(file), actor: self.clone() }
+    }
+}
+
+fn bytes_of(stamp: Stamp, len: u64) -> Bytes {
+    (0..len as u32).flat_map(|index| [stamp, index]).flat_map(u32::to_le_bytes).collect()
+}
+
+fn cells_of(bytes: &[u8]) -> Vec<Cell> {
+    let word =
+        |bytes: &[u8]| u32::from_le_bytes(bytes.try_into().expect("a read ends between cells"));
+    let cell = |bytes: &[u8]| Cell { stamp: word(&bytes[..4]), index: word(&bytes[4..]) };
+    bytes.chunks(CELL as usize).map(cell).collect()
+}
+
+impl Opened {
+    pub async fn write(&self, cells: Range<u64>) -> Result<Stamp> {
+        let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
+        let call = self.file.write(cells.start * CELL, bytes_of(stamp, cells.end - cells.start));
+        self.actor
+            .record(Ask::Write { file, handle, cells, stamp }, call, done)
+            .await
+            .map(|()| stamp)
+    }
+
+    pub async fn append(&self, len: u64) -> Result<Stamp> {
+        let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
+        let (ask, call) =
+            (Ask::Append { file, handle, len, stamp }, self.file.append(bytes_of(stamp, len)));
+        self.actor.record(ask, call, |at| Told::Landed(*at)).await.map(|_| stamp)
+    }
+
+    pub async fn punch(&self, cells: Range<u64>) -> Result<()> {
+        let call = self.file.punch_hole(cells.start * CELL, (cells.end - cells.start) * CELL);
+        self.actor
+            .record(Ask::Punch { file: self.id, handle: self.handle, cells }, call, done)
+            .await
+    }
+
+    pub async fn allocate(&self, size: u64) -> Result<()> {
+        let ask = Ask::Allocate { file: self.id, handle: self.handle, size };
+        self.actor.record(ask, self.file.allocate(size * CELL), done).await
+    }
+
+    /// The stamp in each cell, up to the end of the file.
+    pub async fn read(&self, cells: Range<u64>) -> Result<Vec<Stamp>> {
+        let (offset, len) = (cells.start * CELL, (cells.end - cells.start) * CELL);
+        let call = async { Ok(cells_of(&self.file.read(offset, len as usize).await?)) };
+        let ask = Ask::Read { file: self.id, handle: self.handle, cells };
+        let cells = self.actor.record(ask, call, |cells| Told::Cells(cells.clone())).await?;
+        Ok(cells.iter().map(|cell| cell.stamp).collect())
+    }
+
+    pub async fn sync(&self) -> Result<()> {
+        self.actor
+            .record(Ask::Sync { file: self.id, handle: self.handle }, self.file.sync(), done)
+            .await
+    }
+
+    pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
+        let ask = Ask::Lock { file: self.id, handle: self.handle, lock };
+        self.actor.record(ask, self.file.lock(lock, wait), done).await
+    }
+
+    pub async fn stat(&self) -> Result<Attr> {
+        let call = async { Ok(attr_of(&self.file.attr().await?.value)) };
+        self.actor.record(Ask::Stat { file: self.id }, call, |attr| Told::Attr(*attr)).await
+    }
+}

@@ -1,0 +1,90 @@
+//! The client library's view of the simulated world.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client::{Host, Link, Space};
+use baton_protocol::store::{StoreError, StoreOp, StoreResult};
+use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use futures::channel::{mpsc, oneshot};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+
+use super::Cluster;
+use crate::world::{Pid, Store};
+
+pub struct SimulatedHost {
+    number: usize,
+    pid: Pid,
+    leases: Leases,
+    /// The cluster is not `Send`, so a task of the client's dials on its behalf.
+    dials: mpsc::UnboundedSender<(ShardId, oneshot::Sender<Link>)>,
+}
+
+/// So that a trace's sessions read as its clients do.
+pub fn session_of(client: usize) -> SessionId {
+    SessionId(0xc0_0000 + client as u64)
+}
+
+impl SimulatedHost {
+    pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
+        let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
+        let (cluster, leases) = (cluster.clone(), cluster.settings.leases);
+        pid.detach(async move {
+            while let Some((shard, answer)) = wanted.next().await {
+                let cluster = cluster.clone();
+                pid.detach(async move {
+                    if let Some(link) = super::link::dial(&cluster, number, pid, shard).await {
+                        drop(answer.send(link));
+                    }
+                });
+            }
+        });
+        Arc::new(SimulatedHost { number, pid, leases, dials })
+    }
+}
+
+impl Host for SimulatedHost {
+    fn now(&self) -> Tick {
+        self.pid.now().tick
+    }
+
+    fn wall(&self) -> Timestamp {
+        self.pid.now().wall
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.pid.sleep_until(self.now() + duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.pid.detach(task);
+    }
+
+    fn leases(&self) -> Leases {
+        self.leases
+    }
+
+    fn new_session(&self) -> SessionId {
+        session_of(self.number)
+    }
+
+    fn dial(
+        &self,
+        shard: ShardId,
+        _: SessionId,
+        _: &str,
+    ) -> BoxFuture<'static, Result<Link, String>> {
+        let (answer, link) = oneshot::channel();
+        drop(self.dials.unbounded_send((shard, answer)));
+        link.map(|link| link.map_err(|_| "no server answered".into())).boxed()
+    }
+
+    fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        Store::execute(self.pid, op).boxed()
+    }
+
+    fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
+        std::future::ready(Ok(Space { total: 1 << 40, available: 1 << 39 })).boxed()
+    }
+}

@@ -1,0 +1,229 @@
+//! batonfs itself, wired into the world: real shards, real wardens and real clients.
+
+mod actor;
+mod host;
+mod link;
+mod rogue;
+mod server;
+mod shard;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use actor::{Actor, Opened, name};
+use baton_client::{BlockCache, Options};
+use baton_protocol::message::ToShard;
+use baton_protocol::{Id, Leases, ShardId, Timestamp};
+use baton_shard::{Effect, Event, Input, Limits};
+pub use host::session_of;
+pub use rogue::Rogue;
+pub use server::Server;
+pub use shard::Running;
+
+use crate::history::{History, NEVER, Trouble, Victim};
+use crate::world::{DRIFT_MAX, Machine, Pid, ms, now, secs, sleep, world};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub servers: usize,
+    pub leases: Leases,
+    pub limits: Limits,
+    /// The longest that a shard leaves an input waiting.
+    pub busy: Duration,
+    /// The longest that a client goes on talking to a deposed host once its successor serves.
+    pub rumour: Duration,
+    pub cached_facts: usize,
+    pub dirty_bytes: usize,
+    pub inline_bytes: usize,
+    pub block_cache_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        let Options { cached_facts, dirty_bytes, .. } = Options::default();
+        Settings {
+            servers: 3,
+            leases: Leases::default(),
+            limits: Limits::default(),
+            busy: Duration::from_micros(50),
+            rumour: ms(400),
+            cached_facts,
+            dirty_bytes,
+            inline_bytes: 64,
+            block_cache_bytes: 1 << 20,
+        }
+    }
+}
+
+/// Sees each effect of each shard just before it is carried out, and may kill or pause the server
+/// there. It stays for as long as it returns true.
+type Tripwire = Box<dyn FnMut(&Running, &Effect) -> bool>;
+
+#[derive(Clone)]
+pub struct Cluster(Rc<Shared>);
+
+pub struct Shared {
+    pub settings: Settings,
+    pub history: RefCell<History>,
+    pub events: RefCell<Vec<(Duration, ShardId, Event)>>,
+    servers: RefCell<Vec<Option<Server>>>,
+    running: RefCell<Vec<Rc<Running>>>,
+    tripwires: RefCell<Vec<Tripwire>>,
+    clients: Cell<usize>,
+    serial: Cell<u32>,
+}
+
+impl std::ops::Deref for Cluster {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+/// Half of all clocks are at the very edge of what is allowed.
+fn drift() -> u64 {
+    let dice = &world().dice;
+    dice.pick(&[0, DRIFT_MAX, dice.below(DRIFT_MAX), dice.below(100)])
+}
+
+impl Cluster {
+    /// Formats the store and starts the servers.
+    pub fn start(settings: Settings) -> Cluster {
+        world()
+            .store
+            .apply(Machine::Director, &baton_shard::format(Timestamp(0)))
+            .expect("an empty store");
+        let cluster = Cluster(Rc::new(Shared {
+            history: RefCell::new(History { leases: settings.leases, ..History::default() }),
+            events: RefCell::default(),
+            servers: RefCell::new(vec![None; settings.servers]),
+            running: RefCell::default(),
+            tripwires: RefCell::default(),
+            clients: Cell::default(),
+            serial: Cell::new(1),
+            settings,
+        }));
+        (0..cluster.settings.servers).for_each(|server| cluster.revive(server));
+        cluster
+    }
+
+    /// Never zero, and never the same twice.
+    pub fn serial(&self) -> u32 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.settings.servers as u16).map(ShardId)
+    }
+
+    pub fn client(&self) -> Actor {
+        self.client_with(drift(), |_| {})
+    }
+
+    pub fn client_with(&self, drift: u64, adjust: impl FnOnce(&mut Options)) -> Actor {
+        let number = self.clients.replace(self.clients.get() + 1);
+        let Settings { cached_facts, dirty_bytes, inline_bytes, block_cache_bytes, .. } =
+            self.settings;
+        let (name, blocks) = (format!("c{number}"), Some(BlockCache::new(block_cache_bytes as _)));
+        let mut options =
+            Options { name, cached_facts, dirty_bytes, inline_bytes, blocks, ..Options::default() };
+        adjust(&mut options);
+        Actor::start(self, number, drift, options)
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = Machine> + use<> {
+        (0..self.clients.get()).map(Machine::Client)
+    }
+
+    /// `None` while it is dead.
+    pub fn server(&self, number: usize) -> Option<Server> {
+        self.servers.borrow()[number].clone().filter(|server| server.pid.is_alive())
+    }
+
+    /// Starts the server with no memory, unless it is running.
+    pub fn revive(&self, number: usize) {
+        if self.server(number).is_none() {
+            self.servers.borrow_mut()[number] = Some(Server::start(self, number, drift()));
+        }
+    }
+
+    /// Every start of every shard that still believes that it is the owner.
+    pub fn running(&self) -> Vec<Rc<Running>> {
+        self.running.borrow().iter().filter(|running| running.pid.is_alive()).cloned().collect()
+    }
+
+    pub fn hosts(&self, shard: ShardId) -> Vec<Rc<Running>> {
+        let running = self.running.borrow();
+        running.iter().filter(|it| it.id == shard && it.pid.is_alive()).cloned().collect()
+    }
+
+    /// The latest start of a shard that has one.
+    pub fn host(&self, shard: ShardId) -> Rc<Running> {
+        self.hosts(shard).pop().expect("the shard runs somewhere")
+    }
+
+    /// Asks for a move as the balancer does: the wish may be dropped.
+    pub fn wish(&self, dir: Id, to: ShardId) {
+        self.running().iter().for_each(|running| running.tell(Input::Move { dir, to }));
+    }
+
+    pub fn set_tripwire(&self, tripwire: impl FnMut(&Running, &Effect) -> bool + 'static) {
+        self.tripwires.borrow_mut().push(Box::new(tripwire));
+    }
+
+    pub fn clear_tripwires(&self) {
+        self.tripwires.take();
+    }
+
+    fn before_effect(&self, running: &Running, effect: &Effect) {
+        self.tripwires
+            .borrow_mut()
+            .retain_mut(|tripwire| !running.pid.is_alive() || tripwire(running, effect));
+    }
+
+    /// Every shard that the client is linked to gets the message as if from it.
+    pub fn inject(&self, client: usize, message: &ToShard) {
+        for running in self.running() {
+            for (&link, _) in running.links.borrow().iter().filter(|(_, end)| end.client == client)
+            {
+                running.tell(Input::Client { link, message: message.clone() });
+            }
+        }
+    }
+
+    /// Breaks each link that `which` accepts, given its server and its client.
+    pub fn break_links(&self, within: Duration, which: impl Fn(&Running, usize) -> bool) {
+        for running in self.running() {
+            let links = running.links.borrow();
+            links
+                .values()
+                .filter(|end| which(&running, end.client))
+                .for_each(|end| end.break_soon(within));
+        }
+    }
+
+    fn break_links_to_predecessors(&self, successor: &Running, term: u64) {
+        let (cluster, shard) = (self.clone(), successor.id);
+        Pid::DIRECTOR.detach(async move {
+            let deposed = |host: &Running| host.id == shard && host.status().term < term;
+            while cluster.running().iter().any(|host| deposed(host)) {
+                cluster.break_links(cluster.settings.rumour, |host, _| deposed(host));
+                sleep(cluster.settings.rumour + secs(1)).await;
+            }
+        });
+    }
+
+    /// Tells the checkers of a fault, which lasts until the function returned is called.
+    pub fn trouble(&self, victim: Victim) -> impl FnOnce() + use<> {
+        let troubles = &mut self.history.borrow_mut().troubles;
+        let (cluster, index) = (self.clone(), troubles.len());
+        troubles.push(Trouble { victim, during: now()..NEVER });
+        move || cluster.history.borrow_mut().troubles[index].during.end = now()
+    }
+
+    pub fn count_events(&self, which: impl Fn(&Event) -> bool) -> usize {
+        self.events.borrow().iter().filter(|(_, _, event)| which(event)).count()
+    }
+}

@@ -1,0 +1,166 @@
+//! A server: the real warden, and the shards that it decides to run.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
+use baton_protocol::{ShardId, codec};
+use baton_shard::Claim;
+use baton_warden::{Config, Effect, Host, Input, NoAnswer, Pulse, Run, Warden};
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{AbortHandle, abortable};
+use serde::de::DeserializeOwned;
+
+use super::Cluster;
+use super::shard::Running;
+use crate::trace;
+use crate::world::{Machine, Net, Pid, Store, Verdict, now, within, world};
+
+#[derive(Clone)]
+pub struct Server {
+    pub pid: Pid,
+    inbox: mpsc::UnboundedSender<Input>,
+}
+
+struct Driver {
+    cluster: Cluster,
+    number: usize,
+    me: Server,
+    shards: BTreeMap<ShardId, (Rc<Running>, AbortHandle)>,
+}
+
+impl Server {
+    pub(super) fn start(cluster: &Cluster, number: usize, drift: u64) -> Server {
+        let (inbox, inputs) = mpsc::unbounded();
+        let me = Server { pid: Pid::start(Machine::Server(number), drift), inbox };
+        trace!(me.pid.machine(), "STARTED");
+        me.tell(Input::Servers(cluster.shards().collect()));
+        let driver =
+            Driver { cluster: cluster.clone(), number, me: me.clone(), shards: BTreeMap::new() };
+        me.pid.detach(driver.run(inputs));
+        me
+    }
+
+    fn tell(&self, input: Input) {
+        drop(self.inbox.unbounded_send(input));
+    }
+}
+
+fn unsealed<T: DeserializeOwned>(key: &str, result: StoreResult) -> Result<Option<T>, NoAnswer> {
+    match result.map_err(|_| NoAnswer)? {
+        StoreReply::Found { body, .. } => {
+            Ok(Some(codec::unseal(key, &body).expect("nothing rots here")))
+        }
+        _ => Ok(None),
+    }
+}
+
+impl Driver {
+    fn id(&self) -> ShardId {
+        ShardId(self.number as u16)
+    }
+
+    async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let (pid, leases) = (self.me.pid, self.cluster.settings.leases);
+        let mut warden = Warden::new(Config { me: self.id(), nonce: world().dice.any(), leases });
+        let (mut effects, mut next, mut wake) = (Vec::new(), None, pid.now().tick);
+        loop {
+            let tick = pid.now().tick;
+            for input in
+                next.take().into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()))
+            {
+                if let Input::Stopped { shard, .. } = input {
+                    self.shards.remove(&shard);
+                }
+                warden.step(tick, input, &mut effects);
+            }
+            for (&shard, (running, _)) in self.shards.iter().filter(|_| tick >= wake) {
+                let status = running.status();
+                let run = Run {
+                    term: status.term,
+                    serving: status.serving,
+                    stalled_for: status.stalled_for,
+                };
+                warden.step(tick, Input::Running { shard, run }, &mut effects);
+            }
+            wake = warden.poll(tick, &mut effects);
+            effects.drain(..).for_each(|effect| self.carry_out(effect));
+            next = within(pid.when(wake).saturating_sub(now()), inputs.next()).await.flatten();
+        }
+    }
+
+    fn ask_store(&self, op: StoreOp, answer: impl FnOnce(StoreResult) -> Input + 'static) {
+        let (result, me) = (Store::execute(self.me.pid, op), self.me.clone());
+        self.me.pid.detach(async move { me.tell(answer(result.await)) });
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        let (from, here) = (self.id(), self.me.pid.machine());
+        match effect {
+            Effect::Broadcast(heartbeat) => {
+                for to in self.cluster.shards().filter(|to| *to != from) {
+                    let (peer, there) =
+                        (self.cluster.server(to.0.into()), Machine::Server(to.0.into()));
+                    let (me, heartbeat) = (self.me.clone(), heartbeat.clone());
+                    Net::datagram(here, there, Verdict::Pass, move || match peer {
+                        Some(peer) => peer.tell(Input::Heartbeat { from, heartbeat }),
+                        None if world().net.reaches(there, here) => me.tell(Input::Refused(to)),
+                        None => {}
+                    });
+                }
+            }
+            Effect::ReadClaim(shard) => {
+                self.ask_store(StoreOp::Get { key: Claim::key(shard) }, move |result| {
+                    let host = |claim: Claim| {
+                        let server = claim.host.parse().expect("servers are named by number");
+                        Host { term: claim.term, server: ShardId(server) }
+                    };
+                    let claim = unsealed(&Claim::key(shard), result).map(|claim| claim.map(host));
+                    Input::Claim { shard, claim }
+                })
+            }
+            Effect::WritePulse(pulse) => {
+                let key = Pulse::key(from);
+                let put =
+                    StoreOp::Put { body: codec::seal(&key, &pulse), key, when: Condition::Always };
+                self.ask_store(put, |result| {
+                    Input::PulseWritten(result.map(drop).map_err(|_| NoAnswer))
+                });
+            }
+            Effect::ReadPulse(server) => {
+                self.ask_store(StoreOp::Get { key: Pulse::key(server) }, move |result| {
+                    Input::PulseRead { server, pulse: unsealed(&Pulse::key(server), result) }
+                })
+            }
+            Effect::Start { shard, succeeds, reason } => {
+                trace!(here, "takes s{shard}: {reason}");
+                self.start(shard, succeeds);
+            }
+            Effect::Stop(shard) => {
+                trace!(here, "gives up s{shard}");
+                self.shards.remove(&shard).into_iter().for_each(|(_, task)| task.abort());
+            }
+        }
+    }
+
+    fn start(&mut self, shard: ShardId, succeeds: u64) {
+        let settings = &self.cluster.settings;
+        let config = baton_shard::Config {
+            id: shard,
+            host: self.number.to_string(),
+            nonce: world().dice.any(),
+            succeeds: Some(succeeds),
+            leases: settings.leases,
+            limits: settings.limits,
+        };
+        let (running, driving) = Running::start(&self.cluster, self.number, self.me.pid, config);
+        let ((driving, task), me) = (abortable(driving), self.me.clone());
+        self.shards.insert(shard, (running, task));
+        self.me.pid.detach(async move {
+            if driving.await.is_ok() {
+                me.tell(Input::Stopped { shard, damaged: false });
+            }
+        });
+    }
+}

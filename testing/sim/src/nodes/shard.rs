@@ -1,0 +1,178 @@
+//! Drives one start of one real shard core.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_protocol::ShardId;
+use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
+use futures::StreamExt;
+use futures::channel::mpsc;
+
+use super::Cluster;
+use super::link::LinkEnd;
+use crate::trace;
+use crate::world::{Net, Pid, Store, Traffic, now, sleep, within, world};
+
+pub struct Running {
+    pub id: ShardId,
+    pub server: usize,
+    pub pid: Pid,
+    pub(super) inbox: mpsc::UnboundedSender<Input>,
+    pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
+    pub(super) core: RefCell<Shard>,
+}
+
+/// However its task ends, the shard can no longer be found, and its links close.
+struct Listed(Cluster, Rc<Running>);
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        self.0.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &self.1));
+        self.1.links.take();
+    }
+}
+
+impl Running {
+    /// The future runs the shard until it stops.
+    pub(super) fn start(
+        cluster: &Cluster,
+        server: usize,
+        pid: Pid,
+        config: Config,
+    ) -> (Rc<Running>, impl Future<Output = Stop> + use<>) {
+        let (id, (inbox, inputs)) = (config.id, mpsc::unbounded());
+        trace!(pid.machine(), "s{id} STARTS, succeeding {:?}", config.succeeds);
+        let mut core = Shard::new(config);
+        core.set_peers((0..cluster.settings.servers as u16).map(ShardId).collect());
+        let running = Rc::new(Running {
+            id,
+            server,
+            pid,
+            inbox,
+            links: RefCell::default(),
+            core: core.into(),
+        });
+        cluster.running.borrow_mut().push(running.clone());
+        let listed = Listed(cluster.clone(), running.clone());
+        (running, async move { listed.1.drive(&listed.0, inputs).await })
+    }
+
+    pub fn tell(&self, input: Input) {
+        drop(self.inbox.unbounded_send(input));
+    }
+
+    pub fn status(&self) -> Status {
+        self.core.borrow().status(self.pid.now())
+    }
+
+    async fn drive(&self, cluster: &Cluster, mut inputs: mpsc::UnboundedReceiver<Input>) -> Stop {
+        let (mut effects, mut next) = (Vec::new(), None);
+        let mut spins = 0;
+        loop {
+            let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
+            for input in next.take().into_iter().chain(waiting) {
+                self.step(input, &mut effects);
+            }
+            let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);
+            for effect in effects.drain(..) {
+                cluster.before_effect(self, &effect);
+                if self.pid.is_paused() || !self.pid.is_alive() {
+                    sleep(Duration::from_nanos(1)).await;
+                }
+                if let Some(stop) = self.carry_out(cluster, effect) {
+                    return stop;
+                }
+            }
+            let idle = self.pid.when(wake).saturating_sub(now());
+            next = within(idle, inputs.next()).await.flatten();
+            spins = if idle.is_zero() { spins + 1 } else { 0 };
+            assert!(spins < 10_000, "s{} keeps asking to be woken at once", self.id);
+            // A real server is busy for a moment, and so takes its inputs in batches.
+            sleep(world().dice.up_to(cluster.settings.busy)).await;
+        }
+    }
+
+    fn step(&self, input: Input, effects: &mut Vec<Effect>) {
+        let (id, machine) = (self.id, self.pid.machine());
+        match &input {
+            Input::Client { link, .. } if !self.links.borrow().contains_key(link) => return,
+            Input::Unlinked(link) => drop(self.links.borrow_mut().remove(link)),
+            _ => {}
+        }
+        match &input {
+            Input::Stored { .. } => {}
+            Input::Client { link, message } => {
+                trace!(machine, "s{id} <- c{} {message:?}", self.links.borrow()[link].client);
+            }
+            other => trace!(machine, "s{id} <- {other:?}"),
+        }
+        self.core.borrow_mut().step(self.pid.now(), input, effects);
+    }
+
+    fn carry_out(&self, cluster: &Cluster, effect: Effect) -> Option<Stop> {
+        let (shard, machine) = (self.id, self.pid.machine());
+        match effect {
+            Effect::Send { link, message } => {
+                let links = self.links.borrow();
+                let LinkEnd { client, down, .. } = links.get(&link)?;
+                trace!(machine, "s{shard} -> c{client} {message:?}");
+                let verdict = world().rules.judge(Traffic::Down {
+                    client: *client,
+                    shard,
+                    message: &message,
+                });
+                down.send(message, verdict);
+            }
+            Effect::Close(link) => drop(self.links.borrow_mut().remove(&link)),
+            Effect::Peer { to, message } => {
+                let verdict = world().rules.judge(Traffic::Peer { from: shard, to });
+                for host in cluster.hosts(to) {
+                    let (message, there) = (message.clone(), host.pid.machine());
+                    let deliver = move || host.tell(Input::Peer { from: shard, message });
+                    Net::datagram(machine, there, verdict.clone(), deliver);
+                }
+            }
+            Effect::Store { ticket, op } => {
+                let (result, inbox) = (Store::execute(self.pid, op), self.inbox.clone());
+                self.pid.detach(async move {
+                    drop(inbox.unbounded_send(Input::Stored { ticket, result: result.await }));
+                });
+            }
+            Effect::Report(event) => self.report(cluster, event),
+            Effect::Stop(stop) => {
+                assert_eq!(stop, Stop::Deposed, "s{shard} stopped");
+                trace!(machine, "s{shard} DEPOSED");
+                world().trace.count("shard: deposed");
+                return Some(stop);
+            }
+        }
+        None
+    }
+
+    fn report(&self, cluster: &Cluster, event: Event) {
+        trace!(self.pid.machine(), "s{} EVENT {event:?}", self.id);
+        world().trace.count(match &event {
+            Event::Serving { term, .. } => {
+                cluster.break_links_to_predecessors(self, *term);
+                if *term > 1 { "shard: takeovers and restarts" } else { "shard: first starts" }
+            }
+            Event::MoveDropped { .. } => "move: dropped before the export",
+            Event::Exported { .. } => "move: exported",
+            Event::Imported { .. } => "move: imported",
+            Event::Moved { .. } => "move: completed",
+            Event::Expired { .. } => "lease: holds expired",
+            Event::SlowReader { .. } => "lease: readers waited out",
+            Event::Checkpointed { .. } => "shard: checkpoints",
+            Event::Split { .. } => "shard: pages split",
+            Event::Compacted { .. } => "shard: files compacted",
+            Event::Reaped { .. } => "shard: inodes reaped",
+            Event::Transacted { committed: true } => "transaction: committed",
+            Event::Transacted { committed: false } => "transaction: aborted",
+            Event::StoreFailed { .. } => "shard: store failures",
+            Event::Damaged { key, why } => panic!("s{} finds {key} damaged: {why}", self.id),
+        });
+        cluster.events.borrow_mut().push((now(), self.id, event));
+    }
+}

@@ -1,0 +1,274 @@
+//! Inflicts random faults, several at a time, and in the end heals them all.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_protocol::message::ToShard;
+use baton_protocol::store::StoreOp;
+use baton_shard::{Effect, Event};
+use futures::future::join_all;
+
+use super::Farm;
+use crate::faults::{Fault, both_ways};
+use crate::history::Victim;
+use crate::nodes::{Actor, Cluster};
+use crate::world::{Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    KillServer,
+    PauseServer,
+    /// Kills or pauses a server between two effects, soon after something delicate.
+    Ambush,
+    KillAllServers,
+    CutPeers,
+    CutServerFromStore,
+    IsolateServer,
+    CutClient,
+    CutClientFromStore,
+    KillClient,
+    PauseClient,
+    SlowClient,
+    BreakLinks,
+    Evict,
+    Replay,
+    JumpClock,
+    StallStore,
+    FillStore,
+    UnsettleStore,
+    UnsettleNetwork,
+}
+
+struct Nemesis {
+    farm: Rc<Farm>,
+    cluster: Cluster,
+    /// Faults of the whole store or network, which do not nest.
+    in_force: RefCell<Vec<Kind>>,
+    /// Requests that clients have sent, to send again long after.
+    overheard: Rc<RefCell<Vec<(usize, ToShard)>>>,
+}
+
+pub async fn run(farm: &Rc<Farm>, until: Duration) {
+    use Kind::*;
+    let dice = &world().dice;
+    let all = [
+        (KillServer, 4),
+        (PauseServer, 4),
+        (Ambush, 6),
+        (KillAllServers, 1),
+        (CutPeers, 3),
+        (CutServerFromStore, 3),
+        (IsolateServer, 2),
+        (CutClient, 4),
+        (CutClientFromStore, 1),
+        (KillClient, 2),
+        (PauseClient, 4),
+        (SlowClient, 3),
+        (BreakLinks, 4),
+        (Evict, 1),
+        (Replay, 4),
+        (JumpClock, 2),
+        (StallStore, 1),
+        (FillStore, 1),
+        (UnsettleStore, 3),
+        (UnsettleNetwork, 2),
+    ];
+    let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
+    let kinds: Vec<_> = all.into_iter().filter(|_| dice.chance(share)).collect();
+    let overheard = Rc::new(RefCell::new(Vec::new()));
+    let (farm, cluster) = (farm.clone(), farm.cluster.clone());
+    let nemesis = Rc::new(Nemesis {
+        farm,
+        cluster,
+        in_force: RefCell::default(),
+        overheard: overheard.clone(),
+    });
+    let _listening = Rule::watch(move |traffic| {
+        if let Traffic::Up { client, message: message @ ToShard::Request(request), .. } = traffic
+            && request.op.is_change()
+        {
+            overheard.borrow_mut().push((client, message.clone()));
+        }
+    });
+
+    let (gap, mut faults) = (nemesis.farm.mix.duration / dice.pick(&[2, 6, 15]), Vec::new());
+    while now() < until {
+        sleep(dice.up_to(2 * gap)).await;
+        if !kinds.is_empty() {
+            faults.push(Pid::DIRECTOR.spawn(nemesis.clone().inflict(dice.weighted(&kinds))));
+        }
+    }
+    join_all(faults).await;
+    nemesis.cluster.clear_tripwires();
+}
+
+/// All, or what goes one way, or what goes the other.
+fn some_ways(one: Machine, others: Vec<Machine>) -> Vec<(Machine, Machine)> {
+    let (mut pairs, ways) = (both_ways(one, others), world().dice.below(4));
+    pairs.retain(|(from, _)| ways > 1 || (*from == one) == (ways == 0));
+    pairs
+}
+
+fn is_delicate(effect: &Effect) -> bool {
+    match effect {
+        Effect::Report(event) => {
+            !matches!(event, Event::SlowReader { .. } | Event::StoreFailed { .. })
+        }
+        Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
+        Effect::Peer { .. } => world().dice.chance(0.3),
+        Effect::Send { .. } | Effect::Close(_) | Effect::Stop(_) => world().dice.chance(0.02),
+    }
+}
+
+impl Nemesis {
+    fn how_long(&self) -> Duration {
+        let (dice, leases) = (&world().dice, self.cluster.settings.leases);
+        let about = |lease: Duration| lease / 2 + dice.up_to(lease);
+        dice.weighted(&[
+            (dice.spread(ms(1), secs(1)), 3),
+            (about(leases.read), 3),
+            (about(3 * leases.read), 2),
+            (about(leases.write), 2),
+        ])
+    }
+
+    async fn inflict(self: Rc<Nemesis>, kind: Kind) {
+        let (dice, duration) = (&world().dice, self.how_long());
+        let alone = matches!(kind, Kind::FillStore | Kind::UnsettleStore | Kind::UnsettleNetwork);
+        if alone && self.in_force.borrow().contains(&kind) {
+            return;
+        }
+        self.in_force.borrow_mut().push(kind);
+        let actor = dice.pick(&self.farm.actors.borrow());
+        let fault = match kind {
+            Kind::Ambush => self.ambush().await,
+            _ => self.begin(kind, &actor, duration),
+        };
+        if let Some(fault) = fault {
+            fault.lasting(duration).await;
+        }
+        self.in_force.borrow_mut().retain(|other| *other != kind);
+    }
+
+    fn begin(&self, kind: Kind, actor: &Actor, duration: Duration) -> Option<Fault> {
+        let (world, cluster) = (world(), &self.cluster);
+        let (dice, servers) = (&world.dice, cluster.settings.servers);
+        let (number, client) = (dice.below(servers as u64) as usize, Victim::Client(actor.number));
+        let server = Machine::Server(number);
+        let some_servers = || cluster.servers().filter(|_| dice.chance(0.7)).collect::<Vec<_>>();
+        let rough = |weather: Weather| {
+            let (spike, lossy) =
+                (dice.pick(&[ms(100), secs(1), secs(3)]), dice.pick(&[0.0, 0.05, 0.3]));
+            Weather { spiky: dice.pick(&[0.05, 0.5]), spike, lossy, ..weather }
+        };
+        match kind {
+            Kind::KillServer => return Some(cluster.kill_server(number)),
+            Kind::PauseServer => return Some(cluster.pause_server(number)),
+            Kind::KillAllServers => {
+                return Some(Fault::all((0..servers).map(|number| cluster.kill_server(number))));
+            }
+            Kind::CutPeers => {
+                return Some(cluster.cut(
+                    "fault: server cut from peers",
+                    Victim::Service,
+                    some_ways(server, some_servers()),
+                ));
+            }
+            Kind::CutServerFromStore => {
+                let pairs = some_ways(server, vec![Machine::Store]);
+                return Some(cluster.cut("fault: server cut from store", Victim::Service, pairs));
+            }
+            Kind::IsolateServer => {
+                let others = cluster
+                    .servers()
+                    .chain(cluster.clients())
+                    .chain(dice.chance(0.5).then_some(Machine::Store));
+                return Some(cluster.cut(
+                    "fault: server cut from all",
+                    Victim::AllClients,
+                    both_ways(server, others),
+                ));
+            }
+            Kind::CutClient => {
+                return Some(cluster.cut(
+                    "fault: client cut off",
+                    client,
+                    some_ways(actor.machine(), some_servers()),
+                ));
+            }
+            Kind::CutClientFromStore => {
+                let pairs = some_ways(actor.machine(), vec![Machine::Store]);
+                return Some(cluster.cut("fault: client cut from store", client, pairs));
+            }
+            Kind::PauseClient => return Some(cluster.pause_client(actor)),
+            Kind::SlowClient => {
+                return Some(cluster.slow_client(actor, dice.spread(ms(10), secs(2))));
+            }
+            Kind::StallStore => return Some(cluster.stall_store(duration)),
+            Kind::FillStore => {
+                return Some(cluster.fill_store(dice.pick(&[Room::OnlyForMetadata, Room::None])));
+            }
+            Kind::UnsettleStore => {
+                return Some(cluster.unsettle_store(rough(world.store.weather.get())));
+            }
+            Kind::UnsettleNetwork => {
+                return Some(cluster.unsettle_network(rough(world.net.weather.get())));
+            }
+            Kind::KillClient => {
+                cluster.kill_client(actor);
+                self.farm.actors.borrow_mut().retain(|other| other.number != actor.number);
+                self.farm.hire();
+            }
+            Kind::BreakLinks => cluster.break_client_links(actor, |_| dice.chance(0.7)),
+            Kind::Evict => cluster.evict(actor),
+            Kind::Replay => self.replay(),
+            Kind::JumpClock => {
+                let pid = cluster
+                    .server(number)
+                    .filter(|_| dice.chance(0.4))
+                    .map_or(actor.pid, |it| it.pid);
+                pid.set_wall_error(
+                    dice.spread(ms(1), secs(400_000)).as_nanos() as i64 * dice.pick(&[1, -1]),
+                );
+                world.trace.count("fault: wall clock jumped");
+            }
+            Kind::Ambush => unreachable!("it waits for its moment"),
+        }
+        None
+    }
+
+    async fn ambush(&self) -> Option<Fault> {
+        let dice = &world().dice;
+        let (sprung, cluster) = (Rc::new(Cell::new(None)), self.cluster.clone());
+        let (trap, kills) = (Rc::downgrade(&sprung), dice.chance(0.5));
+        let (mut fuse, mut target) = (dice.among(1..7), None);
+        self.cluster.set_tripwire(move |running, effect| {
+            let Some(trap) = trap.upgrade() else { return false };
+            target = target.or(is_delicate(effect).then_some(running.id));
+            fuse -= u64::from(target == Some(running.id));
+            if fuse > 0 {
+                return true;
+            }
+            let server = running.server;
+            trap.set(Some(if kills {
+                cluster.kill_server(server)
+            } else {
+                cluster.pause_server(server)
+            }));
+            false
+        });
+        sleep(ms(300)).await;
+        sprung.take()
+    }
+
+    /// Sends a few old changes again, each on a link of the session that first sent it.
+    fn replay(&self) {
+        let (dice, overheard) = (&world().dice, self.overheard.borrow());
+        for _ in 0..overheard.len().min(5) {
+            let (client, message) = dice.pick(&overheard);
+            self.cluster.inject(client, &message);
+            world().trace.count("fault: old request replayed");
+        }
+    }
+}

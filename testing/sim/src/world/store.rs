@@ -1,0 +1,206 @@
+//! An object store that keeps the contract of [`baton_protocol::store`], and nothing beyond it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::Future;
+use std::time::Duration;
+
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use bytes::Bytes;
+
+use super::{Machine, Net, Pid, Traffic, Weather, ms, secs, sleep, sleep_until, within, world};
+use crate::trace;
+
+/// When a caller is told that the store did not answer. The operation goes on.
+const TIMEOUT: Duration = secs(5);
+/// How long after its caller gave up a write may still land.
+const LATE_MAX: Duration = secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Plenty,
+    OnlyForMetadata,
+    None,
+}
+
+pub struct Store {
+    pub weather: Cell<Weather>,
+    pub room: Cell<Room>,
+    /// Nothing happens before this time.
+    pub stalled_until: Cell<Duration>,
+    /// Versions are hashes of the content, as with S3, so that an old one can match again.
+    pub etags: Cell<bool>,
+    objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
+    writes: Cell<u64>,
+}
+
+impl Default for Store {
+    fn default() -> Store {
+        Store {
+            weather: Cell::new(Weather::calm(Duration::from_micros(400))),
+            room: Cell::new(Room::Plenty),
+            stalled_until: Cell::default(),
+            etags: Cell::default(),
+            objects: RefCell::default(),
+            writes: Cell::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    NeverLands,
+    LandsLate,
+    LandsUnannounced,
+    /// The backend's own retry finds the first try there.
+    LosesToItself,
+}
+
+fn unknown() -> StoreResult {
+    Err(StoreError::Unavailable("timed out".into()))
+}
+
+impl Store {
+    /// The operation outlives both its caller and the future.
+    pub fn execute(by: Pid, op: StoreOp) -> impl Future<Output = StoreResult> + Send + 'static {
+        let (answer, answered) = futures::channel::oneshot::channel();
+        if by.is_alive() {
+            let by = by.machine();
+            Pid::DIRECTOR.detach(async move {
+                if let Some(result) = Store::carry_out(by, op).await {
+                    drop(answer.send(result));
+                }
+            });
+        }
+        let patience = sleep(TIMEOUT);
+        async move {
+            let answer = within(TIMEOUT, answered).await.and_then(Result::ok);
+            if answer.is_none() {
+                patience.await;
+            }
+            answer.unwrap_or_else(unknown)
+        }
+    }
+
+    async fn carry_out(by: Machine, op: StoreOp) -> Option<StoreResult> {
+        let world = world();
+        let (store, weather) = (&world.store, world.store.weather.get());
+        let verdict = world.rules.judge(Traffic::Store { by, op: &op });
+        sleep(world.net.delay(by, Machine::Store) + weather.draw()).await;
+        verdict.passes().await.then_some(())?;
+        Net::until_reaches(by, Machine::Store).await;
+        sleep_until(store.stalled_until.get()).await;
+
+        use Mishap::*;
+        let mishaps = [NeverLands, LandsLate, LandsUnannounced, LosesToItself];
+        let mishap = world.dice.chance(weather.lossy).then(|| world.dice.pick(&mishaps));
+        if let Some(mishap) = mishap {
+            world.trace.count("store: unknown outcomes");
+            trace!(Machine::Store, "{mishap:?}: {by:?} {}", describe(&op));
+        }
+        let result = match mishap {
+            None => store.apply(by, &op),
+            Some(NeverLands) => unknown(),
+            Some(LandsUnannounced) => store.apply(by, &op).and(unknown()),
+            Some(LosesToItself) => store.apply(by, &op).and_then(|_| store.apply(by, &op)),
+            Some(LandsLate) => {
+                let (op, world) = (op.clone(), world.clone());
+                Pid::DIRECTOR.detach(async move {
+                    sleep(world.dice.spread(ms(1), LATE_MAX)).await;
+                    drop(world.store.apply(by, &op));
+                });
+                unknown()
+            }
+        };
+
+        let verdict = world.rules.judge(Traffic::Stored { by, op: &op, result: &result });
+        sleep(world.net.delay(Machine::Store, by) + weather.draw()).await;
+        verdict.passes().await.then_some(())?;
+        Net::until_reaches(Machine::Store, by).await;
+        Some(result)
+    }
+
+    /// At once, and whatever the faults.
+    pub fn apply(&self, by: Machine, op: &StoreOp) -> StoreResult {
+        let mut objects = self.objects.borrow_mut();
+        let result = match op {
+            StoreOp::Get { key } => {
+                Ok(objects.get(key).map_or(StoreReply::Missing, |(body, version)| {
+                    StoreReply::Found { body: body.clone(), version: version.clone() }
+                }))
+            }
+            StoreOp::GetRange { key, offset, len } => {
+                Ok(objects.get(key).map_or(StoreReply::Missing, |(body, _)| {
+                    let clip = |at: u64| at.min(body.len() as u64) as usize;
+                    let body = body.slice(clip(*offset)..clip(offset.saturating_add(*len)));
+                    StoreReply::Found { body, version: Version(String::new()) }
+                }))
+            }
+            StoreOp::Put { key, body, when } => {
+                let present = objects.get(key).map(|(_, version)| version);
+                self.admit(key, when, present).map(|()| {
+                    let version = self.next_version(body);
+                    objects.insert(key.clone(), (body.clone(), version.clone()));
+                    StoreReply::Written(version)
+                })
+            }
+            StoreOp::Delete { key } => {
+                objects.remove(key);
+                Ok(StoreReply::Deleted)
+            }
+        };
+        trace!(
+            Machine::Store,
+            "{by:?} {} = {}",
+            describe(op),
+            match &result {
+                Ok(StoreReply::Found { body, version }) =>
+                    format!("{} bytes, v{}", body.len(), version.0),
+                other => format!("{other:?}"),
+            }
+        );
+        result
+    }
+
+    fn admit(
+        &self,
+        key: &str,
+        when: &Condition,
+        present: Option<&Version>,
+    ) -> Result<(), StoreError> {
+        let fits = match self.room.get() {
+            Room::Plenty => true,
+            Room::OnlyForMetadata => !key.starts_with("data/"),
+            Room::None => false,
+        };
+        let holds = match when {
+            Condition::Always => true,
+            Condition::Absent => present.is_none(),
+            Condition::Matches(version) => present == Some(version),
+        };
+        fits.then_some(()).ok_or(StoreError::Full)?;
+        holds.then_some(()).ok_or(StoreError::Lost)
+    }
+
+    fn next_version(&self, body: &[u8]) -> Version {
+        let serial = self.writes.replace(self.writes.get() + 1);
+        let number = if self.etags.get() { xxhash_rust::xxh3::xxh3_64(body) } else { serial };
+        Version(format!("{number:x}"))
+    }
+
+    /// Each key with its object's size.
+    pub fn list(&self, prefix: &str) -> Vec<(String, usize)> {
+        let objects = self.objects.borrow();
+        let listed =
+            objects.range(prefix.to_string()..).take_while(|(key, _)| key.starts_with(prefix));
+        listed.map(|(key, (body, _))| (key.clone(), body.len())).collect()
+    }
+}
+
+fn describe(op: &StoreOp) -> String {
+    match op {
+        StoreOp::Get { key } | StoreOp::GetRange { key, .. } => format!("get {key}"),
+        StoreOp::Put { key, body, when } => format!("put {key} ({} bytes, {when:?})", body.len()),
+        StoreOp::Delete { key } => format!("delete {key}"),
+    }
+}

@@ -1,0 +1,146 @@
+//! The checkers themselves, on histories that are written by hand and wrong in one way each.
+
+use baton_client::{Error, RenameMode};
+use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_sim::check;
+use baton_sim::history::{Ask, Attr, CELL, Call, Cell, History, NEVER, Told, Trouble, Victim};
+use baton_sim::nodes::name;
+use baton_sim::world::secs;
+
+fn file() -> Id {
+    Id::ROOT.file(Ino(2))
+}
+
+fn create(dir: Id, text: &str, id: Id) -> (usize, Ask, Told) {
+    let entry = Entry { id, ino: Ino(id.serial()), kind: Kind::File };
+    (
+        0,
+        Ask::Create { dir, name: name(text), directory: id.is_directory() },
+        Told::Entry(Some(entry)),
+    )
+}
+
+fn write(client: usize, stamp: u32) -> (usize, Ask, Told) {
+    (client, Ask::Write { file: file(), handle: client as u32, cells: 0..1, stamp }, Told::Done)
+}
+
+fn sync(client: usize, told: Told) -> (usize, Ask, Told) {
+    (client, Ask::Sync { file: file(), handle: client as u32 }, told)
+}
+
+fn read(client: usize, stamp: u32) -> (usize, Ask, Told) {
+    let cells = Told::Cells(vec![Cell { stamp, index: 0 }]);
+    (client, Ask::Read { file: file(), handle: client as u32, cells: 0..1 }, cells)
+}
+
+fn stat(cells: u64, mtime: i64) -> (usize, Ask, Told) {
+    let attr = Attr { size: cells * CELL, mtime: Timestamp(mtime), gid: 0, nlink: 1, parent: None };
+    (3, Ask::Stat { file: file() }, Told::Attr(attr))
+}
+
+/// The file is created, and then one call follows another.
+fn history(calls: impl IntoIterator<Item = (usize, Ask, Told)>) -> History {
+    let calls = [create(Id::ROOT, "file", file())].into_iter().chain(calls).zip(0u64..);
+    let call = |((client, ask, told), at)| Call {
+        client,
+        ask,
+        told,
+        start: secs(2 * at),
+        end: secs(2 * at + 1),
+    };
+    History { calls: calls.map(call).collect(), ..History::default() }
+}
+
+fn with_dead_writer(mut history: History) -> History {
+    history.troubles.push(Trouble { victim: Victim::Client(1), during: secs(3)..NEVER });
+    history
+}
+
+#[track_caller]
+fn is_caught(history: &History, as_what: &str) {
+    let violation = check::all(history).expect_err("it passed");
+    assert!(violation.what.contains(as_what), "{violation}");
+}
+
+#[test]
+fn only_the_unsynced_write_of_a_client_in_trouble_may_go_missing() {
+    let unsynced = history([write(1, 1), write(1, 2), read(2, 1)]);
+    is_caught(&unsynced, "still answers");
+    check::all(&with_dead_writer(unsynced)).unwrap();
+    let synced = history([write(1, 1), write(1, 2), sync(1, Told::Done), read(2, 1)]);
+    is_caught(&with_dead_writer(synced), "durable");
+    let seen_once = history([write(1, 1), write(1, 2), read(2, 2), read(3, 1)]);
+    is_caught(&with_dead_writer(seen_once), "durable");
+}
+
+#[test]
+fn a_write_that_comes_back_over_a_newer_one_is_caught() {
+    let mut resent = history([write(1, 1), read(3, 1), write(2, 2), read(3, 2), read(3, 1)]);
+    (resent.calls[1].end, resent.calls[1].told) = (NEVER, Told::Nothing);
+    is_caught(&resent, "stale read");
+}
+
+#[test]
+fn sizes_and_times_that_go_the_wrong_way_are_caught() {
+    let truncate = (2, Ask::Truncate { file: file(), size: 0 }, Told::Done);
+    let utimens = (2, Ask::Utimens { file: file(), mtime: Timestamp(3) }, Told::Done);
+    check::all(&history([write(1, 1), stat(1, 5), truncate.clone(), utimens.clone(), stat(0, 3)]))
+        .unwrap();
+    is_caught(&history([write(1, 1), stat(0, 5)]), "size is less");
+    is_caught(&history([write(1, 1), truncate, stat(1, 5)]), "truncate was undone");
+    is_caught(&history([write(1, 1), utimens, stat(1, 5)]), "utimensat was undone");
+    is_caught(&history([stat(0, 5), stat(0, 4)]), "mtime went backward");
+    is_caught(&history([stat(0, 5), write(1, 1), stat(1, 5)]), "did not raise mtime");
+}
+
+#[test]
+fn a_loss_or_a_wait_that_no_fault_explains_is_caught() {
+    is_caught(&history([sync(1, Told::Failed(Error::Lost))]), "lost its write lease");
+    let mut slow = history([sync(1, Told::Done)]);
+    slow.calls[1].end = secs(60);
+    is_caught(&slow, "too long");
+    slow.troubles.push(Trouble { victim: Victim::Service, during: secs(3)..secs(55) });
+    check::all(&slow).unwrap();
+}
+
+#[test]
+fn two_holders_of_one_lock_are_caught() {
+    let lock = |client: usize| {
+        let lock = Lock {
+            kind: LockKind::Flock,
+            mode: LockMode::Exclusive,
+            owner: client as u64,
+            pid: 1,
+            first: 0,
+            last: 0,
+        };
+        (client, Ask::Lock { file: file(), handle: client as u32, lock }, Told::Done)
+    };
+    is_caught(&history([lock(1), lock(2)]), "conflicting locks");
+}
+
+#[test]
+fn two_renames_that_make_a_cycle_are_caught_even_if_they_overlap() {
+    let [a, b] = [1, 2].map(|serial| Id::ROOT.subdirectory(serial, Ino(9)));
+    let rename = |text, into| {
+        (
+            1,
+            Ask::Rename {
+                from: (Id::ROOT, name(text)),
+                to: (into, name(text)),
+                mode: RenameMode::Replace,
+            },
+            Told::Done,
+        )
+    };
+    let mut cycle = history([
+        create(Id::ROOT, "a", a),
+        create(Id::ROOT, "b", b),
+        rename("a", b),
+        rename("b", a),
+    ]);
+    cycle.calls[3].end = secs(10);
+    is_caught(&cycle, "no order");
+    (cycle.calls[3].end, cycle.calls[3].told) = (NEVER, Told::Nothing);
+    check::all(&cycle).unwrap();
+}

@@ -1,0 +1,168 @@
+//! A server is killed, or frozen until it has been deposed, between every two effects of a move,
+//! a transaction, a checkpoint, a takeover and a collection.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use baton_client::{Access, RenameMode};
+use baton_protocol::{Kind, ShardId};
+use baton_shard::{Event, Limits};
+use baton_sim::audit;
+use baton_sim::nodes::{Settings, name};
+use baton_sim::world::{ms, secs, sleep, world};
+
+use crate::stage::*;
+
+/// Falls just before one effect, counted from when it is armed.
+#[derive(Clone)]
+struct Blow {
+    step: u64,
+    kills: bool,
+    /// By default it hits the server whose effect that is.
+    victim: Option<ShardId>,
+    fell: Rc<Cell<bool>>,
+}
+
+impl Blow {
+    async fn during(&self, stage: &Stage, watched: &'static [ShardId], work: impl Future) {
+        let (cluster, blow, mut steps) = (stage.cluster.clone(), self.clone(), 0);
+        stage.cluster.set_tripwire(move |running, _| {
+            steps += u64::from(watched.contains(&running.id));
+            if steps > blow.step {
+                let server = blow.victim.map_or(running.server, |shard| cluster.host(shard).server);
+                let fault = if blow.kills {
+                    cluster.kill_server(server)
+                } else {
+                    cluster.pause_server(server)
+                };
+                fault.heal_after(secs(5));
+                blow.fell.set(true);
+            }
+            !blow.fell.get()
+        });
+        work.await;
+        stage.cluster.clear_tripwires();
+        sleep(secs(6)).await;
+    }
+}
+
+fn at_every_step(
+    limits: Limits,
+    victims: &[Option<ShardId>],
+    story: impl AsyncFnOnce(Stage, Blow) + Clone + 'static,
+) {
+    for (&victim, kills) in victims.iter().flat_map(|victim| [(victim, true), (victim, false)]) {
+        let falls = |&step: &u64| {
+            let story = story.clone();
+            tell_once(0, Settings { limits, ..Settings::default() }, async move |stage| {
+                let blow = Blow { step, kills, victim, fell: Rc::default() };
+                story(stage, blow.clone()).await;
+                blow.fell.get()
+            })
+        };
+        let steps = (0..).take_while(falls).count();
+        assert!(steps >= 10, "only {steps} steps");
+    }
+}
+
+fn eager() -> Limits {
+    Limits { page_bytes: 300, dirty_age: ms(50), log_records: 4, fragments: 3, ..Limits::default() }
+}
+
+#[test]
+fn either_side_of_a_move_fails_at_every_step() {
+    at_every_step(Limits::default(), &[Some(A), Some(B)], async |stage, blow| {
+        let (_reader, (_, file)) = (stage.reader().await, stage.writer());
+        file.write(0..20).await.unwrap();
+        let writing = async {
+            for _ in 0..3 {
+                file.append(1).await.unwrap();
+                file.sync().await.unwrap();
+            }
+        };
+        let moving = stage.operator.client.move_dir(stage.shot, B);
+        blow.during(&stage, &[A, B], futures::future::join(moving, writing)).await;
+    });
+}
+
+#[test]
+fn any_side_of_a_rename_across_three_shards_fails_at_every_step() {
+    at_every_step(Limits::default(), &[Some(ROOT), Some(A), Some(B)], async |stage, blow| {
+        let (renamer, watcher) = (stage.cluster.client(), stage.cluster.client());
+        let (from, to) = ((stage.shot, name("from")), (stage.anchors[2], name("to")));
+        let born_elsewhere = (stage.anchors[0], name("born"));
+        renamer.create(born_elsewhere.0, &born_elsewhere.1, Kind::Directory).await.unwrap();
+        renamer.rename(born_elsewhere, from.clone(), RenameMode::Replace).await.unwrap();
+        renamer.create(to.0, &to.1, Kind::Directory).await.unwrap();
+        let watching = async {
+            for (dir, name) in [&from, &to].repeat(4) {
+                watcher.lookup(*dir, name).await.unwrap();
+                sleep(ms(2)).await;
+            }
+        };
+        let renaming =
+            async { renamer.rename(from.clone(), to.clone(), RenameMode::Replace).await.unwrap() };
+        blow.during(&stage, &[ROOT, A, B], futures::future::join(renaming, watching)).await;
+    });
+}
+
+#[test]
+fn a_server_fails_at_every_step_of_splitting_pages_and_trimming_its_log() {
+    at_every_step(eager(), &[None], async |stage, blow| {
+        let client = stage.cluster.client();
+        stage.cluster.events.take();
+        let filling = async {
+            for number in 0..8 {
+                client
+                    .create(stage.shot, &name(&format!("frame{number}")), Kind::File)
+                    .await
+                    .unwrap();
+            }
+            sleep(ms(400)).await;
+        };
+        blow.during(&stage, &[A], filling).await;
+        assert!(stage.cluster.count_events(|event| matches!(event, Event::Split { .. })) > 0);
+        assert!(
+            stage.cluster.count_events(|event| matches!(event, Event::Checkpointed { .. })) > 0
+        );
+    });
+}
+
+#[test]
+fn a_successor_fails_at_every_step_of_a_takeover() {
+    at_every_step(eager(), &[None], async |stage, blow| {
+        let (_reader, (_, file)) = (stage.reader().await, stage.writer());
+        file.append(1).await.unwrap();
+        file.sync().await.unwrap();
+        file.append(1).await.unwrap();
+        stage.cluster.pause_server(stage.server_of(A)).heal_after(secs(3));
+        let serving = |event: &Event| matches!(event, Event::Serving { .. });
+        stage.cluster.events.take();
+        let taking_over = async {
+            while stage.cluster.count_events(serving) == 0 {
+                sleep(ms(10)).await;
+            }
+        };
+        let synced = file.sync();
+        let (_, synced) = futures::join!(blow.during(&stage, &[A], taking_over), synced);
+        synced.unwrap();
+    });
+}
+
+#[test]
+fn a_server_fails_at_every_step_of_compacting_and_collecting() {
+    at_every_step(eager(), &[None], async |stage, blow| {
+        let (writer, file) = stage.writer();
+        let collecting = async {
+            for cells in [0..40, 10..30, 20..35, 5..15, 0..25] {
+                file.write(cells).await.unwrap();
+                file.sync().await.unwrap();
+            }
+            audit::sweep(&stage.operator).await;
+            sleep(ms(500)).await;
+        };
+        blow.during(&stage, &[A], collecting).await;
+        writer.open(stage.file, Access::Read).read(0..40).await.unwrap();
+        assert!(blow.fell.get() || world().store.list("data/").len() < 5, "nothing was collected");
+    });
+}

@@ -1,0 +1,205 @@
+//! Checks that can fail. Each story passes as it stands, and is caught once the one defence that
+//! it is about has been switched off.
+
+#![cfg(debug_assertions)]
+
+use baton_client::Access;
+use baton_protocol::message::ToClient;
+use baton_protocol::sabotage::{self, Defence};
+use baton_shard::Limits;
+use baton_sim::nodes::{Rogue, Settings};
+use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep};
+
+use crate::stage::*;
+use crate::traps;
+
+fn needs_with(
+    settings: Settings,
+    defence: Defence,
+    symptom: &str,
+    story: impl AsyncFnOnce(Stage) + Clone + 'static,
+) {
+    tell_with(settings.clone(), story.clone());
+    let outcome = sabotage::without(defence, || run(0, false, settings, story).result);
+    let caught = outcome.expect_err("the sabotage went unnoticed");
+    assert!(caught.contains(symptom), "caught, but for another reason: {caught}");
+}
+
+fn needs(defence: Defence, symptom: &str, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+    needs_with(Settings::default(), defence, symptom, story);
+}
+
+#[test]
+fn a_lease_counts_from_when_it_was_asked_for() {
+    needs(Defence::LeaseFromSending, "stale read", async |stage| {
+        let (reader, slow, stuck) = (stage.reader().await, Gate::default(), Gate::default());
+        let renewal = Rule::hold(
+            &slow,
+            sent_to(&reader, Some(A), |it| matches!(it, ToClient::Renewed { .. })),
+        );
+        slow.reached().await;
+        drop(renewal);
+        stage.blame(&reader);
+        let _rest = Rule::hold(&stuck, sent_to(&reader, None, anything));
+        let _later_renewals = Rule::hold(&stuck, sent_by(&reader, None, anything));
+        sleep(ms(1500)).await;
+        slow.open();
+        stage.publish().await;
+        sleep(secs(1)).await;
+        stuck.open();
+    });
+}
+
+#[test]
+fn renewing_at_the_exporter_does_not_extend_what_has_moved() {
+    needs(Defence::MovedCapsTheLease, "stale read", async |stage| {
+        let (reader, importer) = (stage.reader().await, Gate::default());
+        stage.blame(&reader);
+        let _deaf = Rule::hold(&importer, sent_to(&reader, Some(B), anything));
+        stage.move_to(B).await;
+        stage.publish().await;
+        sleep(secs(1)).await;
+        importer.open();
+    });
+}
+
+#[test]
+fn only_the_importer_puts_a_capability_under_its_lease() {
+    needs(Defence::OnlyTheImporterAdopts, "stale read", async |stage| {
+        let reader = stage.reader().await;
+        let told = Tally::of(sent_to(&reader, Some(A), |it| matches!(it, ToClient::Moved { .. })));
+        let cluster = stage.cluster.clone();
+        let bundle = Rule::lose(move |traffic| {
+            let exported = cluster.host(A).status().counters.exports > 0;
+            exported && matches!(traffic, Traffic::Peer { from: A, to: B })
+        });
+        stage.cluster.wish(stage.shot, B);
+        sleep(ms(300)).await;
+        assert_eq!(told.get(), 1);
+        drop(bundle);
+        let dead = stage.cluster.kill_server(stage.server_of(A));
+        stage.publish().await;
+        dead.lasting(secs(1)).await;
+    });
+}
+
+#[test]
+fn an_adoption_names_the_very_move() {
+    needs(Defence::AdoptionNamesTheMove, "stale read", async |stage| {
+        let (reader, middleman) = (stage.reader().await, Gate::default());
+        stage.blame(&reader);
+        let _deaf = Rule::hold(&middleman, sent_to(&reader, Some(B), anything));
+        stage.move_to(B).await;
+        stage.publish().await;
+        // Meanwhile the reader has asked B, whose newer grant is stuck on its way.
+        sleep(secs(1)).await;
+        stage.move_to(ROOT).await;
+        sleep(secs(1)).await;
+        middleman.open();
+    });
+}
+
+#[test]
+fn a_grant_that_its_own_revocation_overtook_is_not_taken() {
+    needs(Defence::LateGrantsAreRefused, "stale read", async |stage| {
+        let (reader, exporter) = (stage.bystander().await, Gate::default());
+        stage.blame(&reader);
+        let file = stage.file;
+        let _late = Rule::hold(&exporter, sent_to(&reader, Some(A), is_reply));
+        let asked = reader.spawn(async move |reader| reader.stat(file).await);
+        exporter.reached().await;
+        stage.move_to(B).await;
+        assert!(stage.publish().await < ms(100));
+        exporter.open();
+        asked.await;
+        reader.open(file, Access::Read).read(0..4).await.unwrap();
+    });
+}
+
+#[test]
+fn the_importer_honours_the_lease_left_at_the_exporter() {
+    needs(Defence::LeasesMove, "stale read", async |stage| {
+        let (reader, cut) = (stage.cluster.client(), Gate::default());
+        stage.keep_reading(&reader);
+        sleep(ms(200)).await;
+        stage.blame(&reader);
+        let _deaf = Rule::hold(&cut, sent_to(&reader, None, anything));
+        stage.move_to(B).await;
+        stage.publish().await;
+        sleep(secs(1)).await;
+        cut.open();
+    });
+}
+
+#[test]
+fn a_revocation_under_way_moves_with_its_deadline() {
+    needs(Defence::RevocationsMove, "stale read", async |stage| {
+        let (reader, cut) = (stage.reader().await, Gate::default());
+        stage.blame(&reader);
+        let _deaf = Rule::hold(&cut, sent_to(&reader, None, anything));
+        let moving = async {
+            sleep(ms(100)).await;
+            stage.move_to(B).await;
+        };
+        futures::join!(stage.publish(), moving);
+        sleep(secs(1)).await;
+        cut.open();
+    });
+}
+
+#[test]
+fn a_successor_waits_out_the_read_lease() {
+    needs(Defence::SuccessorWaits, "stale read", async |stage| {
+        let reader = stage.reader().await;
+        let cut = stage.cluster.isolate_client(&reader);
+        let dead = stage.cluster.kill_server(stage.server_of(A));
+        stage.publish().await;
+        cut.lasting(secs(1)).await;
+        dead.heal();
+    });
+}
+
+#[test]
+fn a_client_trusts_nothing_that_a_predecessor_granted() {
+    needs(Defence::BrokenLinksDropTheCache, "stale read", async |stage| {
+        let reader = stage.bystander().await;
+        reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
+        let dead = stage.cluster.kill_server(stage.server_of(A));
+        stage.publish().await;
+        reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
+        dead.heal();
+    });
+}
+
+#[test]
+fn completion_records_keep_a_retry_from_landing_twice() {
+    needs(
+        Defence::CompletionRecords,
+        "applied twice",
+        traps::append_with_a_lost_answer_across_a_move,
+    );
+}
+
+#[test]
+fn the_shard_itself_checks_the_granted_size() {
+    needs(Defence::SizeCheck, "passed a grant", async |stage| {
+        Rogue::new(&stage.cluster).write_past_grant(stage.file).await;
+    });
+}
+
+#[test]
+fn the_fence_stops_a_deposed_owner() {
+    needs(Defence::Fence, "the deposed owner acknowledged", traps::wake_a_deposed_owner);
+}
+
+#[test]
+fn the_fence_outlives_the_log_around_it() {
+    let settings =
+        Settings { limits: Limits { log_records: 4, ..Limits::default() }, ..Settings::default() };
+    needs_with(
+        settings,
+        Defence::FencesAreKept,
+        "the deposed owner acknowledged",
+        traps::wake_a_deposed_owner,
+    );
+}

@@ -1,0 +1,11 @@
+//! The simulator's tests: random seeds, and stories that aim at one race each.
+//!
+//! Every story ends with the same audit as a random run, so it need only bring the race about.
+
+mod checkers;
+mod crashes;
+mod defences;
+mod scale;
+mod seeds;
+mod stage;
+mod traps;

@@ -1,0 +1,39 @@
+use baton_sim::campaign::Campaign;
+use baton_sim::workload;
+use baton_sim::world::simulate;
+
+#[test]
+fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let campaign = Campaign::run(0..600, threads, |_, _| {});
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!("seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trace {seed}");
+    }
+    let rare = [
+        "calls: losses reported",
+        "garbage: blocks swept",
+        "lease: holds expired",
+        "lease: readers waited out",
+        "move: dropped before the export",
+        "rogue: flushes past the grant refused",
+        "shard: deposed",
+        "shard: files compacted",
+        "shard: inodes reaped",
+        "shard: pages split",
+        "transaction: aborted",
+        "transaction: committed",
+    ];
+    for path in rare {
+        assert!(campaign.counts.get(path).is_some_and(|count| *count > 0), "never reached: {path}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
+    for seed in 0..12 {
+        let run = move |traced| std::thread::spawn(move || simulate(seed, traced, workload::run()));
+        let [first, second, untraced] = [true, true, false].map(run).map(|run| run.join().unwrap());
+        assert!(first.trace.len() > 100 && first.trace == second.trace, "seed {seed}");
+        assert_eq!((first.took, first.counts), (untraced.took, untraced.counts), "seed {seed}");
+    }
+}

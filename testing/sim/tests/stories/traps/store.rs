@@ -1,0 +1,78 @@
+use baton_protocol::store::StoreOp;
+use baton_protocol::{AttrChange, Op};
+use baton_shard::{Claim, Event, Limits};
+use baton_sim::audit;
+use baton_sim::faults::both_ways;
+use baton_sim::history::Victim;
+use baton_sim::nodes::{Rogue, Settings};
+use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, within, world};
+
+use crate::stage::*;
+
+/// Its last append waits while it is replaced, and it hears nothing that would warn it.
+pub async fn wake_a_deposed_owner(stage: Stage) {
+    let (old, mut rogue, append) =
+        (stage.cluster.host(A), Rogue::new(&stage.cluster), Gate::default());
+    let change = Op::SetAttr { id: stage.anchors[1], change: AttrChange::default() };
+    rogue.ask(change.clone()).await.unwrap();
+    let machine = old.pid.machine();
+    let cut = stage.cluster.cut(
+        "fault: server cut from peers",
+        Victim::Service,
+        both_ways(machine, stage.cluster.servers()),
+    );
+    let _warnings = Rule::lose(
+        move |traffic| matches!(traffic, Traffic::Store { by, op: StoreOp::Get { key } } if by == machine && *key == Claim::key(A)),
+    );
+    let _append = Rule::hold(
+        &append,
+        move |traffic| matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } } if by == machine && key.starts_with("log/")),
+    );
+    within(ms(50), rogue.ask(change)).await;
+    append.reached().await;
+    let (position, frozen) = (old.status().log_position, stage.cluster.pause_server(old.server));
+
+    sleep(secs(2)).await;
+    for _ in 0..10 {
+        stage.publish().await;
+    }
+    frozen.heal();
+    append.open();
+    sleep(secs(1)).await;
+    assert_eq!(old.status().log_position, position, "the deposed owner acknowledged an append");
+    cut.heal();
+}
+
+#[test]
+fn trap_19_trimming_reopens_a_fenced_position_of_the_log() {
+    let settings =
+        Settings { limits: Limits { log_records: 4, ..Limits::default() }, ..Settings::default() };
+    tell_with(settings, async |stage| {
+        wake_a_deposed_owner(stage.clone()).await;
+        assert!(
+            stage.cluster.count_events(|event| matches!(event, Event::Checkpointed { .. })) > 0
+        );
+        assert!(world().store.list("log/1/").len() < 20, "the log was trimmed");
+    });
+}
+
+#[test]
+fn trap_20_a_collector_that_goes_by_age_deletes_live_data() {
+    for (stall, survives) in [(WRITE_LEASE / 2, true), (WRITE_LEASE * 2, false)] {
+        tell(async move |stage| {
+            let ((writer, file), commit) = (stage.writer(), Gate::default());
+            file.write(0..100).await.unwrap();
+            stage.blame(&writer);
+            let _flush = Rule::hold(&commit, sent_by(&writer, None, is_flush));
+            let (synced, ()) = futures::join!(file.sync(), async {
+                commit.reached().await;
+                sleep(stall).await;
+                audit::sweep(&stage.operator).await;
+                sleep(ms(100)).await;
+                assert_eq!(world().store.list("data/").len(), usize::from(survives));
+                commit.open();
+            });
+            assert_eq!(synced.is_ok(), survives);
+        });
+    }
+}
