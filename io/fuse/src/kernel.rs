@@ -29,6 +29,8 @@ pub enum Notice<'a> {
     /// The name is only marked as expired, so working directories and mount points below it
     /// survive. Kernels before 6.2 drop it outright.
     Name(NodeId, &'a [u8]),
+    /// As `Name`, but drop it outright.
+    NameGone(NodeId, &'a [u8]),
 }
 
 impl Kernel {
@@ -47,8 +49,9 @@ impl Kernel {
             Notice::LastByte(node, offset, byte) => {
                 (STORE, out.u64(node.0).u64(offset).u32(1).zeros(4).bytes(&[byte]))
             }
-            Notice::Name(dir, name) => {
-                out.u64(dir.0).u32(name.len() as u32).u32(EXPIRE_ONLY);
+            Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
+                let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };
+                out.u64(dir.0).u32(name.len() as u32).u32(flags);
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };

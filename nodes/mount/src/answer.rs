@@ -5,7 +5,7 @@
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{self as fuse, Listing, NodeId, Opened, Reply};
-use baton_protocol::{Entry, Name, Tick};
+use baton_protocol::{Entry, Kind, Name, Tick};
 use bytes::Bytes;
 
 use crate::convert;
@@ -112,6 +112,9 @@ impl Found {
     fn enter(&self, ledger: &mut Ledger, asking: &Asking, now: Tick) -> fuse::Entry {
         let Found { name, entry, attr } = self;
         let node = ledger.remember(entry.value, &attr.value);
+        if entry.value.kind == Kind::Directory {
+            ledger.places.put(node, (asking.node, name.clone()));
+        }
         let name_timeout =
             ledger.promise_name(asking, (name, Some(entry.value.kind)), entry.valid_for, now);
         let attr_timeout =
@@ -126,6 +129,8 @@ impl Listed {
             if !self.listing.has_room_for(name.as_bytes()) {
                 break;
             }
+            // Only a lookup can wait for a directory's old name to be dropped.
+            let found = found.filter(|it| ledger.places.outside(it.node(), asking.node).is_none());
             let known = found.map(|found| found.enter(ledger, asking, now));
             let mode = convert::type_bits(entry.kind);
             self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());

@@ -20,9 +20,8 @@ use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
 use crate::threads;
 
-/// How long a revocation waits for pages that a read or write has locked. That transfer may itself
-/// be waiting for the revocation. `read` stays exact regardless; only mappings can lag.
-const LOCKED_PAGES_PATIENCE: Duration = Duration::from_millis(50);
+/// How long we wait for a kernel lock whose holder may itself be waiting for us.
+const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Caches {
@@ -30,6 +29,8 @@ pub struct Caches {
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
+    /// Shared while the old name of a directory is being dropped.
+    making_way: Arc<tokio::sync::RwLock<()>>,
 }
 
 /// What the client calls when it loses a capability.
@@ -45,7 +46,12 @@ impl UpperCache for Forgetter {
 
 impl Caches {
     pub fn new(kernel: Kernel) -> Arc<Caches> {
-        Arc::new(Caches { kernel, ledger: Mutex::new(Ledger::new()), promising: RwLock::new(()) })
+        Arc::new(Caches {
+            kernel,
+            ledger: Mutex::new(Ledger::new()),
+            promising: RwLock::new(()),
+            making_way: Arc::default(),
+        })
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -96,11 +102,30 @@ impl Caches {
         }));
         let pages = join_all(pages.into_iter().map(|node| async move {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
-            while timeout(LOCKED_PAGES_PATIENCE, &mut dropped).await.is_err()
+            // If we give up on locked pages, `read` stays exact; only mappings can lag.
+            while timeout(LOCK_PATIENCE, &mut dropped).await.is_err()
                 && self.pages(node, |pages| pages.transfers == 0)
             {}
         }));
         let _ = tokio::join!(timeout(names_until - now(), names), pages);
+    }
+
+    /// Drops the name that a directory had before another mount moved it into `parent`.
+    ///
+    /// The caller may itself hold the lock that this needs. Then the kernel fails the call, lets go
+    /// of the lock and walks the path once more, and it is that walk which waits here.
+    pub async fn make_way(&self, dir: NodeId, parent: NodeId) {
+        let old = self.ledger().places.outside(dir, parent);
+        if let Some((old_parent, name)) = old {
+            let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
+            spawn_blocking(move || {
+                kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
+                drop(busy);
+            });
+        }
+        if Arc::strong_count(&self.making_way) > 1 {
+            let _ = timeout(LOCK_PATIENCE, self.making_way.write()).await;
+        }
     }
 
     /// `version`, if given, is a data version that was current before this call.

@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acl;
 use crate::pages::Pages;
+use crate::places::Places;
 
 /// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
 pub const MARGIN: Duration = Duration::from_millis(150);
@@ -87,6 +88,7 @@ impl Recall {
 }
 
 pub struct Ledger {
+    pub places: Places,
     nodes: FxHashMap<NodeId, Node>,
     by_id: FxHashMap<Id, NodeId>,
     /// Nodes with promises, and files open through the page cache.
@@ -100,6 +102,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn new() -> Ledger {
         let mut ledger = Ledger {
+            places: Places::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
             live: FxHashSet::default(),
@@ -154,6 +157,7 @@ impl Ledger {
             self.by_id.remove(&known.id);
             self.nodes.remove(&node);
             self.live.remove(&node);
+            self.places.remove(node);
         }
     }
 

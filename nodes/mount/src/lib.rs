@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
-//! | `ledger`, `pages` | what the kernel may have cached |
+//! | `ledger`, `pages`, `places` | what the kernel may have cached |
 //! | `caches` | making the kernel forget it |
 
 mod acl;
@@ -21,6 +21,7 @@ mod ledger;
 mod locks;
 mod names;
 mod pages;
+mod places;
 mod serve;
 mod threads;
 

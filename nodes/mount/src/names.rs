@@ -34,7 +34,17 @@ fn found(name: Name, Created { entry, attr }: Created) -> Found {
 }
 
 impl FileSystem {
-    pub async fn lookup(&self, dir: Id, name: Name) -> Result<Answer> {
+    pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
+        let answer = self.find(dir.id, name).await?;
+        if let Answer::Found(found) = &answer
+            && found.entry.value.kind == Kind::Directory
+        {
+            self.caches.make_way(found.node(), dir.node).await;
+        }
+        Ok(answer)
+    }
+
+    async fn find(&self, dir: Id, name: Name) -> Result<Answer> {
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
@@ -82,7 +92,7 @@ impl FileSystem {
                     return Ok(Answer::Created(found, open));
                 }
             }
-            if let Answer::Found(found) = self.lookup(dir, name.clone()).await? {
+            if let Answer::Found(found) = self.find(dir, name.clone()).await? {
                 return self.open_rival(found, new.uid, flags).await;
             }
         }
@@ -136,6 +146,8 @@ impl FileSystem {
         self.caches.ledger().renamed(to, from);
         let (from_dir, to_dir) = (self.id(from.0)?, self.id(to.0)?);
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
+        let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
+        self.caches.ledger().places.renamed(from, to, mode == RenameMode::Exchange);
         Ok(Answer::Done)
     }
 

@@ -106,7 +106,7 @@ impl FileSystem {
             ..NewInode::default()
         };
         match operation {
-            Lookup { name: it } => self.lookup(id, name(it)?).await,
+            Lookup { name: it } => self.lookup(&asking, name(it)?).await,
             Make { name: it, mode, umask, rdev } => {
                 self.make(id, name(it)?, new(mode, rdev), umask).await
             }

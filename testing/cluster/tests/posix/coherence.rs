@@ -1,0 +1,111 @@
+//! The kernel's caches never hide what another mount has done.
+
+use std::fs::{self, File, FileTimes};
+use std::os::unix::fs::{FileExt, symlink};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use crate::{Farm, in_parallel, read_write, text};
+
+/// Makes change 1, 2, ... on one mount, while readers on the other spin so as to meet every race.
+/// No reader may `observe` less than the last change that had returned before it looked.
+fn race(farm: &Farm, changes: u64, change: impl Fn(u64) + Sync, observe: impl Fn() -> u64 + Sync) {
+    let (returned, over) = (AtomicU64::new(0), AtomicBool::new(false));
+    farm.moving(|| {
+        in_parallel(4, |role| {
+            for number in (1..=changes).filter(|_| role == 0) {
+                change(number);
+                returned.store(number, SeqCst);
+                // Long enough, now and then, for the readers to be caching again.
+                std::thread::sleep(Duration::from_millis(if number % 10 == 0 { 150 } else { 1 }));
+            }
+            over.fetch_or(role == 0, SeqCst);
+            while !over.load(SeqCst) {
+                let (at_least, seen) = (returned.load(SeqCst), observe());
+                assert!(seen >= at_least, "saw change {seen} after change {at_least} had returned");
+                std::thread::yield_now();
+            }
+        })
+    });
+}
+
+#[test]
+fn an_open_reader_sees_each_overwrite() {
+    let farm = Farm::start();
+    fs::write(farm.here.join("f"), [0; 8]).unwrap();
+    let reader = File::open(farm.there.join("f")).unwrap();
+    let overwrite = |number: u64| {
+        read_write(&farm.here.join("f")).write_all_at(&number.to_le_bytes(), 0).unwrap()
+    };
+    race(&farm, 200, overwrite, || {
+        let mut number = [0; 8];
+        reader.read_exact_at(&mut number, 0).unwrap();
+        u64::from_le_bytes(number)
+    });
+}
+
+#[test]
+fn an_open_reader_sees_each_byte_of_a_growing_file_and_no_other() {
+    let farm = Farm::start();
+    let writer = read_write(&farm.here.join("f"));
+    let reader = File::open(farm.there.join("f")).unwrap();
+    let extend = |number: u64| writer.write_all_at(&[b'x'; 100], (number - 1) * 100).unwrap();
+    race(&farm, 200, extend, || {
+        let seen = text(&reader);
+        assert!(seen.bytes().all(|byte| byte == b'x'), "read bytes that nobody wrote");
+        seen.len() as u64 / 100
+    });
+}
+
+#[test]
+fn a_flipped_symlink_is_never_missing_and_never_old() {
+    let farm = Farm::start();
+    // A directory of its own each time, since the kernel caches no names in a contended one.
+    let dir = |number: u64| format!("asset{}", number / 2 % 50);
+    for number in (0..100).step_by(2) {
+        fs::create_dir(farm.here.join(dir(number))).unwrap();
+        symlink("0", farm.here.join(dir(number)).join("latest")).unwrap();
+    }
+    let flip = |number: u64| {
+        let dir = farm.here.join(dir(number));
+        symlink(number.to_string(), dir.join("next")).unwrap();
+        fs::rename(dir.join("next"), dir.join("latest")).unwrap();
+    };
+    race(&farm, 99, flip, || {
+        let version = |number| {
+            let target = fs::read_link(farm.there.join(dir(number)).join("latest")).unwrap();
+            target.to_str().unwrap().parse().unwrap()
+        };
+        (0..100).step_by(2).map(version).max().unwrap()
+    });
+}
+
+#[test]
+fn new_bytes_are_seen_although_size_and_mtime_are_as_before() {
+    let farm = Farm::start();
+    let [here, there] = farm.both("f");
+    fs::write(&here, "v0").unwrap();
+    let times = FileTimes::new().set_modified(fs::metadata(&there).unwrap().modified().unwrap());
+    let overwrite = |bytes: &[u8]| {
+        let file = read_write(&here);
+        file.write_all_at(bytes, 0).unwrap();
+        file.set_times(times).unwrap();
+    };
+
+    assert_eq!(fs::read_to_string(&there).unwrap(), "v0");
+    overwrite(b"v1");
+    let held_open = File::open(&there).unwrap();
+    assert_eq!(text(&held_open), "v1");
+    overwrite(b"v2");
+    assert_eq!(text(&held_open), "v2");
+}
+
+#[test]
+fn a_working_directory_follows_a_rename_on_another_mount() {
+    let farm = Farm::start();
+    let said = farm.bash(
+        "mkdir a; cd $THERE/a; mv $HERE/a $HERE/b
+                          test ! -e $THERE/a; test -d $THERE/b; touch f; ls $HERE/b; /bin/pwd",
+    );
+    assert_eq!(said, format!("f\n{}\n", farm.there.join("b").display()));
+}

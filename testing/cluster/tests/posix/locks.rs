@@ -1,0 +1,105 @@
+//! `flock` and `fcntl` locks across mounts.
+
+use std::fs::{self, File};
+use std::process::Command;
+use std::time::Duration;
+
+use baton_testing::{Cluster, eventually};
+use rustix::fs::{FlockOperation::*, fcntl_lock, flock};
+use rustix::io::Errno;
+
+use crate::{Farm, in_parallel, read_write, text};
+
+#[test]
+fn locks_outlast_a_move_and_a_takeover_and_end_with_close() {
+    let farm = Farm::start();
+    let [ours, theirs] = farm.both("lock").map(|path| read_write(&path));
+    flock(&ours, LockExclusive).unwrap();
+    // The two kinds never meet.
+    fcntl_lock(&theirs, NonBlockingLockShared).unwrap();
+
+    farm.move_and_kill_the_owner();
+    assert_eq!(flock(&theirs, NonBlockingLockShared), Err(Errno::AGAIN));
+    assert_eq!(fcntl_lock(&ours, NonBlockingLockExclusive), Err(Errno::AGAIN));
+    fcntl_lock(&ours, NonBlockingLockShared).unwrap();
+
+    // Closing any other descriptor costs a process its fcntl locks.
+    drop(read_write(&farm.there.join("lock")));
+    fcntl_lock(&ours, NonBlockingLockExclusive).unwrap();
+    drop(ours);
+    fcntl_lock(&theirs, NonBlockingLockExclusive).unwrap();
+    flock(&theirs, LockExclusive).unwrap();
+}
+
+#[test]
+fn byte_ranges_conflict_only_where_they_overlap() {
+    let said = Farm::start().bash(
+        r#"python3 - <<END
+import fcntl, struct
+ours, theirs = open("$HERE/f", "w+"), open("$THERE/f", "w+")
+fcntl.lockf(ours, fcntl.LOCK_EX, 100, 0)
+fcntl.lockf(ours, fcntl.LOCK_UN, 10, 40)
+fcntl.lockf(theirs, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 40)
+asked = struct.pack("hhqqi", fcntl.F_RDLCK, 0, 45, 0, 0)
+print(struct.unpack("hhqqi", fcntl.fcntl(theirs, fcntl.F_GETLK, asked))[2:4])
+END"#,
+    );
+    assert_eq!(said, "(50, 50)\n");
+}
+
+#[test]
+fn a_counter_under_a_lock_misses_no_step() {
+    let farm = Farm::start();
+    fs::write(farm.here.join("counter"), "0").unwrap();
+    farm.moving(|| {
+        in_parallel(4, |worker| {
+            let path = &farm.both("counter")[worker % 2];
+            for _ in 0..50 {
+                let file = read_write(path);
+                flock(&file, LockExclusive).unwrap();
+                fs::write(path, (text(&file).parse::<u32>().unwrap() + 1).to_string()).unwrap();
+            }
+        })
+    });
+    assert_eq!(fs::read_to_string(farm.there.join("counter")).unwrap(), "200");
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_a_lock_and_leaves_nothing_behind() {
+    let farm = Farm::start();
+    let ours = read_write(&farm.here.join("lock"));
+    flock(&ours, LockExclusive).unwrap();
+    // `flock -w` relies on its timer's signal.
+    farm.bash("flock -w 0.2 -E 7 $THERE/lock true || test $? = 7");
+    flock(&ours, Unlock).unwrap();
+    flock(&ours, NonBlockingLockExclusive).unwrap();
+}
+
+#[test]
+fn the_locks_of_a_dead_mount_end_with_its_write_lease() {
+    let leases = Cluster::builder().leases(Duration::from_secs(1), Duration::from_secs(4));
+    let farm = Farm::on(leases.start());
+    let [ours, theirs] = farm.both("lock").map(|path| read_write(&path));
+    flock(&ours, LockExclusive).unwrap();
+    assert_eq!(flock(&theirs, NonBlockingLockExclusive), Err(Errno::AGAIN));
+    farm.cluster.kill("mount-0");
+    flock(&theirs, LockExclusive).unwrap();
+}
+
+#[test]
+fn a_process_that_waits_on_a_frozen_cluster_can_be_killed() {
+    let farm = Farm::on(Cluster::builder().servers(1).start());
+    farm.cluster.pause("server-0");
+    let mut waiter = Command::new("mkdir").arg(farm.here.join("late")).spawn().unwrap();
+    let waits_in = format!("/proc/{}/wchan", waiter.id());
+    eventually("mkdir waits", || fs::read_to_string(&waits_in).unwrap() == "request_wait_answer");
+    waiter.kill().unwrap();
+    eventually("mkdir is gone", || waiter.try_wait().unwrap().is_some());
+
+    farm.cluster.resume("server-0");
+    File::create(farm.here.join("afterwards")).unwrap();
+    eventually("the mounts agree", || {
+        let [here, there] = farm.both("late").map(|path| path.exists());
+        here == there
+    });
+}

@@ -1,0 +1,118 @@
+//! The POSIX that studio software uses, across mounts, while directories move and servers die.
+
+mod coherence;
+mod files;
+mod large;
+mod locks;
+mod model;
+mod mounting;
+mod names;
+mod programs;
+mod suites;
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use baton_testing::Cluster;
+
+const SERVERS: usize = 3;
+
+/// A cluster with one directory, `/work`, seen through each of two mounts.
+struct Farm {
+    cluster: Cluster,
+    here: PathBuf,
+    there: PathBuf,
+}
+
+impl Farm {
+    fn start() -> Farm {
+        Farm::on(Cluster::builder().time_limit(Duration::from_secs(900)).start())
+    }
+
+    fn on(cluster: Cluster) -> Farm {
+        // Some tests act as other users, who must be able to get this far.
+        fs::set_permissions(cluster.dir(), fs::Permissions::from_mode(0o755)).unwrap();
+        let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("work"));
+        fs::create_dir(&here).unwrap();
+        Farm { cluster, here, there }
+    }
+
+    fn both(&self, name: &str) -> [PathBuf; 2] {
+        [self.here.join(name), self.there.join(name)]
+    }
+
+    /// `/work` moves to the next server every second while `work` runs.
+    fn moving<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.moving_every(Duration::from_secs(1), &["/work"], work)
+    }
+
+    fn moving_every<T>(&self, pause: Duration, dirs: &[&str], work: impl FnOnce() -> T) -> T {
+        let (working, done) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                for turn in 1.. {
+                    let server =
+                        format!("server-{}", (turn / dirs.len() + turn % dirs.len()) % SERVERS);
+                    self.cluster.move_to(dirs[turn % dirs.len()], &server);
+                    if done.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+                        break;
+                    }
+                }
+            });
+            let _working = working;
+            work()
+        })
+    }
+
+    /// Moves `/work`, then kills the server that it went to.
+    fn move_and_kill_the_owner(&self) {
+        let owner = self.cluster.server_of("/work");
+        let next = if owner == "server-1" { "server-2" } else { "server-1" };
+        self.cluster.move_to("/work", next);
+        self.cluster.kill(next);
+    }
+
+    /// Runs a script in `/work`, with `$HERE` and `$THERE` set. It must succeed.
+    #[track_caller]
+    fn bash(&self, script: &str) -> String {
+        let mut bash = Command::new("bash");
+        bash.args(["-euo", "pipefail", "-c", &format!("cd $HERE; {script}")]);
+        succeed(
+            bash.env("HERE", &self.here).env("THERE", &self.there).env("LOCAL", self.cluster.dir()),
+        )
+    }
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let [said, complained] =
+        [output.stdout, output.stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
+    assert!(output.status.success(), "{command:?}: {}\n{said}\n{complained}", output.status);
+    said
+}
+
+fn read_write(path: &Path) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+/// The start of the file, in one `pread`.
+fn text(file: &File) -> String {
+    let mut buffer = vec![0; 1 << 16];
+    let len = file.read_at(&mut buffer, 0).unwrap();
+    String::from_utf8_lossy(&buffer[..len]).into()
+}
+
+/// Runs `work` with each number in a thread of its own.
+fn in_parallel<T: Send>(threads: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let work = &work;
+        let running: Vec<_> =
+            (0..threads).map(|number| scope.spawn(move || work(number))).collect();
+        running.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}

@@ -1,0 +1,129 @@
+//! Mounting the way that operators do.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use baton_testing::{Cluster, binary, command, eventually, refusal};
+
+use crate::Farm;
+
+impl Farm {
+    /// Makes a third mount, `$LOCAL/mnt/extra`, through an fstab, and runs a script in it. All
+    /// that happens in a mount namespace where `mount` finds our helper.
+    fn with_fstab(&self, options: &str, script: &str) -> String {
+        let (dir, servers) = (self.cluster.dir(), self.cluster.addresses().join(","));
+        let (at, log) = (dir.join("mnt/extra"), dir.join("log/extra.log"));
+        let line = format!(
+            "{servers} {} baton _netdev,log={},{options} 0 0\n",
+            at.display(),
+            log.display()
+        );
+        fs::write(dir.join("fstab"), line).unwrap();
+        let inside = format!(
+            "mount -t overlay -o lowerdir=$LOCAL/sbin:/usr/sbin none /usr/sbin
+             export EXTRA=$LOCAL/mnt/extra; mount --fstab $LOCAL/fstab $EXTRA
+             daemon=$(pgrep -of \"^baton mount .*$EXTRA\"); echo $daemon > $LOCAL/run/extra.pid
+             {script}"
+        );
+        fs::write(dir.join("inside"), inside).unwrap();
+        self.bash(&format!(
+            "mkdir -p $LOCAL/{{sbin,mnt/extra}}; ln -sf {} $LOCAL/sbin/mount.baton
+             unshare --mount --propagation slave bash -euo pipefail $LOCAL/inside",
+            binary().display()
+        ))
+    }
+}
+
+#[test]
+fn fstab_mounts_and_plain_umount_flushes_and_ends_the_process() {
+    let farm = Farm::start();
+    let kind = farm.with_fstab(
+        "defaults",
+        "findmnt -no FSTYPE $EXTRA; echo kept > $EXTRA/work/f; umount $EXTRA",
+    );
+    assert_eq!(kind, "fuseblk.baton\n");
+    eventually("the mount ends", || farm.cluster.log("extra").contains("unmounted"));
+    assert_eq!(
+        farm.bash("cat f; findmnt -no FSTYPE -T .; df --output=size . | wc -l"),
+        "kept\nfuseblk.baton\n2\n"
+    );
+}
+
+#[test]
+fn with_sync_close_a_closed_file_survives_its_mount() {
+    let farm = Farm::start();
+    farm.with_fstab("sync_close", "dd if=/bin/bash of=$EXTRA/work/f bs=4M; kill -9 $daemon");
+    farm.bash("cmp f /bin/bash");
+}
+
+#[test]
+fn without_a_loop_device_the_mount_says_so_and_writes_through() {
+    let farm = Farm::start();
+    farm.with_fstab("no_loop", "exec 3> $EXTRA/work/f; echo kept >&3; kill -9 $daemon");
+    assert!(farm.cluster.log("extra").contains("every write waits until it is durable"));
+    assert_eq!(farm.bash("cat f"), "kept\n");
+}
+
+#[test]
+fn a_read_only_mount_refuses_changes_and_fills_its_cache_directory() {
+    let farm = Farm::start();
+    farm.bash("cp /bin/bash texture; sync texture");
+    let cache = farm.cluster.dir().join("cache");
+    let said = farm.with_fstab(
+        &format!("ro,cache_dir={},cache_size=1GiB", cache.display()),
+        "cmp $EXTRA/work/texture /bin/bash; touch $EXTRA/work/new 2>&1 || true
+         until test $(du -sk $LOCAL/cache | cut -f1) -gt 500; do sleep 0.1; done; umount $EXTRA",
+    );
+    assert!(said.contains("Read-only file system"), "{said}");
+}
+
+#[test]
+fn a_mistyped_option_or_mountpoint_is_refused_clearly() {
+    let farm = Farm::start();
+    let servers = farm.cluster.addresses().join(",");
+    let nowhere = refusal(command(&["mount", &servers, "/no/such/place"]));
+    assert!(nowhere.contains("/no/such/place") && nowhere.contains("existing directory"));
+    let mistyped = command(&["mount", &servers, "/mnt", "-o", "sync_clsoe"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&mistyped.stderr).contains("'--sync-close'"));
+
+    let mut hidden = Command::new("unshare");
+    hidden.args(["--mount", "sh", "-c", "mount -t tmpfs none /dev; exec \"$@\"", "sh"]);
+    hidden.arg(binary()).args(["mount", &servers, "/mnt"]);
+    assert!(refusal(hidden).contains("modprobe fuse"));
+}
+
+/// One of the mount's threads then waits for a kernel lock, which `SIGKILL` does not interrupt.
+#[test]
+fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
+    let lease = Duration::from_secs(60);
+    let farm = Farm::on(Cluster::builder().leases(lease, 10 * lease).start());
+    farm.bash("mkdir $THERE/frozen; touch $THERE/frozen/f");
+    farm.cluster.move_to("/work/frozen", "server-1");
+    let cached = |number: usize| format!("cached{number}");
+    farm.bash("mkdir $THERE/cached{0..99}; stat frozen/f cached{0..99}");
+    farm.cluster.pause("server-1");
+
+    let threads = format!("/proc/{}/task", farm.cluster.pid("mount-0"));
+    let is_stuck = |thread: fs::DirEntry| {
+        let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+        read("stat").contains(") D ")
+            && read("syscall").starts_with(&format!("{} ", libc::SYS_writev))
+    };
+    std::thread::scope(|scope| {
+        // This holds the kernel's lock on /work, which the invalidation of any name there needs.
+        let rename = scope.spawn(|| fs::rename(farm.here.join("frozen/f"), farm.here.join("f")));
+        let mut names = (0..100).map(cached);
+        let mut removal = scope.spawn(|| Ok(()));
+        eventually("an invalidation is stuck", || {
+            if removal.is_finished() {
+                let dir = farm.there.join(names.next().unwrap());
+                removal = scope.spawn(|| fs::remove_dir(dir));
+            }
+            fs::read_dir(&threads).unwrap().flatten().any(is_stuck)
+        });
+        farm.cluster.kill("mount-0");
+        assert!(rename.join().unwrap().is_err());
+        farm.cluster.kill("mount-1");
+    });
+}

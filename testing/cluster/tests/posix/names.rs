@@ -1,0 +1,124 @@
+//! Names, links, permissions and extended attributes across mounts and shards.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::sync::Barrier;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+
+use crate::{Farm, in_parallel};
+
+/// `/work/a` and `/work/b`, on different servers.
+fn two_shards() -> Farm {
+    let farm = Farm::start();
+    farm.bash("mkdir a b");
+    farm.cluster.move_to("/work/a", "server-1");
+    farm.cluster.move_to("/work/b", "server-2");
+    farm
+}
+
+#[test]
+fn exclusive_creation_has_one_winner_and_plain_creation_no_loser() {
+    let farm = Farm::start();
+    let start = Barrier::new(4);
+    let won = |outcome: std::io::Result<()>| match outcome {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => 0,
+        outcome => outcome.map_or(1000, |()| 1),
+    };
+    let wins = farm.moving(|| {
+        in_parallel(4, |racer| {
+            let round = |round| {
+                let path = |kind: &str| farm.both(&format!("{kind}{round}"))[racer % 2].clone();
+                start.wait();
+                let file = won(File::create_new(path("excl")).map(drop));
+                [file, won(fs::create_dir(path("dir"))), won(File::create(path("any")).map(drop))]
+            };
+            (0..60).map(round).collect::<Vec<_>>()
+        })
+    });
+    for round in 0..60 {
+        let winners = [0, 1, 2].map(|kind| wins.iter().map(|of| of[round][kind]).sum::<u32>());
+        assert_eq!(winners, [1, 1, 4], "round {round}");
+    }
+}
+
+#[test]
+fn an_exchange_across_shards_never_shows_a_missing_name() {
+    let farm = two_shards();
+    farm.bash("echo -n 1 > a/f; echo -n 2 > b/f");
+    let rename =
+        |flags| renameat_with(CWD, farm.here.join("a/f"), CWD, farm.here.join("b/f"), flags);
+    assert_eq!(rename(RenameFlags::NOREPLACE), Err(Errno::EXIST));
+    std::thread::scope(|scope| {
+        let swaps = scope.spawn(|| (0..101).for_each(|_| rename(RenameFlags::EXCHANGE).unwrap()));
+        while !swaps.is_finished() {
+            for name in ["a/f", "b/f"] {
+                assert_eq!(fs::read(farm.there.join(name)).unwrap().len(), 1);
+            }
+        }
+    });
+    assert_eq!(farm.bash("cat a/f b/f $THERE/a/f $THERE/b/f"), "2121");
+}
+
+#[test]
+fn opposing_renames_on_two_mounts_make_no_cycle() {
+    let farm = two_shards();
+    for round in 0..30 {
+        let (x, y) = (format!("a/x{round}"), format!("b/y{round}"));
+        farm.bash(&format!("mkdir {x} {y}; test -d $THERE/{x} -a -d $THERE/{y}"));
+        let start = Barrier::new(2);
+        let succeeded = in_parallel(2, |mount| {
+            let (moved, into) = if mount == 0 { (&x, &y) } else { (&y, &x) };
+            start.wait();
+            fs::rename(&farm.both(moved)[mount], farm.both(into)[mount].join("in")).is_ok()
+        });
+        assert_ne!(succeeded[0], succeeded[1], "round {round}");
+    }
+    assert_eq!(farm.bash("find a b -mindepth 1 | wc -l"), "60\n");
+}
+
+#[test]
+fn links_special_files_and_inode_numbers_outlast_a_takeover() {
+    let farm = two_shards();
+    let list = |mount| farm.bash(&format!("cd {mount}; stat -c '%n %i %h %F %t:%T %Y' a/* b/*"));
+    farm.bash(
+        "echo one > a/f; ln $THERE/a/f $THERE/b/g; echo two >> b/g; ln a/f a/h; rm a/f
+               mkfifo a/fifo; mknod b/null c 1 3; ln -s ../a/h b/symlink",
+    );
+    let before = list("$HERE");
+    assert!(before.contains(" 2 regular file") && before.contains("character special file 1:3"));
+
+    farm.cluster.kill("server-1");
+    assert_eq!(list("$THERE"), before);
+    assert_eq!(farm.bash("cat $THERE/b/symlink; test a/h -ef b/g"), "one\ntwo\n");
+}
+
+#[test]
+fn permissions_and_acls_set_on_one_mount_bind_the_other_at_once() {
+    let farm = Farm::start();
+    let said = farm.bash(
+        "as() { setpriv --reuid 1001 --regid 1001 --groups 50 \"$@\" 2>/dev/null || echo refused; }
+         echo secret > f; chmod 600 f;  as cat $THERE/f
+         setfacl -m u:1001:r f;         as cat $THERE/f
+         chmod g-r f;                   as cat $THERE/f
+         setfacl -b f; chgrp 50 f; chmod 640 f; as cat $THERE/f
+         mkdir shared; chgrp 60 shared; chmod 2755 shared; setfacl -m u:1001:rwx,d:u:1002:rwx shared
+         as mkdir $THERE/shared/sub; as touch $THERE/shared/sub/new
+         stat -c '%a %u %g' shared/sub shared/sub/new; getfacl -cnE shared/sub/new | grep 1002
+         echo x > tool; chmod 6777 tool; as sh -c \"echo y >> $THERE/tool\"; stat -c %a tool $THERE/tool",
+    );
+    let expected = "refused secret refused secret 2775 1001 60 664 1001 60 user:1002:rwx 777 777";
+    assert_eq!(said.split_whitespace().collect::<Vec<_>>().join(" "), expected);
+}
+
+#[test]
+fn extended_attributes_outlast_a_move_and_a_takeover() {
+    let farm = Farm::start();
+    farm.bash(
+        "touch f; setfattr -n user.shot -v 010 f; setfattr -n user.gone -v x $THERE/f
+               setfattr -x user.gone f",
+    );
+    farm.move_and_kill_the_owner();
+    assert_eq!(farm.bash("cd $THERE; getfattr -d f"), "# file: f\nuser.shot=\"010\"\n\n");
+}
