@@ -4,7 +4,7 @@ BATON := target/release/baton
 # Where `make run` keeps its cluster.
 DIR ?= run
 
-.PHONY: run stop build test lint compare
+.PHONY: run stop build deb test lint compare
 
 run: ## Build, and start three servers and two mounts under ./run
 	scripts/setup run
@@ -21,6 +21,9 @@ compare: ## Time the render night on batonfs, CephFS and the local disk (about 8
 
 build:
 	cargo build --locked --release --bin baton
+
+deb: build ## Build a Debian package under target/debian
+	packaging/build-deb $(BATON) target/debian
 
 lint:
 	cargo fmt --all --check

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::greeting::Purpose;
+use crate::latency::Latencies;
 use crate::{Dialer, Error, Server};
 
 /// A server that takes longer than this to tell of itself is shown as down.
@@ -91,6 +92,10 @@ pub struct ServerStatus {
     pub requests_per_s: f64,
     pub moves_completed: u64,
     pub takeovers: u64,
+    /// From taking a request to its reply, for one request at a time on each link.
+    pub request_latency: Latencies,
+    pub append_latency: Latencies,
+    pub move_pauses: Latencies,
     pub shards: Vec<ShardReport>,
     /// The most recent that it exported, oldest first.
     pub moves: Vec<MoveReport>,

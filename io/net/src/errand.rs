@@ -17,6 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const RESEND: Duration = Duration::from_secs(1);
 /// Redirects that are followed at once, before the next waits for a move to settle.
 const EAGER_REDIRECTS: u32 = 4;
+const SYMLINKS_MAX: usize = 40;
 const DEPTH_MAX: usize = 2048;
 
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +37,9 @@ pub struct Errand {
 }
 
 impl Errand {
+    /// What servers call it, so that it can be left out of lists of clients.
+    pub const NAME: &str = "baton";
+
     pub fn new(dialer: &Dialer) -> Errand {
         Errand {
             dialer: dialer.clone(),
@@ -56,15 +60,21 @@ impl Errand {
         Ok((reply.outcome?, reply.facts))
     }
 
-    /// `path` starts at the root of the file system. Symlinks are not followed.
+    /// `path` starts at the root of the file system. Relative symlinks are followed; an absolute
+    /// one means nothing without knowing where the file system is mounted.
     pub async fn resolve(&mut self, path: &str) -> Result<Entry, ErrandError> {
         let mut steps = vec![Entry::ROOT];
-        for word in path.split('/').filter(|word| !matches!(*word, "" | ".")) {
+        let words_of = |path: &[u8]| -> Vec<Vec<u8>> {
+            let words = path.rsplit(|byte| *byte == b'/');
+            words.filter(|word| !matches!(*word, b"" | b".")).map(Vec::from).collect()
+        };
+        let (mut words, mut symlinks) = (words_of(path.as_bytes()), 0);
+        while let Some(word) = words.pop() {
             let dir = steps[steps.len() - 1];
             if dir.kind != Kind::Directory {
                 return Err(baton_protocol::Error::NotDirectory.into());
             }
-            if word == ".." {
+            if word == b".." {
                 steps.truncate(1.max(steps.len() - 1));
                 continue;
             }
@@ -73,7 +83,16 @@ impl Errand {
                 Fact::Name { entry, .. } => entry,
                 _ => None,
             });
-            steps.push(found.ok_or(baton_protocol::Error::NotFound)?);
+            let entry = found.ok_or(baton_protocol::Error::NotFound)?;
+            if entry.kind == Kind::Symlink && symlinks < SYMLINKS_MAX {
+                let target = self.inode(entry.id).await?.target;
+                if !target.starts_with(b"/") {
+                    words.extend(words_of(&target));
+                    symlinks += 1;
+                    continue;
+                }
+            }
+            steps.push(entry);
         }
         Ok(steps[steps.len() - 1])
     }
@@ -141,11 +160,11 @@ impl Errand {
             let owner = target.lineage().find_map(|prefix| self.owners.get(&prefix).copied());
             let owner = owner.unwrap_or_default();
             if !self.links.contains_key(&owner) {
-                let (sender, receiver) = match self.dialer.dial(owner, self.session, "baton").await
-                {
-                    Err(error) if !error.is_final() => continue,
-                    link => link?,
-                };
+                let (sender, receiver) =
+                    match self.dialer.dial(owner, self.session, Errand::NAME).await {
+                        Err(error) if !error.is_final() => continue,
+                        link => link?,
+                    };
                 let (answers, inbox) = mpsc::channel(16);
                 tokio::spawn(listen(sender.clone(), receiver, answers));
                 self.links.insert(owner, (sender, inbox));

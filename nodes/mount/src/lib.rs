@@ -32,6 +32,7 @@ use std::sync::Arc;
 use baton_client::{Client, Host};
 pub use baton_fuse::{MountError, MountOptions};
 use baton_fuse::{Session, SyncDelivery};
+use baton_net::latency::Recorder;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -54,6 +55,7 @@ pub struct Mount {
     client: Client,
     readers: mpsc::Receiver<io::Result<()>>,
     sweeper: AbortHandle,
+    waits: Arc<Recorder>,
 }
 
 impl Mount {
@@ -90,11 +92,22 @@ impl Mount {
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
-        Ok(Mount { mountpoint: at.into(), client, readers, sweeper })
+        Ok(Mount {
+            mountpoint: at.into(),
+            client,
+            readers,
+            sweeper,
+            waits: file_system.waits.clone(),
+        })
     }
 
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// Of the kernel's requests that the cache could not answer.
+    pub fn waits(&self) -> Arc<Recorder> {
+        self.waits.clone()
     }
 
     /// Returns once the file system has been unmounted, by anybody, and its last file closed.

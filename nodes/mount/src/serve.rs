@@ -10,6 +10,7 @@ use std::time::Duration;
 use baton_client::Client;
 use baton_fuse::{Caller, Errno, Operation, Reply, Request, RequestId};
 use baton_net::clock::tick as now;
+use baton_net::latency::Recorder;
 use baton_protocol::{Kind, NewInode};
 
 use crate::answer::Answer;
@@ -34,12 +35,21 @@ pub struct FileSystem {
     pub directories: Handles<OpenDirectory>,
     pub locks: Locks,
     pub sync_close: bool,
+    pub waits: Arc<Recorder>,
 }
 
 impl FileSystem {
     pub fn new(client: Client, caches: Arc<Caches>, sync_close: bool) -> Arc<FileSystem> {
         let (files, directories, locks) = (Handles::new(), Handles::new(), Locks::default());
-        Arc::new(FileSystem { client, caches, files, directories, locks, sync_close })
+        Arc::new(FileSystem {
+            client,
+            caches,
+            files,
+            directories,
+            locks,
+            sync_close,
+            waits: Arc::default(),
+        })
     }
 
     pub fn take(self: &Arc<Self>, request: Request, reply: Reply) {
@@ -67,11 +77,14 @@ impl FileSystem {
         {
             return self.finish(&asking, answer, reply);
         }
-        let this = self.clone();
+        let (this, began) = (self.clone(), now());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                answer = &mut answer => return this.finish(&asking, answer, reply),
+                answer = &mut answer => {
+                    this.finish(&asking, answer, reply);
+                    return this.waits.record(now() - began);
+                }
                 () = until_dying(caller.thread) => reply.error(Errno::INTR),
             }
             // The kernel believes that the request failed, but it may yet change something.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use baton_net::admin::MoveReport;
 use baton_net::clock;
+use baton_net::latency::Recorder;
 use baton_protocol::ShardId;
 use baton_shard::Event;
 use tracing::{debug, error, info, warn};
@@ -20,6 +21,13 @@ pub struct History {
     pub moves: VecDeque<MoveReport>,
 }
 
+#[derive(Default)]
+pub struct Waits {
+    pub requests: Recorder,
+    pub appends: Recorder,
+    pub moves: Recorder,
+}
+
 /// `reason` is why the shard was asked to make the move, if the event ends one.
 pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>) {
     match event {
@@ -31,6 +39,7 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
             let reason = reason.unwrap_or_else(|| "begun before a takeover".into());
             let (from, to) = (node.me.name.clone(), node.host_name(to));
             info!(%shard, %dir, to, ?pause, bytes, reason, "moved");
+            node.waits.moves.record(pause);
             let (at, pause_ms) = (clock::wall(), pause.as_secs_f64() * 1e3);
             let mut history = node.history.lock();
             history.moves_completed += 1;

@@ -11,6 +11,7 @@ use crate::target::{self, Target};
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton where /shows/a/shot010")]
 pub struct Args {
+    /// From the file system's root, or inside one of this machine's mounts
     path: String,
     #[command(flatten)]
     target: Target,
@@ -19,7 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
-    let dialer = target.connect().await?;
+    let (dialer, path) = target.connect_at(&path).await?;
     let mut errand = Errand::new(&dialer);
     let id = target::resolve(&mut errand, &path).await?.id;
     let (shard, subtree) = errand.locate(id).await?;

@@ -2,27 +2,37 @@
 
 mod balancer;
 mod bench;
+mod caps;
+mod clients;
+mod completions;
 mod credential;
 mod down;
 mod drain;
 mod format;
+mod fsck;
 mod gc;
 mod local;
 mod locate;
+mod logging;
+mod metrics;
+mod monitor;
 mod mount;
+mod mounts;
 mod output;
 mod pin;
 mod relocate;
 mod server;
 mod status;
 mod target;
+mod top;
 mod up;
+mod walk;
+mod warm;
+mod web;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 /// A shared file system whose servers hand directories to each other under load
 #[derive(Parser)]
@@ -43,6 +53,14 @@ enum Command {
     Balancer(balancer::Args),
     Gc(gc::Args),
     Bench(Box<bench::Args>),
+    Caps(caps::Args),
+    Clients(clients::Args),
+    Evict(clients::EvictArgs),
+    Top(top::Args),
+    Web(web::Args),
+    Warm(warm::Args),
+    Fsck(fsck::Args),
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -63,6 +81,14 @@ impl Command {
             Command::Balancer(args) => balancer::run(args).await,
             Command::Gc(args) => gc::run(args).await,
             Command::Bench(args) => bench::run(*args).await,
+            Command::Caps(args) => caps::run(args).await,
+            Command::Clients(args) => clients::run(args).await,
+            Command::Evict(args) => clients::evict(args).await,
+            Command::Top(args) => top::run(args).await,
+            Command::Web(args) => web::run(args).await,
+            Command::Warm(args) => warm::run(args).await,
+            Command::Fsck(args) => fsck::run(args).await,
+            Command::Completions(args) => completions::run(args),
         }
     }
 
@@ -78,9 +104,11 @@ impl Command {
 
 fn main() -> ExitCode {
     let command = Command::parse_from(mount::arguments());
-    let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| "info".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    log.with_ansi(std::io::stderr().is_terminal()).with_writer(std::io::stderr).init();
+    logging::start(match &command {
+        Command::Server(args) => args.watching.log_format,
+        Command::Mount(args) => args.watching.log_format,
+        _ => logging::Format::Text,
+    });
     baton_net::raise_open_file_limit();
 
     match run_to_the_end(command) {

@@ -1,7 +1,10 @@
 //! What commands print.
 
 use std::io::{IsTerminal, Write};
+use std::time::Duration;
 
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 #[derive(clap::Args)]
@@ -43,4 +46,35 @@ pub fn table<const N: usize>(
         cells.collect::<String>().trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
+}
+
+pub fn bytes(size: u64) -> String {
+    ByteSize(size).to_string()
+}
+
+/// Milliseconds, in whichever unit reads best.
+pub fn millis(time: Option<f64>) -> String {
+    match time {
+        None => "-".into(),
+        Some(ms @ ..1.0) => format!("{:.0} µs", ms * 1e3),
+        Some(ms @ ..10.0) => format!("{ms:.1} ms"),
+        Some(ms @ ..1000.0) => format!("{ms:.0} ms"),
+        Some(ms) => format!("{:.1} s", ms / 1e3),
+    }
+}
+
+/// Progress towards an end that is not known. Like the next, it shows only on a terminal.
+pub fn counter(what: &'static str) -> ProgressBar {
+    let bar = ProgressBar::new_spinner().with_message(what);
+    animated(bar, "{spinner} {human_pos} {msg} ({elapsed})")
+}
+
+pub fn byte_bar(total: u64) -> ProgressBar {
+    animated(ProgressBar::new(total), "{wide_bar} {bytes} of {total_bytes}, {eta} left")
+}
+
+fn animated(bar: ProgressBar, template: &str) -> ProgressBar {
+    bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
 }

@@ -10,6 +10,7 @@ use crate::target::{self, Target};
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton pin /shows/a/assets --to server-1")]
 pub struct Args {
+    /// From the file system's root, or inside one of this machine's mounts
     path: String,
     #[arg(long, value_name = "SERVER")]
     to: String,
@@ -23,13 +24,14 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton unpin /shows/a/assets")]
 pub struct UnpinArgs {
+    /// From the file system's root, or inside one of this machine's mounts
     path: String,
     #[command(flatten)]
     target: Target,
 }
 
 pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> {
-    let dialer = target.connect().await?;
+    let (dialer, path) = target.connect_at(&path).await?;
     let to = target::server_named(&dialer, &to)?;
     let mut errand = Errand::new(&dialer);
     let mut plan = Plan::survey(&mut errand, &path, &to).await?;
@@ -43,7 +45,7 @@ pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> 
 }
 
 pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> {
-    let dialer = target.connect().await?;
+    let (dialer, path) = target.connect_at(&path).await?;
     let pins = dialer.status().await?.orders.pins;
     // It may have been renamed or removed since it was pinned, so either name will do.
     let now = Errand::new(&dialer).resolve(&path).await.ok().map(|entry| entry.id);

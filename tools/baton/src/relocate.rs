@@ -26,6 +26,7 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton move /shows/a/shot010 --to server-2")]
 pub struct Args {
+    /// From the file system's root, or inside one of this machine's mounts
     path: String,
     #[arg(long, value_name = "SERVER")]
     to: String,
@@ -49,7 +50,7 @@ pub struct Plan {
 }
 
 pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> {
-    let dialer = target.connect().await?;
+    let (dialer, path) = target.connect_at(&path).await?;
     let to = target::server_named(&dialer, &to)?;
     let mut errand = Errand::new(&dialer);
     let mut plan = Plan::survey(&mut errand, &path, &to).await?;

@@ -5,6 +5,8 @@ use baton_server::credentials::Security;
 use baton_server::{Limits, Options, Server};
 use bytesize::ByteSize;
 
+use crate::metrics::{Endpoint, Watching};
+
 /// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time
 #[derive(clap::Args)]
 #[command(
@@ -30,6 +32,8 @@ pub struct Args {
     /// One issued with --role server [default: it signs one for itself]
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
+    #[command(flatten)]
+    pub watching: Watching,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -47,10 +51,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         std::process::abort();
     }));
 
-    let Args { url, name, listen, advertise, cache, tls, credential } = args;
+    let Args { url, name, listen, advertise, cache, tls, credential, watching } = args;
+    let endpoint = Endpoint::bind(&watching).await?;
     let credential = credential.as_deref().map(Credential::read).transpose()?;
     let security = Security { tls: (tls != Tls::Auto).then_some(tls == Tls::On), credential };
     let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
     let server = Server::start(Options { url, name, listen, advertise, limits, security }).await?;
+    endpoint.serve(server.clone());
     Err(server.replaced().await)
 }

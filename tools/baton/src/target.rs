@@ -8,6 +8,7 @@ use baton_net::{Dialer, Errand, ErrandError, Server};
 use baton_protocol::{Entry, Error};
 
 use crate::local::{ADMIN, Local};
+use crate::mounts;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -39,6 +40,19 @@ impl Target {
 
     pub async fn connect(&self) -> anyhow::Result<Dialer> {
         Ok(connect(&self.seeds()?, self.credential().as_deref()).await?)
+    }
+
+    /// Also returns the path from the file system's root. A path inside one of this machine's
+    /// mounts names its own cluster, unless it is spelled `baton:/path`.
+    pub async fn connect_at(&self, path: &str) -> anyhow::Result<(Dialer, String)> {
+        let Some(inside) = mounts::find(Path::new(path)) else {
+            return Ok((self.connect().await?, path.strip_prefix("baton:").unwrap_or(path).into()));
+        };
+        let seeds = inside.mount.servers().map_or_else(|| self.seeds(), Ok)?;
+        Ok((
+            connect(&seeds, self.credential().as_deref()).await?,
+            inside.path.to_string_lossy().into(),
+        ))
     }
 }
 

@@ -12,8 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_net::{Error, Sender, clock};
-use baton_protocol::message::{MESSAGE_MAX, Request, ToClient, ToShard};
-use baton_protocol::{Op, ShardId, Tick};
+use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
+use baton_protocol::store::StoreOp;
+use baton_protocol::{Op, Seq, ShardId, Tick};
 use baton_shard::{Config, Effect, Event, Input, LinkId, PeerMessage, Shard, Stop};
 use baton_warden::Run;
 use futures::future::BoxFuture;
@@ -64,6 +65,8 @@ struct Link {
     sender: Sender<ToClient>,
     name: String,
     unflushed: bool,
+    /// The one request whose latency is being measured, and when it was taken.
+    timed: Option<(Seq, Tick)>,
 }
 
 impl Driver {
@@ -179,7 +182,10 @@ impl Driver {
                     self.links_made += 1;
                     let link = LinkId(self.links_made);
                     let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
-                    self.links.insert(link, Link { sender, name: name.clone(), unflushed: false });
+                    self.links.insert(
+                        link,
+                        Link { sender, name: name.clone(), unflushed: false, timed: None },
+                    );
                     self.inboxes.push(Inbox::new(link, receiver).into());
                     self.step(Input::Linked { link, session, name, rights });
                 }
@@ -209,6 +215,10 @@ impl Driver {
         for message in std::iter::from_fn(|| inbox.pop()).take(SHARE) {
             if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = &message {
                 self.wishes.explain(*dir, format!("asked for by {}", self.links[&link].name));
+            } else if let ToShard::Request(request) = &message
+                && let Some(link) = self.links.get_mut(&link)
+            {
+                link.timed.get_or_insert((request.seq, now.tick));
             }
             self.shard.step(now, Input::Client { link, message }, &mut self.effects);
         }
@@ -226,11 +236,17 @@ impl Driver {
     }
 
     fn carry_out(&mut self) -> Result<(), Stop> {
-        let mut effects = std::mem::take(&mut self.effects);
+        let (mut effects, now) = (std::mem::take(&mut self.effects), clock::tick());
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send { link: id, message } => {
                     let Some(link) = self.links.get_mut(&id) else { continue };
+                    if let ToClient::Reply(Reply { seq, .. }) | ToClient::Redirect { seq, .. } =
+                        message
+                        && let Some((_, taken)) = link.timed.take_if(|(timed, _)| *timed == seq)
+                    {
+                        self.node.waits.requests.record(now - taken);
+                    }
                     link.sender.queue(&message);
                     if !std::mem::replace(&mut link.unflushed, true) {
                         self.unflushed.push(id);
@@ -244,8 +260,16 @@ impl Driver {
                     let _ = self.peers.entry(to).or_insert_with(speak).try_send(message);
                 }
                 Effect::Store { ticket, op } => {
-                    let store = self.node.store.clone();
-                    let result = async move { objects::execute(&*store, op).await };
+                    let node = self.node.clone();
+                    let is_append =
+                        matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
+                    let result = async move {
+                        let result = objects::execute(&*node.store, op).await;
+                        if is_append {
+                            node.waits.appends.record(clock::tick() - now);
+                        }
+                        result
+                    };
                     self.stores
                         .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
                 }

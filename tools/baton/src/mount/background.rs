@@ -17,6 +17,7 @@ pub fn is_the_daemon() -> bool {
 }
 
 pub fn announce_ready() {
+    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
     if is_the_daemon() {
         // The terminal that started us may now close.
         let _ = rustix::process::setsid();

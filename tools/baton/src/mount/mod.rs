@@ -13,6 +13,9 @@ use baton_mount::Mount;
 use bytesize::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::metrics::{Endpoint, Watching};
+use crate::mounts;
+
 /// How long files that are still open go on working once we have been told to stop.
 const OPEN_FILES_GRACE: Duration = Duration::from_secs(1);
 
@@ -66,6 +69,8 @@ pub struct Args {
     /// Where a mount in the background logs [default: /var/log/baton/MOUNTPOINT.log]
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
+    #[command(flatten)]
+    pub watching: Watching,
     /// Any of the above as in fstab, such as `-o ro,sync_close,cache_size=100GiB`
     #[arg(short = 'o', value_name = "OPTION[,...]")]
     _spelled_out_before_parsing: Vec<String>,
@@ -90,8 +95,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mountpoint = std::path::absolute(&args.mountpoint)?;
     let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
     let options = args.options(&mountpoint)?;
+    let endpoint = Endpoint::bind(&args.watching).await?;
     let mut mount = Mount::start(RealHost::connect(&addresses).await?, &mountpoint, options)?;
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
+    mounts::leave_note(&mountpoint, &addresses);
+    endpoint.serve((mount.client().clone(), mount.waits()));
     background::announce_ready();
 
     let is_unmounted = tokio::select! {

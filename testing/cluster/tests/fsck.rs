@@ -1,0 +1,201 @@
+//! `baton fsck` passes a sound file system however busy it is, and names each kind of damage.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use baton_net::{Dialer, Errand};
+use baton_protocol::codec::{encode, seal_bytes, unseal_bytes};
+use baton_protocol::{Entry, Ino, Inode};
+use baton_store::{Condition, Store, StoreOp, StoreReply};
+use baton_testing::{Cluster, syncfs};
+use futures::TryStreamExt;
+use serde_json::Value;
+
+/// Each problem as its fault and its path, or its subject if it has no path.
+fn problems(cluster: &Cluster, options: &[&str]) -> BTreeSet<String> {
+    let output = cluster.command(&[&["fsck", "--json"], options].concat()).output().unwrap();
+    let report: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    assert_eq!(report["sound"], output.status.success());
+    let problems = report["problems"].as_array().unwrap().iter().map(|problem| {
+        let place = problem["path"].as_str().or(problem["subject"].as_str());
+        format!("{} {}", problem["fault"].as_str().unwrap(), place.unwrap())
+    });
+    problems.collect()
+}
+
+#[test]
+fn renames_links_and_moves_under_its_feet_are_not_damage() {
+    let cluster = Cluster::builder().mounts(1).start();
+    let root = cluster.mount(0);
+    for shot in ["a", "b", "b/deep"] {
+        fs::create_dir(root.join(shot)).unwrap();
+        (0..40).for_each(|n| fs::write(root.join(format!("{shot}/{n}.exr")), "pixels").unwrap());
+    }
+    fs::write(root.join("a/plate"), vec![7; 5 << 20]).unwrap();
+    fs::hard_link(root.join("a/plate"), root.join("b/plate")).unwrap();
+    symlink("a/plate", root.join("latest")).unwrap();
+    syncfs(&root).unwrap();
+    cluster.move_to("/b", "server-1");
+
+    let report = cluster.json(&["fsck", "--deep"]);
+    assert_eq!([&report["directories"], &report["files"]], [4, 122], "{report}");
+    assert_eq!(report["bytes"], 120 * 6 + (5 << 20));
+    assert!(report["blocks"].as_u64() >= Some(2) && report["objects"].as_u64() > Some(0));
+
+    let done = AtomicBool::new(false);
+    let found = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                for (from, to) in [("a", "b"), ("b", "a")] {
+                    let _ = fs::rename(root.join(from).join("deep"), root.join(to).join("deep"));
+                    fs::hard_link(root.join("a/plate"), root.join(to).join("copy")).unwrap();
+                    fs::write(root.join(to).join("scratch"), vec![1; 100_000]).unwrap();
+                    fs::remove_file(root.join(to).join("copy")).unwrap();
+                }
+            }
+        });
+        scope.spawn(|| {
+            let servers = ["server-2", "server-0"].into_iter().cycle();
+            servers.take_while(|_| !done.load(Relaxed)).for_each(|to| cluster.move_to("/a", to));
+        });
+        let checks =
+            scope.spawn(|| (0..10).flat_map(|_| problems(&cluster, &[])).collect::<Vec<_>>());
+        let found = checks.join();
+        done.store(true, Relaxed);
+        found.unwrap()
+    });
+    assert_eq!(found, [""; 0]);
+}
+
+async fn objects(store: &dyn Store, prefix: &str) -> Vec<(String, Vec<u8>)> {
+    let mut objects = Vec::new();
+    for listed in store.list(prefix).try_collect::<Vec<_>>().await.unwrap() {
+        let got = store.execute(StoreOp::Get { key: listed.key.clone() }).await.unwrap();
+        let StoreReply::Found { body, .. } = got else { panic!("{listed:?} has gone") };
+        objects.push((listed.key, body.to_vec()));
+    }
+    objects.sort();
+    objects
+}
+
+async fn put(store: &dyn Store, key: String, body: impl Into<bytes::Bytes>) {
+    store.execute(StoreOp::Put { key, body: body.into(), when: Condition::Always }).await.unwrap();
+}
+
+/// Changes a record wherever it is, in pages and in the log, as a bug in a server would have.
+async fn forge(store: &dyn Store, true_record: Vec<u8>, forgery: Vec<u8>) {
+    assert_eq!(true_record.len(), forgery.len());
+    let mut forged = 0;
+    for prefix in baton_shard::PREFIXES {
+        for (key, object) in objects(store, prefix).await {
+            let mut payload = unseal_bytes(&key, &object).unwrap().to_vec();
+            while let Some(at) = payload.windows(forgery.len()).position(|is| is == true_record) {
+                payload[at..at + forgery.len()].copy_from_slice(&forgery);
+                forged += 1;
+            }
+            put(store, key.clone(), seal_bytes(&key, payload)).await;
+        }
+    }
+    assert!(forged > 0);
+}
+
+#[tokio::test]
+async fn each_kind_of_planted_damage_is_named() {
+    let cluster = Cluster::builder().servers(1).mounts(1).start();
+    let root = cluster.mount(0);
+    let files = ["sound", "lost", "torn", "rotten", "miscounted", "misled", "shrunk", "mistaken"];
+    files.iter().for_each(|name| fs::write(root.join(name), vec![7; 300_000]).unwrap());
+    fs::create_dir_all(root.join("shot/astray")).unwrap();
+    fs::create_dir(root.join("other")).unwrap();
+    syncfs(&root).unwrap();
+
+    let mut errand = Errand::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
+    let mut known = std::collections::BTreeMap::new();
+    for path in files.into_iter().chain(["shot/astray", "other"]) {
+        let entry = errand.resolve(path).await.unwrap();
+        known.insert(path, (entry, errand.inode(entry.id).await.unwrap()));
+    }
+    drop(errand);
+    let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+    let block_of = async |file: &str| {
+        objects(store, &format!("data/{}.", known[file].0.id)).await.pop().unwrap()
+    };
+    assert_eq!(problems(&cluster, &["--deep"]), BTreeSet::new());
+    // Nameless inodes are looked for in pages, so wait until these have been written.
+    while !objects(store, "dir/").await.iter().any(|(key, object)| {
+        baton_shard::inodes_in(key, object)
+            .unwrap()
+            .iter()
+            .any(|(id, _)| *id == known["misled"].0.id)
+    }) {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    cluster.down();
+
+    store.execute(StoreOp::Delete { key: block_of("lost").await.0 }).await.unwrap();
+    let (key, block) = block_of("torn").await;
+    put(store, key, block[..block.len() - 1].to_vec()).await;
+    let (key, mut block) = block_of("rotten").await;
+    block[0] ^= 1;
+    put(store, key, block).await;
+    let forge_inode = async |path: &str, change: &dyn Fn(Inode) -> Inode| {
+        forge(store, encode(&known[path].1), encode(&change(known[path].1.clone()))).await;
+    };
+    forge_inode("miscounted", &|inode| Inode { nlink: 2, ..inode }).await;
+    forge_inode("shrunk", &|inode| Inode { size: 200_000, ..inode }).await;
+    forge_inode("mistaken", &|inode| Inode { ino: Ino(inode.ino.0 + 1), ..inode }).await;
+    forge_inode("shot/astray", &|inode| Inode { parent: Some(known["other"].0.id), ..inode }).await;
+    let misled = known["misled"].0;
+    let ino = Ino(misled.ino.0 + 1);
+    forge(store, encode(&misled), encode(&Entry { id: Entry::ROOT.id.file(ino), ino, ..misled }))
+        .await;
+    put(store, "dir/i7d".into(), "what a bad disk made of a page").await;
+    cluster.up();
+
+    let mut expected = BTreeSet::from(
+        [
+            "missing_block /lost",
+            "damaged_block /torn",
+            "link_count /miscounted",
+            "bad_layout /shrunk",
+            "mismatch /mistaken",
+            "wrong_parent /shot/astray",
+            "dangling_name /misled",
+            &format!("nameless {}", misled.id),
+            "damaged_object dir/i7d",
+        ]
+        .map(String::from),
+    );
+    assert_eq!(problems(&cluster, &[]), expected);
+    expected.insert("damaged_block /rotten".into());
+    assert_eq!(problems(&cluster, &["--deep"]), expected);
+}
+
+#[tokio::test]
+async fn a_log_restored_from_before_a_move_leaves_two_owners_and_is_caught() {
+    let cluster = Cluster::builder().servers(2).mounts(1).start();
+    fs::create_dir(cluster.mount(0).join("shot")).unwrap();
+    cluster.down();
+    let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
+    let first_shard = async || {
+        let parts = ["log/0/", "snap/0/", "shard/0"].map(|prefix| objects(store, prefix));
+        futures::future::join_all(parts).await.concat()
+    };
+    let backup = first_shard().await;
+
+    cluster.up();
+    cluster.move_to("/shot", "server-1");
+    let shot = cluster.json(&["where", "/shot"])["id"].as_str().unwrap().to_owned();
+    cluster.down();
+    for (key, _) in first_shard().await {
+        store.execute(StoreOp::Delete { key }).await.unwrap();
+    }
+    for (key, object) in backup {
+        put(store, key, object).await;
+    }
+    cluster.up();
+    assert_eq!(problems(&cluster, &[]), BTreeSet::from([format!("ownership {shot}")]));
+}

@@ -1,0 +1,116 @@
+//! `baton clients` and `baton evict`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use baton_net::Dialer;
+use baton_protocol::SessionId;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::output::{Output, millis, table};
+use crate::target::Target;
+
+/// List the clients, those who have held others up first
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton clients --json")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// End a client's locks and right to write, at once. Its unsynced writes are lost
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton evict render-0042")]
+pub struct EvictArgs {
+    /// A name or a session, as `baton clients` shows them
+    client: String,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// One client, as all the shards together see it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Client {
+    pub name: String,
+    /// In hexadecimal, since a JSON number would lose digits.
+    pub session: String,
+    pub servers: Vec<String>,
+    /// The longest of its read leases.
+    pub lease_left_ms: f64,
+    pub requests: u64,
+    /// Revocations that had to wait out its lease.
+    pub slow_revocations: u64,
+}
+
+/// Those who have held others up come first, and then the busiest.
+pub async fn list(dialer: &Dialer) -> Result<Vec<Client>> {
+    let mut by_session = BTreeMap::<_, Client>::new();
+    for report in dialer.clients().await? {
+        let client = by_session.entry(report.session).or_default();
+        (client.name, client.session) = (report.name, report.session.to_string());
+        if !client.servers.contains(&report.server) {
+            client.servers.push(report.server);
+        }
+        client.lease_left_ms = client.lease_left_ms.max(report.lease_left_ms);
+        client.requests += report.requests;
+        client.slow_revocations += report.slow_revocations;
+    }
+    let mut clients: Vec<_> = by_session.into_values().collect();
+    clients.retain(|client| client.name != baton_net::Errand::NAME);
+    clients.sort_by_key(|client| Reverse((client.slow_revocations, client.requests)));
+    Ok(clients)
+}
+
+pub async fn run(Args { target, output }: Args) -> Result<()> {
+    let clients = list(&target.connect().await?).await?;
+    let rows = clients.iter().cloned().map(|client| {
+        let lease = Some(client.lease_left_ms).filter(|left| *left > 0.0);
+        let (requests, slow) = (client.requests.to_string(), client.slow_revocations.to_string());
+        [
+            client.name,
+            client.session,
+            client.servers.len().to_string(),
+            millis(lease),
+            requests,
+            slow,
+        ]
+    });
+    let heading = ["CLIENT", "SESSION", "SERVERS", "READ LEASE", "REQUESTS", "WAITED FOR"];
+    output.print(&json!({ "clients": clients }), || table(heading, rows));
+    Ok(())
+}
+
+pub async fn evict(EvictArgs { client, target, output }: EvictArgs) -> Result<()> {
+    let (dialer, who) = (target.connect().await?, client.as_str());
+    let clients = list(&dialer).await?;
+    let matching: Vec<_> = clients.iter().filter(|c| c.name == who || c.session == who).collect();
+    let session = match matching[..] {
+        [client] => &client.session,
+        // A client that has died may have holds and no link.
+        [] if who.len() == 16 && u64::from_str_radix(who, 16).is_ok() => who,
+        [] => bail!("no client is called {who}; `baton clients` and `baton caps PATH` name them"),
+        _ => {
+            let sessions: Vec<_> = matching.iter().map(|client| client.session.as_str()).collect();
+            bail!("several clients are called {who}; give one session: {}", sessions.join(", "))
+        }
+    };
+    let silent = dialer.evict(SessionId(u64::from_str_radix(session, 16)?)).await?;
+    // The shards of a server that is down have gone to others, who did answer.
+    let status = dialer.status().await?;
+    let shards = status.servers.iter().filter(|server| !silent.contains(&server.name));
+    let reached = shards.flat_map(|server| &server.shards).filter(|shard| shard.serving).count();
+    ensure!(
+        reached >= status.servers.len(),
+        "some shards are not being served, and still honour {who}; see `baton status`, then repeat"
+    );
+    output.print(&json!({ "evicted": session }), || {
+        format!("Evicted {who}: its locks and unsynced writes are gone. It may connect again.")
+    });
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! `baton fsck`: checks a running file system, and changes nothing.
+//!
+//! The tree may change under it, which looks like damage. So whatever it finds it looks for again,
+//! and reports only what was the same every time, in something that did not change meanwhile.
+
+mod ownership;
+mod pages;
+mod tree;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use baton_net::Dialer;
+use baton_protocol::{Entry, Timestamp};
+use baton_store::Store;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use self::tree::{Found, Links, Tree};
+use crate::output::{self, Output, bytes};
+use crate::target::Target;
+use crate::walk::walk;
+
+const PASSES: usize = 3;
+const OWNERSHIP_PASSES: usize = 5;
+/// Far longer than a move leaves a subtree without an owner.
+const OWNERSHIP_GAP: Duration = Duration::from_millis(300);
+
+/// Check names, link counts, ownership and blocks, while the file system is in use
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton fsck --deep --cluster 10.0.0.1:7420")]
+pub struct Args {
+    /// Read every byte of every block, and not only its end
+    #[arg(long)]
+    deep: bool,
+    /// The servers' store, needed only where it keeps metadata apart from data
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Fault {
+    Ownership,
+    DamagedObject,
+    Unreadable,
+    DanglingName,
+    Nameless,
+    Mismatch,
+    WrongParent,
+    LinkCount,
+    BadLayout,
+    MissingBlock,
+    DamagedBlock,
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct Problem {
+    fault: Fault,
+    /// An id, or a key of the store.
+    subject: String,
+    path: Option<String>,
+    detail: String,
+    /// The subject's ctime, where a change to it could explain the problem.
+    #[serde(skip)]
+    changed: Timestamp,
+}
+
+impl Problem {
+    fn about(fault: Fault, subject: impl ToString, detail: String) -> Problem {
+        Problem { fault, subject: subject.to_string(), path: None, detail, changed: Timestamp(0) }
+    }
+}
+
+/// Keeps those problems that the last pass found too, if there was one.
+fn confirm(problems: &mut Vec<Problem>, last: Option<&[Problem]>) {
+    let key = |problem: &Problem| {
+        (problem.fault, problem.subject.clone(), problem.detail.clone(), problem.changed)
+    };
+    let last: Option<BTreeSet<_>> = last.map(|last| last.iter().map(key).collect());
+    problems.retain(|problem| last.as_ref().is_none_or(|last| last.contains(&key(problem))));
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Counts {
+    subtrees: u64,
+    directories: u64,
+    files: u64,
+    bytes: u64,
+    blocks: u64,
+    /// Pages, log records and checkpoints.
+    objects: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    sound: bool,
+    #[serde(flatten)]
+    counts: Counts,
+    problems: Vec<Problem>,
+}
+
+pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
+    let dialer = &target.connect().await?;
+    let store = &*baton_store::open(store.as_ref().unwrap_or(&dialer.cluster().data_url)).await?;
+    let (subtrees, problems) = check_ownership(dialer).await?;
+    // No walk gets through a subtree that has no owner, or means much where it has two.
+    let (counts, mut problems) = match problems.is_empty() {
+        true => check_contents(dialer, store, deep).await?,
+        false => (Counts::default(), problems),
+    };
+    problems.sort_by(|a, b| (a.fault, &a.path, &a.subject).cmp(&(b.fault, &b.path, &b.subject)));
+    let report =
+        Report { sound: problems.is_empty(), counts: Counts { subtrees, ..counts }, problems };
+    output.print(&report, || in_words(&report));
+    let found = report.problems.len();
+    ensure!(report.sound, "problems found: {found}; operations.md says what to do about each");
+    Ok(())
+}
+
+async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
+    let (subtrees, mut problems) = ownership::check(dialer).await?;
+    for _ in 1..OWNERSHIP_PASSES {
+        if !problems.is_empty() {
+            tokio::time::sleep(OWNERSHIP_GAP).await;
+            confirm(&mut problems, Some(&ownership::check(dialer).await?.1));
+        }
+    }
+    Ok((subtrees, problems))
+}
+
+async fn check_contents(
+    dialer: &Dialer,
+    store: &dyn Store,
+    deep: bool,
+) -> Result<(Counts, Vec<Problem>)> {
+    let (mut counts, mut confirmed) = (Counts::default(), None::<Vec<Problem>>);
+    let mut miscounted = FxHashMap::<_, Links>::default();
+    let mut places = FxHashMap::default();
+    for pass in 0..PASSES {
+        let again = if pass == 0 { "names checked" } else { "names checked again" };
+        let suspects = RefCell::new(miscounted.keys().map(|ino| (*ino, None)).collect());
+        let tree = Tree {
+            store,
+            deep,
+            progress: output::counter(again),
+            suspects,
+            found: RefCell::default(),
+        };
+        walk(dialer, Entry::ROOT, &tree).await?;
+        tree.progress.finish_and_clear();
+        let mut found = tree.found.into_inner();
+        pages::check(dialer, store, &mut found).await?;
+
+        let Found { mut problems, mut links, .. } = found;
+        confirm(&mut problems, confirmed.as_deref());
+        links.retain(|ino, links| {
+            links.seen != links.recorded && (pass == 0 || miscounted.get(ino) == Some(links))
+        });
+        (counts, miscounted, places) = (found.counts, links, tree.suspects.into_inner());
+        if confirmed.insert(problems).is_empty() && miscounted.is_empty() {
+            break;
+        }
+    }
+    let mut problems = confirmed.unwrap_or_default();
+    for (ino, Links { recorded, seen, .. }) in miscounted {
+        let (id, path) = places.remove(&ino).flatten().expect("a later pass met it, as a suspect");
+        let detail = format!("its link count is {recorded}, and should be {seen}");
+        problems.push(Problem { path: Some(path), ..Problem::about(Fault::LinkCount, id, detail) });
+    }
+    Ok((counts, problems))
+}
+
+fn in_words(Report { sound, counts, problems }: &Report) -> String {
+    let lines = problems.iter().map(|Problem { subject, path, detail, .. }| {
+        format!("{}: {detail}\n", path.as_ref().unwrap_or(subject).escape_debug())
+    });
+    let Counts { subtrees, directories, files, blocks, objects, .. } = counts;
+    format!(
+        "{}Checked {subtrees} subtrees, {directories} directories, {files} files ({}), \
+         {blocks} blocks and {objects} objects of metadata.{}",
+        lines.collect::<String>(),
+        bytes(counts.bytes),
+        match (sound, objects) {
+            (true, 0) =>
+                " What was checked is sound; to check the metadata's store too, add --store.",
+            (true, _) => " All is sound.",
+            (false, _) => "",
+        }
+    )
+}

@@ -1,0 +1,172 @@
+//! Walks the tree, and holds each name against its inode, and each extent against its block.
+
+use std::cell::RefCell;
+
+use anyhow::Result;
+use baton_net::{Errand, ErrandError};
+use baton_protocol::store::{StoreOp, StoreReply};
+use baton_protocol::{
+    BlockId, Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block,
+};
+use baton_store::Store;
+use indicatif::ProgressBar;
+use rustc_hash::FxHashMap;
+
+use super::{Counts, Fault, Problem};
+use crate::walk::{self, Named, Visitor};
+
+pub struct Tree<'a> {
+    pub store: &'a dyn Store,
+    pub deep: bool,
+    pub progress: ProgressBar,
+    /// Whose link counts were wrong the last time, so that this time their paths are noted.
+    pub suspects: RefCell<FxHashMap<Ino, Option<(Id, String)>>>,
+    pub found: RefCell<Found>,
+}
+
+#[derive(Default)]
+pub struct Found {
+    pub counts: Counts,
+    pub problems: Vec<Problem>,
+    /// The only thing that is kept for every file.
+    pub links: FxHashMap<Ino, Links>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Links {
+    pub recorded: u32,
+    pub seen: u32,
+    changed: Timestamp,
+}
+
+impl Visitor for Tree<'_> {
+    async fn visit(&self, errand: &mut Errand, named: &Named) -> Result<bool> {
+        self.progress.inc(1);
+        let Entry { id, ino, kind } = named.entry;
+        if let Some(place) = self.suspects.borrow_mut().get_mut(&ino) {
+            *place = Some((id, named.shown()));
+        }
+        if let Some(links) = self.found.borrow_mut().links.get_mut(&ino) {
+            links.seen += 1;
+            return Ok(false);
+        }
+        let asked = match kind {
+            Kind::File => walk::extents(errand, id).await,
+            _ => errand.inode(id).await.map(|inode| (inode, Vec::new())),
+        };
+        let (inode, extents) = match asked {
+            Ok(answer) => answer,
+            Err(ErrandError::Refused(why)) => {
+                self.unreadable(named, why);
+                return Ok(false);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let is_new = self.check_inode(named, &inode);
+        if is_new && kind == Kind::File {
+            self.check_extents(named, &inode, &extents);
+            self.check_blocks(named, &extents).await?;
+        }
+        Ok(is_new)
+    }
+
+    fn unreadable(&self, named: &Named, why: Error) {
+        match why {
+            Error::Stale | Error::NotFound => {
+                self.report(Fault::DanglingName, named, "the name leads to no inode".into());
+            }
+            why => self.report(Fault::Unreadable, named, why.to_string()),
+        }
+    }
+}
+
+impl Tree<'_> {
+    fn report(&self, fault: Fault, named: &Named, detail: String) {
+        self.report_unless_changing(fault, named, detail, Timestamp(0));
+    }
+
+    fn report_unless_changing(
+        &self,
+        fault: Fault,
+        named: &Named,
+        detail: String,
+        changed: Timestamp,
+    ) {
+        let (path, problem) = (Some(named.shown()), Problem::about(fault, named.entry.id, detail));
+        self.found.borrow_mut().problems.push(Problem { path, changed, ..problem });
+    }
+
+    /// Returns false if another name of it was checked meanwhile.
+    fn check_inode(&self, named: &Named, inode: &Inode) -> bool {
+        let Entry { id, ino, kind } = named.entry;
+        let is_directory = kind == Kind::Directory;
+        if (inode.ino, inode.kind, id.is_directory()) != (ino, kind, is_directory) {
+            let (named_as, is) = ((kind, ino.0), (inode.kind, inode.ino.0));
+            self.report(Fault::Mismatch, named, format!("named as {named_as:?}, but is {is:?}"));
+        }
+        if is_directory && inode.parent != named.dir.map(|dir| dir.id) {
+            let detail = "its `..` is another directory".into();
+            self.report_unless_changing(Fault::WrongParent, named, detail, inode.ctime);
+        }
+        let mut found = self.found.borrow_mut();
+        if is_directory && let Some(parent) = named.dir.and_then(|d| found.links.get_mut(&d.ino)) {
+            parent.seen += 1;
+        }
+        // A directory has a `.` beside its name.
+        let unseen =
+            Links { recorded: inode.nlink, seen: is_directory.into(), changed: inode.ctime };
+        let is_new = !found.links.contains_key(&ino);
+        found.links.entry(ino).or_insert(unseen).seen += 1;
+        let counts = &mut found.counts;
+        *if is_directory { &mut counts.directories } else { &mut counts.files } +=
+            u64::from(is_new);
+        is_new
+    }
+
+    fn check_extents(&self, named: &Named, inode: &Inode, extents: &[Extent]) {
+        let is_sound = |extent: &Extent| extent.is_well_formed() && extent.source != Source::Hole;
+        let detail = if !extents.iter().all(is_sound) {
+            "an extent is malformed".into()
+        } else if !extents.is_sorted_by(|a, b| a.end() <= b.offset) {
+            "two extents overlap".into()
+        } else if extents.last().is_some_and(|last| last.end() > inode.size) {
+            format!("it has data past its size of {}", inode.size)
+        } else {
+            let stored: u64 = extents.iter().map(|extent| extent.len).sum();
+            self.found.borrow_mut().counts.bytes += stored;
+            if stored == inode.stored {
+                return;
+            }
+            format!("its extents hold {stored} bytes, and its inode says {}", inode.stored)
+        };
+        self.report_unless_changing(Fault::BadLayout, named, detail, inode.ctime);
+    }
+
+    async fn check_blocks(&self, named: &Named, extents: &[Extent]) -> Result<()> {
+        let blocks = extents.iter().filter_map(|extent| match extent.source {
+            Source::Block { block, block_len, .. } => Some((block, block_len)),
+            _ => None,
+        });
+        let blocks: std::collections::BTreeMap<BlockId, u32> = blocks.collect();
+        for (block, block_len) in blocks {
+            let key = block.key(named.entry.id);
+            let mut stripes = block::stripes(0..block_len.into());
+            if !self.deep {
+                // The last stripe shows that the block is there, is whole, and is the right one.
+                stripes.start = stripes.end.saturating_sub(1);
+            }
+            let range = block::object_range(stripes.clone(), block_len);
+            let (offset, len) = (range.start, range.end - range.start);
+            match self.store.execute(StoreOp::GetRange { key: key.clone(), offset, len }).await? {
+                StoreReply::Found { body, .. } => {
+                    if let Err(why) = block::decode(&key, stripes, block_len, body) {
+                        self.report(Fault::DamagedBlock, named, format!("{key}: {why}"));
+                    }
+                }
+                _ => self.report(Fault::MissingBlock, named, format!("{key} is not in the store")),
+            }
+            self.found.borrow_mut().counts.blocks += 1;
+        }
+        Ok(())
+    }
+}

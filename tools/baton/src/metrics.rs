@@ -1,0 +1,225 @@
+//! `/metrics` for Prometheus and `/health` for whatever restarts things, on servers and mounts.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use baton_net::admin::{ServerStatus, ShardReport};
+use baton_net::latency::{Latencies, Recorder};
+use baton_protocol::Id;
+use futures::future::BoxFuture;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+/// How long a mount's cluster may take to answer before the mount is called unwell.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Watching {
+    /// Serve /metrics for Prometheus, and /health, here. Neither asks for a password
+    #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    #[arg(long, env = "BATON_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    pub log_format: crate::logging::Format,
+}
+
+/// A process that can be watched.
+pub trait Watched: Send + Sync + 'static {
+    fn measure(&self, metrics: &mut Metrics);
+
+    /// The error says what is wrong, for a person.
+    fn health(&self) -> BoxFuture<'_, Result<(), String>>;
+}
+
+/// Bound before the process does anything else, so that a port in use stops it at once.
+pub struct Endpoint(Option<TcpListener>);
+
+impl Endpoint {
+    pub async fn bind(watching: &Watching) -> Result<Endpoint> {
+        let Some(address) = watching.metrics else { return Ok(Endpoint(None)) };
+        let taken = || format!("cannot listen on {address}; choose another with --metrics");
+        let listener = TcpListener::bind(address).await.with_context(taken)?;
+        tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
+        Ok(Endpoint(Some(listener)))
+    }
+
+    pub fn serve(self, watched: impl Watched) {
+        let Some(listener) = self.0 else { return };
+        let routes = Router::new().route("/metrics", get(scrape)).route("/health", get(health));
+        tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(watched))).into_future());
+    }
+}
+
+async fn scrape(State(watched): State<Arc<dyn Watched>>) -> impl axum::response::IntoResponse {
+    let (mut metrics, mut body) = (Metrics::default(), String::new());
+    watched.measure(&mut metrics);
+    let mut registry = Registry::with_prefix("baton");
+    registry.register_collector(Box::new(metrics));
+    text::encode(&mut body, &registry).expect("a string takes anything");
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+async fn health(State(watched): State<Arc<dyn Watched>>) -> (StatusCode, String) {
+    match watched.health().await {
+        Ok(()) => (StatusCode::OK, "ok\n".into()),
+        Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
+    }
+}
+
+/// One scrape. The figures are kept where they arise, and copied here only when asked for.
+#[derive(Debug, Default)]
+pub struct Metrics(Vec<(String, String, Samples)>);
+
+#[derive(Debug)]
+enum Samples {
+    One(MetricType, f64),
+    ByShard(MetricType, Vec<(u16, f64)>),
+    Waits(Latencies),
+}
+
+impl Metrics {
+    pub fn counter(&mut self, name: &str, help: &str, value: f64) {
+        self.add(name, help, Samples::One(MetricType::Counter, value));
+    }
+
+    pub fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.add(name, help, Samples::One(MetricType::Gauge, value));
+    }
+
+    pub fn waits(&mut self, name: &str, help: &str, waits: Latencies) {
+        self.add(name, help, Samples::Waits(waits));
+    }
+
+    fn add(&mut self, name: &str, help: &str, samples: Samples) {
+        self.0.push((name.into(), help.into(), samples));
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, help, samples) in &self.0 {
+            let kind = match samples {
+                Samples::One(kind, _) | Samples::ByShard(kind, _) => *kind,
+                Samples::Waits(_) => MetricType::Histogram,
+            };
+            let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
+            let number = |metric: &mut MetricEncoder, value: &f64| match kind {
+                MetricType::Counter => metric.encode_counter::<NoLabelSet, _, f64>(value, None),
+                _ => metric.encode_gauge(value),
+            };
+            match samples {
+                Samples::One(_, value) => number(&mut metric, value)?,
+                Samples::ByShard(_, values) => {
+                    for (shard, value) in values {
+                        number(&mut metric.encode_family(&[("shard", *shard)])?, value)?;
+                    }
+                }
+                Samples::Waits(waits) => {
+                    let mut buckets: Vec<_> = waits.buckets().collect();
+                    buckets.last_mut().into_iter().for_each(|(bound, _)| *bound = f64::INFINITY);
+                    metric.encode_histogram::<NoLabelSet>(
+                        waits.total_s,
+                        waits.count(),
+                        &buckets,
+                        None,
+                    )?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Watched for baton_server::Server {
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.status();
+        metrics.gauge("server_uptime_seconds", "Since the process started", status.uptime_s);
+        metrics.counter("server_cpu_seconds", "CPU time of the process", status.cpu_s);
+        metrics.gauge("server_memory_bytes", "Resident memory", status.memory_bytes as f64);
+        metrics.counter("server_requests", "Requests from clients", status.requests as f64);
+        metrics.counter("server_takeovers", "Shards taken over", status.takeovers as f64);
+        metrics.gauge("server_shards", "Shards that it runs", status.shards.len() as f64);
+        let waits = [
+            ("request", "From a request to its reply, for a sample", &status.request_latency),
+            ("append", "Appends to the log", &status.append_latency),
+            ("move_pause", "How long a subtree that left was unserved", &status.move_pauses),
+        ];
+        for (name, help, waits) in waits {
+            metrics.waits(&format!("server_{name}_seconds"), help, waits.clone());
+        }
+        measure_shards(&status, metrics);
+    }
+
+    fn health(&self) -> BoxFuture<'_, Result<(), String>> {
+        let shards = self.status().shards;
+        let health = match shards.iter().find(|shard| !shard.serving) {
+            Some(shard) => Err(format!(
+                "shard {} is not serving, and has waited {:.0} ms for the store",
+                shard.id, shard.stalled_ms
+            )),
+            None if shards.is_empty() => Err("it runs no shard".into()),
+            None => Ok(()),
+        };
+        Box::pin(std::future::ready(health))
+    }
+}
+
+fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
+    use MetricType::{Counter, Gauge};
+    let mut add = |name: &str, help, kind, value: &dyn Fn(&ShardReport) -> f64| {
+        let values = status.shards.iter().map(|shard| (shard.id.0, value(shard)));
+        metrics.add(&format!("shard_{name}"), help, Samples::ByShard(kind, values.collect()));
+    };
+    add("serving", "1 while it may answer", Gauge, &|shard| u8::from(shard.serving).into());
+    add("busy_ratio", "The share of its thread's time spent on work", Gauge, &|shard| shard.busy);
+    add("stalled_seconds", "Its present wait for the store", Gauge, &|s| s.stalled_ms / 1e3);
+    add("subtrees", "Subtrees that it owns", Gauge, &|shard| shard.subtrees.len() as f64);
+    let Some(any) = status.shards.first() else { return };
+    for name in any.gauges.keys() {
+        add(name, "As it is now", Gauge, &|shard| shard.gauges[name] as f64);
+    }
+    for name in any.counters.keys() {
+        add(name, "Since this start of the shard", Counter, &|shard| shard.counters[name] as f64);
+    }
+}
+
+/// A mount's client, and the waits of the kernel's requests.
+impl Watched for (baton_client::Client, Arc<Recorder>) {
+    fn measure(&self, metrics: &mut Metrics) {
+        let stats = self.0.stats();
+        let counters = [
+            ("requests", "Requests to servers", stats.requests),
+            ("resends", "Requests sent again for want of an answer", stats.resends),
+            ("redirects", "Requests that went to the wrong server", stats.redirects),
+            ("renewals", "Renewals of a read lease", stats.renewals),
+            ("revocations", "Capabilities taken back", stats.revocations),
+            ("cache_hits", "Answers from the client's cache, below the kernel's", stats.cache_hits),
+            ("blocks_fetched", "Reads from the store", stats.blocks_fetched),
+            ("blocks_uploaded", "Writes to the store", stats.blocks_uploaded),
+        ];
+        for (name, help, count) in counters {
+            metrics.counter(&format!("mount_{name}"), help, count as f64);
+        }
+        metrics.waits("mount_wait_seconds", "Calls that no cache could answer", self.1.read());
+    }
+
+    fn health(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            let root = tokio::time::timeout(PATIENCE, self.0.locate(Id::ROOT)).await;
+            root.map_err(|_| "the root's server does not answer")?
+                .map_err(|why| why.to_string())?;
+            let store = tokio::time::timeout(PATIENCE, self.0.statfs()).await;
+            store.map_err(|_| "the store does not answer")?.map(drop).map_err(|why| why.to_string())
+        })
+    }
+}

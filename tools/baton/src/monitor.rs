@@ -1,0 +1,258 @@
+//! Watches a cluster second by second, for `baton top` and `baton web`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use baton_net::admin::{ServerStatus, Status};
+use baton_net::latency::Latencies;
+use baton_net::{Dialer, Errand, clock};
+use baton_protocol::Id;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::sync::Arc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::clients::{self, Client};
+
+const PERIOD: Duration = Duration::from_secs(1);
+const HISTORY: usize = 600;
+/// Rows in each table but that of the servers.
+const ROWS: usize = 12;
+/// Listing thousands of clients is dear, so it is done in one period of this many.
+const CLIENTS_EVERY: u64 = 5;
+const STALLED_MS: f64 = 500.0;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Snapshot {
+    pub at_ms: i64,
+    /// Why the figures cannot be trusted, if they cannot.
+    pub trouble: Option<String>,
+    pub balancer: bool,
+    pub moves_completed: u64,
+    pub clients: usize,
+    pub servers: Vec<Server>,
+    /// The busiest first.
+    pub hot: Vec<Hot>,
+    /// The latest first.
+    pub moves: Vec<Move>,
+    pub slow_clients: Vec<Client>,
+    /// The oldest first.
+    pub history: VecDeque<Point>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Server {
+    pub name: String,
+    pub address: String,
+    pub state: &'static str,
+    /// The absent servers whose shards it runs.
+    pub fosters: Vec<String>,
+    pub requests_per_s: f64,
+    /// Of its busiest shard, from 0 to 1.
+    pub busy: f64,
+    pub p99_ms: Option<f64>,
+    pub memory_bytes: u64,
+    pub subtrees: usize,
+    pub clients: u64,
+    pub capabilities: u64,
+    pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Hot {
+    pub path: String,
+    pub server: String,
+    pub requests_per_s: f64,
+    pub pinned: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Move {
+    pub at_ms: i64,
+    pub path: String,
+    pub from: String,
+    pub to: String,
+    pub pause_ms: f64,
+    pub bytes: u64,
+    pub reason: String,
+}
+
+/// One period. A latency is absent when nothing was asked.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Point {
+    pub at_ms: i64,
+    pub requests_per_s: BTreeMap<String, f64>,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub append_p99_ms: Option<f64>,
+    pub moves: u64,
+}
+
+/// The snapshot changes once a second, for as long as anybody keeps the receiver.
+pub fn start(dialer: Dialer) -> watch::Receiver<Snapshot> {
+    let (publish, snapshots) = watch::channel(Snapshot::default());
+    tokio::spawn(async move {
+        let mut monitor = Monitor { names: Names::start(&dialer), dialer, before: BTreeMap::new() };
+        let mut snapshot = Snapshot::default();
+        let mut periods = interval(PERIOD);
+        periods.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for period in 0.. {
+            periods.tick().await;
+            snapshot.at_ms = clock::wall().0 / 1_000_000;
+            let looked = monitor.look(&mut snapshot, period % CLIENTS_EVERY == 0).await;
+            snapshot.trouble = looked.err().map(|error| error.to_string());
+            if publish.send(snapshot.clone()).is_err() {
+                return;
+            }
+        }
+    });
+    snapshots
+}
+
+struct Monitor {
+    dialer: Dialer,
+    names: Names,
+    /// What each server said when it last answered.
+    before: BTreeMap<String, ServerStatus>,
+}
+
+impl Monitor {
+    async fn look(&mut self, snapshot: &mut Snapshot, with_clients: bool) -> anyhow::Result<()> {
+        let status = self.dialer.status().await?;
+        let mut point = Point { at_ms: snapshot.at_ms, ..Point::default() };
+        let (mut requests, mut appends) = (Latencies::default(), Latencies::default());
+        snapshot.servers.clear();
+        for server in &status.servers {
+            let mut row = self.server_row(server, &status);
+            if server.up
+                && let Some(before) = self.before.insert(server.name.clone(), server.clone())
+            {
+                let recent = server.request_latency.since(&before.request_latency);
+                row.p99_ms = recent.quantile_ms(0.99);
+                requests.add(&recent);
+                appends.add(&server.append_latency.since(&before.append_latency));
+                point.moves += server.moves_completed.saturating_sub(before.moves_completed);
+            }
+            point.requests_per_s.insert(row.name.clone(), row.requests_per_s);
+            snapshot.servers.push(row);
+        }
+        (point.p50_ms, point.p99_ms) = (requests.quantile_ms(0.5), requests.quantile_ms(0.99));
+        point.append_p99_ms = appends.quantile_ms(0.99);
+        if snapshot.history.len() == HISTORY {
+            snapshot.history.pop_front();
+        }
+        snapshot.history.push_back(point);
+        (snapshot.hot, snapshot.moves) = (self.hot(&status), self.moves(&status));
+        anyhow::ensure!(status.servers.iter().any(|server| server.up), "no server answers");
+
+        snapshot.balancer = !status.orders.balancer_off;
+        snapshot.moves_completed = status.moves_completed;
+        if with_clients {
+            let all = clients::list(&self.dialer).await?;
+            snapshot.clients = all.len();
+            let slow = all.into_iter().filter(|client| client.slow_revocations > 0);
+            snapshot.slow_clients = slow.take(ROWS).collect();
+        }
+        Ok(())
+    }
+
+    fn server_row(&self, server: &ServerStatus, status: &Status) -> Server {
+        let cluster = self.dialer.cluster();
+        let own = cluster.server_named(&server.name).map(|server| server.shard);
+        let shards = || server.shards.iter();
+        let gauge = |name| shards().filter_map(|shard| shard.gauges.get(name)).sum();
+        let state = match () {
+            () if !server.up => "down",
+            () if shards().any(|shard| shard.stalled_ms > STALLED_MS) => "store slow",
+            () if shards().next().is_none() || shards().any(|shard| !shard.serving) => "starting",
+            () if own.is_some_and(|own| status.orders.drained.contains(&own)) => "drained",
+            () => "up",
+        };
+        let fostered = shards().filter(|shard| Some(shard.id) != own);
+        Server {
+            name: server.name.clone(),
+            address: server.address.clone(),
+            state,
+            fosters: fostered.filter_map(|s| Some(cluster.server(s.id)?.name.clone())).collect(),
+            requests_per_s: server.requests_per_s,
+            busy: shards().map(|shard| shard.busy).fold(0.0, f64::max),
+            p99_ms: None,
+            memory_bytes: server.memory_bytes,
+            subtrees: shards().map(|shard| shard.subtrees.len()).sum(),
+            clients: gauge("clients"),
+            capabilities: gauge("capabilities"),
+            waiting: gauge("waiting"),
+        }
+    }
+
+    fn hot(&self, status: &Status) -> Vec<Hot> {
+        let mut all = Vec::new();
+        for server in &status.servers {
+            all.extend(server.shards.iter().flat_map(|shard| &shard.hot).map(|hot| (hot, server)));
+        }
+        all.sort_by(|(a, _), (b, _)| b.requests_per_s.total_cmp(&a.requests_per_s));
+        let pinned = status.orders.pins.iter().flat_map(|pin| &pin.dirs);
+        let rows = all.into_iter().take(ROWS).map(|(hot, server)| Hot {
+            path: self.names.of(hot.dir),
+            server: server.name.clone(),
+            requests_per_s: hot.requests_per_s,
+            pinned: pinned.clone().any(|pin| hot.dir.is_under(pin)),
+        });
+        rows.collect()
+    }
+
+    fn moves(&self, status: &Status) -> Vec<Move> {
+        let rows = status.moves.iter().rev().take(ROWS).map(|report| Move {
+            at_ms: report.at.0 / 1_000_000,
+            path: self.names.of(report.dir),
+            from: report.from.clone(),
+            to: report.to.clone(),
+            pause_ms: report.pause_ms,
+            bytes: report.bytes,
+            reason: report.reason.clone(),
+        });
+        rows.collect()
+    }
+}
+
+/// Paths of directories, found in the background: the picture must go on moving when the
+/// directory that everyone is waiting for cannot be read.
+struct Names {
+    known: Arc<Mutex<BTreeMap<Id, (String, Instant)>>>,
+    wanted: mpsc::Sender<Id>,
+}
+
+impl Names {
+    /// A directory may have been renamed after this long.
+    const TRUSTED: Duration = Duration::from_secs(60);
+    const KEPT: usize = 4096;
+
+    fn start(dialer: &Dialer) -> Names {
+        let (wanted, mut wishes) = mpsc::channel(2 * ROWS);
+        let names = Names { known: Arc::default(), wanted };
+        let (known, mut errand) = (names.known.clone(), Errand::new(dialer));
+        tokio::spawn(async move {
+            while let Some(dir) = wishes.recv().await {
+                if let Ok(path) = errand.path_of(dir).await {
+                    known.lock().insert(dir, (path, Instant::now()));
+                }
+            }
+        });
+        names
+    }
+
+    /// Its id, until its path is known.
+    fn of(&self, dir: Id) -> String {
+        let mut known = self.known.lock();
+        if known.len() > Names::KEPT {
+            known.clear();
+        }
+        let due = known.get(&dir).is_none_or(|(_, asked)| asked.elapsed() > Names::TRUSTED);
+        let path = known.get(&dir).map_or_else(|| dir.to_string(), |(path, _)| path.clone());
+        if due && self.wanted.try_send(dir).is_ok() {
+            known.insert(dir, (path.clone(), Instant::now()));
+        }
+        path
+    }
+}

@@ -1,0 +1,121 @@
+//! This machine's batonfs mounts, so that a command can be given a path inside one.
+//!
+//! Nothing here touches a mount: an operator asks about a file because its mount is stuck.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Component, Path, PathBuf};
+
+/// Each mount leaves its servers' addresses here, under its device number.
+const NOTES: &str = "/run/baton";
+const SYMLINKS_MAX: usize = 40;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mount {
+    device: String,
+    /// What is mounted, which for a bind mount is not the root.
+    root: PathBuf,
+    point: PathBuf,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Inside {
+    pub mount: Mount,
+    /// From the root of the file system.
+    pub path: PathBuf,
+}
+
+impl Mount {
+    pub fn servers(&self) -> Option<Vec<String>> {
+        let note = std::fs::read_to_string(Path::new(NOTES).join(&self.device)).ok()?;
+        Some(note.lines().map(String::from).collect())
+    }
+}
+
+/// The next mount with the same number overwrites the note. Without the right to write one,
+/// commands just need `--cluster` as well.
+pub fn leave_note(mountpoint: &Path, servers: &[String]) {
+    if let Some(Inside { mount, .. }) = find(mountpoint) {
+        let _ = std::fs::create_dir_all(NOTES);
+        let _ = std::fs::write(Path::new(NOTES).join(mount.device), servers.join("\n"));
+    }
+}
+
+pub fn find(path: &Path) -> Option<Inside> {
+    if path.as_os_str().as_encoded_bytes().starts_with(b"baton:") {
+        return None;
+    }
+    find_among(&parse(&std::fs::read("/proc/self/mountinfo").ok()?), path)
+}
+
+/// Follows symlinks only until the path enters a mount.
+fn find_among(mounts: &[Mount], path: &Path) -> Option<Inside> {
+    let mut path = std::path::absolute(path).ok()?;
+    'again: for _ in 0..SYMLINKS_MAX {
+        let (mut reached, mut rest) = (PathBuf::new(), path.components());
+        while let Some(step) = rest.next() {
+            match step {
+                Component::ParentDir => _ = reached.pop(),
+                step => reached.push(step),
+            }
+            if let Some(mount) = mounts.iter().rfind(|mount| mount.point == reached) {
+                let path = mount.root.components().chain(rest).collect();
+                return Some(Inside { mount: mount.clone(), path });
+            }
+            if let Ok(target) = reached.read_link() {
+                path = reached.parent()?.join(target).join(rest);
+                continue 'again;
+            }
+        }
+        break;
+    }
+    None
+}
+
+fn parse(mountinfo: &[u8]) -> Vec<Mount> {
+    let mounts = mountinfo.split(|byte| *byte == b'\n').filter_map(|line| {
+        let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
+        let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
+        let [_, _, device, root, point, ..] = fields[..] else { return None };
+        let device = String::from_utf8_lossy(device).into();
+        kind.ends_with(b".baton").then(|| Mount {
+            device,
+            root: unescape(root),
+            point: unescape(point),
+        })
+    });
+    mounts.collect()
+}
+
+/// The kernel writes a space, a tab, a newline or a backslash as three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut pieces = field.split(|byte| *byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(<[u8]>::split_first_chunk::<3>) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_is_found_through_spaces_bind_mounts_and_symlinks() {
+        let mounts = parse(
+            b"21 1 8:1 / / rw shared:1 - ext4 /dev/sda1 rw\n\
+              40 21 7:0 / /nowhere/the\\040farm rw - fuseblk.baton /dev/loop0 rw\n\
+              41 21 7:0 /shows/a /nowhere/a rw shared:9 - fuseblk.baton /dev/loop0 rw\n",
+        );
+        let path_of = |path: &Path| find_among(&mounts, path).map(|inside| inside.path);
+        assert_eq!(path_of("/nowhere/the farm".as_ref()), Some("/".into()));
+        assert_eq!(path_of("/nowhere/x/../a/shot010".as_ref()), Some("/shows/a/shot010".into()));
+        assert_eq!(path_of("/nowhere/ab".as_ref()), None);
+
+        let home = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/nowhere/the farm/shows", home.path().join("shows")).unwrap();
+        assert_eq!(path_of(&home.path().join("shows/b")), Some("/shows/b".into()));
+    }
+}

@@ -1,0 +1,53 @@
+//! `baton web`: the cluster on one read-only page, with everything it needs inside the binary.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::monitor::{self, Snapshot};
+use crate::target::Target;
+
+type Snapshots = watch::Receiver<Snapshot>;
+
+/// Serve a read-only page that shows the cluster
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton web --cluster 10.0.0.1:7420")]
+pub struct Args {
+    /// The page asks for no password
+    #[arg(long, default_value = "127.0.0.1:7480", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { listen, target }: Args) -> Result<()> {
+    let dialer = target.connect().await?;
+    let listener = TcpListener::bind(listen)
+        .await
+        .with_context(|| format!("cannot listen on {listen}; choose another with --listen"))?;
+    println!("http://{}/", listener.local_addr()?);
+    if !listen.ip().is_loopback() {
+        eprintln!("Whoever can reach this address can read the names of directories and clients.");
+    }
+    let snapshot = async |State(latest): State<Snapshots>| Json(latest.borrow().clone());
+    let routes = Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("index.html")))
+        .route("/page.css", file("text/css", include_str!("page.css")))
+        .route("/page.js", file("text/javascript", include_str!("page.js")))
+        .route("/snapshot.json", get(snapshot));
+    Ok(axum::serve(listener, routes.with_state(monitor::start(dialer))).await?)
+}
+
+fn file(kind: &'static str, body: &'static str) -> MethodRouter<Snapshots> {
+    let policy = "default-src 'self'; img-src data:";
+    get((
+        [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, policy), (CACHE_CONTROL, "no-cache")],
+        body,
+    ))
+}
