@@ -17,6 +17,7 @@
 
 mod binary;
 mod clients;
+mod load;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -27,6 +28,7 @@ use std::time::{Duration, Instant};
 use baton_net::admin::Status;
 pub use binary::binary;
 pub use clients::{Clients, Writers};
+pub use load::Load;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// For what must happen sooner or later, also on a slow machine that runs other tests.

@@ -14,6 +14,8 @@ use crate::state::State;
 use crate::{Claim, Config, Event, Stop};
 
 const DELETES_IN_FLIGHT: usize = 8;
+/// A shard that has fallen quiet gives this much back to the store without waiting for more.
+const WORTH_TRIMMING: usize = 64 << 10;
 
 pub fn checkpoint_key(shard: ShardId, (position, term): (u64, u64)) -> String {
     format!("snap/{shard}/{position:016x}.{term}")
@@ -47,6 +49,8 @@ pub struct Checkpoints {
     phase: Phase,
     log_bytes: usize,
     checkpoint_bytes: usize,
+    /// The part of the checkpoint that was waiting to be written into pages.
+    checkpoint_dirty_bytes: usize,
     trimming: Trimmed,
     deleting: usize,
 }
@@ -83,14 +87,18 @@ impl Checkpoints {
         self.log_bytes += bytes;
         let records = end - self.claim.replay_from();
         let limits = &config.limits;
+        let dirty_bytes = state.own.dirty.bytes();
+        let spent = self.log_bytes + self.checkpoint_dirty_bytes;
         // A large state is written less often, so that checkpoints cost no more than the log.
         let due = (records >= limits.log_records && self.log_bytes >= self.checkpoint_bytes)
             || records >= 4 * limits.log_records
-            || self.log_bytes >= limits.dirty_bytes;
+            || self.log_bytes >= limits.dirty_bytes
+            || (dirty_bytes == 0 && spent >= WORTH_TRIMMING.max(self.checkpoint_bytes / 2));
         if due && matches!(self.phase, Phase::Idle) && self.trimming.records.is_empty() {
             let key = checkpoint_key(config.id, (end, self.claim.term));
             let body = seal(&key, state);
             (self.log_bytes, self.checkpoint_bytes) = (0, body.len());
+            self.checkpoint_dirty_bytes = dirty_bytes;
             self.phase = Phase::Writing(end);
             io.put(Purpose::Log(LogIo::WriteCheckpoint), key, body, Condition::Always);
         }

@@ -1,0 +1,87 @@
+//! The store gives back what is deleted, overwritten or never committed, and nothing else.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use baton_testing::{Clients, Cluster, eventually};
+use bytes::Bytes;
+
+const MIB: u64 = 1 << 20;
+
+fn cluster() -> Cluster {
+    Cluster::builder().mounts(0).leases(Duration::from_secs(1), Duration::from_secs(3)).start()
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
+}
+
+fn filled(byte: u8, length: u64) -> Bytes {
+    vec![byte; length as usize].into()
+}
+
+#[test]
+fn after_a_tree_is_written_and_deleted_the_store_is_about_as_small_as_before() {
+    let cluster = cluster();
+    let (clients, store) = (Clients::of(&cluster), cluster.dir().join("store"));
+    let (client, before) = (clients.client(), bytes_under(&store));
+    let paths = client.paths();
+    for shot in 0..6 {
+        let dir = format!("/show/shot{shot}");
+        clients.run(paths.mkdir_all(&dir));
+        cluster.move_to(&dir, &format!("server-{}", shot % 3));
+        // Inline, in one block and in several; and then each is overwritten.
+        let lengths = [2000; 40].into_iter().chain([100_000, 100_000, 5 * MIB]).enumerate();
+        for (number, length) in lengths.clone().chain(lengths) {
+            clients.run(paths.write(format!("{dir}/{number}"), filled(shot, length)));
+        }
+    }
+    clients.run(client.sync_all());
+    assert!(bytes_under(&store) > before + 30 * MIB);
+
+    clients.run(paths.remove_all("/show"));
+    clients.run(client.shutdown());
+    eventually("the store has shrunk", || bytes_under(&store) < before + MIB / 4);
+}
+
+#[test]
+fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may() {
+    let cluster = cluster();
+    let (clients, blocks) = (Clients::of(&cluster), cluster.dir().join("store/data"));
+    let (alive, doomed) = (clients.client(), clients.client());
+    let write = |client: &baton_client::Client, path, byte| {
+        let file = clients.run(client.paths().create(path));
+        clients.run(file.write(0, filled(byte, MIB)));
+        clients.run(file.sync());
+        file
+    };
+    let (unlinked, abandoned) = (write(&alive, "/unlinked", 1), write(&doomed, "/abandoned", 2));
+    let kept = write(&alive, "/kept", 3);
+    clients.run(alive.paths().unlink("/unlinked"));
+    let live = bytes_under(&blocks);
+
+    // With no server to commit to, each can only upload.
+    let servers = ["server-0", "server-1", "server-2"];
+    servers.iter().for_each(|server| cluster.pause(server));
+    clients.run(abandoned.write(0, filled(4, MIB)));
+    clients.run(kept.write(0, filled(5, MIB)));
+    eventually("both are uploaded", || bytes_under(&blocks) >= live + 2 * MIB);
+    doomed.abandon();
+    servers.iter().for_each(|server| cluster.kill(server));
+    cluster.up();
+
+    let mut deleted = 0;
+    eventually("the dead client's block is swept", || {
+        deleted += cluster.json(&["gc"])["blocks_deleted"].as_u64().unwrap();
+        deleted > 0 && bytes_under(&blocks) == live
+    });
+    clients.run(kept.sync());
+    let paths = clients.client().paths();
+    assert!(clients.run(paths.read("/abandoned")) == filled(2, MIB));
+    assert!(clients.run(paths.read("/kept")) == filled(5, MIB));
+    assert!(clients.run(unlinked.read(0, MIB as usize)) == filled(1, MIB));
+}
