@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::greeting::{self, Hello, Purpose, Welcome};
@@ -41,6 +42,7 @@ pub struct Dialer(Arc<Shared>);
 struct Shared {
     seeds: Vec<String>,
     credential: Option<Credential>,
+    revoked: SetOnce<()>,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<ShardId, Links>>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
@@ -99,6 +101,7 @@ impl Dialer {
         let shared = Arc::new(Shared {
             seeds: seeds.to_vec(),
             credential,
+            revoked: SetOnce::new(),
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             sessions: Mutex::default(),
@@ -116,6 +119,11 @@ impl Dialer {
     /// What the servers will let this dialer's clients do.
     pub fn rights(&self) -> Rights {
         self.credential().map_or(Rights::ALL, |credential| credential.role().rights())
+    }
+
+    /// Returns once a dial has been told that the credential is revoked. None will succeed again.
+    pub async fn revoked(&self) {
+        self.0.revoked.wait().await;
     }
 
     /// An id that only this dialer can link as. Servers that check credentials take no other.
@@ -238,6 +246,10 @@ impl Dialer {
             match greeted {
                 Ok((connection, Welcome::Accepted { term })) => return Ok((connection, term)),
                 Ok((_, Welcome::Cluster(news))) if news.id == cluster.id => self.learn(news),
+                Err(Error::Revoked) => {
+                    let _ = self.0.revoked.set(());
+                    return Err(Error::Revoked);
+                }
                 Err(error) if error.is_final() => return Err(error),
                 _ => {}
             }

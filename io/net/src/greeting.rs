@@ -55,6 +55,8 @@ pub enum Welcome {
     /// Also the answer of a server that does not run the shard.
     Cluster(Cluster),
     Refused(String),
+    /// The one refusal that will never be taken back.
+    Revoked,
 }
 
 /// What a server finds on a new connection.
@@ -103,6 +105,7 @@ pub(crate) async fn call(
     // Our half of the handshake ends before the server has judged us, so this is where we hear.
     match connection.recv().await.map_err(explain)? {
         Welcome::Refused(why) => Err(Error::Refused(why)),
+        Welcome::Revoked => Err(Error::Revoked),
         welcome => Ok((connection, welcome)),
     }
 }

@@ -53,6 +53,8 @@ pub enum Error {
     Version(u16),
     #[error("refused: {0}")]
     Refused(String),
+    #[error("refused: the credential has been revoked; ask the cluster's operators for another")]
+    Revoked,
     #[error("cannot use {0} as a credential ({1}); get one from `baton credential issue`")]
     Credential(String, String),
     #[error("no server answers at {0}; check the address, and that a server is running there")]
@@ -62,7 +64,7 @@ pub enum Error {
 impl Error {
     /// Trying again will not help until a person has changed something.
     pub fn is_final(&self) -> bool {
-        matches!(self, Error::Version(_) | Error::Refused(_))
+        matches!(self, Error::Version(_) | Error::Refused(_) | Error::Revoked)
     }
 }
 

@@ -31,7 +31,11 @@ pub enum ConnectError {
 impl RealHost {
     /// Finds the cluster through any of the `addresses`, each `HOST:PORT`, and opens its store.
     pub async fn connect(addresses: &[String]) -> Result<Arc<RealHost>, ConnectError> {
-        let dialer = Dialer::connect(addresses).await?;
+        RealHost::through(Dialer::connect(addresses).await?).await
+    }
+
+    /// For a dialer with a credential other than the one that `BATON_CREDENTIAL` names.
+    pub async fn through(dialer: Dialer) -> Result<Arc<RealHost>, ConnectError> {
         let store = baton_store::open(&dialer.cluster().data_url).await?;
         Ok(RealHost::new(dialer, store))
     }

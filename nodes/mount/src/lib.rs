@@ -48,6 +48,8 @@ pub struct Options {
     pub client: baton_client::Options,
     /// `close` waits as `fsync` does.
     pub sync_close: bool,
+    /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
+    pub squash_root: bool,
 }
 
 pub struct Mount {
@@ -78,7 +80,8 @@ impl Mount {
         options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone())));
         let client = Client::new(host, options.client);
         let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();
-        let file_system = FileSystem::new(client.clone(), caches, options.sync_close);
+        let file_system =
+            FileSystem::new(client.clone(), caches, options.sync_close, options.squash_root);
 
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {

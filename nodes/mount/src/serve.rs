@@ -27,6 +27,8 @@ use crate::threads;
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// How long an exiting process is kept while its files are closed.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// The user, and its group.
+const NOBODY: u32 = 65534;
 
 pub struct FileSystem {
     pub client: Client,
@@ -36,10 +38,16 @@ pub struct FileSystem {
     pub locks: Locks,
     pub sync_close: bool,
     pub waits: Arc<Recorder>,
+    squash_root: bool,
 }
 
 impl FileSystem {
-    pub fn new(client: Client, caches: Arc<Caches>, sync_close: bool) -> Arc<FileSystem> {
+    pub fn new(
+        client: Client,
+        caches: Arc<Caches>,
+        sync_close: bool,
+        squash_root: bool,
+    ) -> Arc<FileSystem> {
         let (files, directories, locks) = (Handles::new(), Handles::new(), Locks::default());
         Arc::new(FileSystem {
             client,
@@ -49,6 +57,7 @@ impl FileSystem {
             locks,
             sync_close,
             waits: Arc::default(),
+            squash_root,
         })
     }
 
@@ -110,11 +119,12 @@ impl FileSystem {
     ) -> Result<Answer> {
         use Operation::*;
         let Asking { node, id, .. } = asking;
+        let owner = |id| if id == 0 && self.squash_root { NOBODY } else { id };
         let new = |mode, rdev| NewInode {
             kind: convert::kind(mode),
             mode: convert::permissions(mode),
-            uid: caller.uid,
-            gid: caller.gid,
+            uid: owner(caller.uid),
+            gid: owner(caller.gid),
             rdev,
             ..NewInode::default()
         };

@@ -24,7 +24,6 @@ use crate::{Connection, Error, clock};
 
 const MISSING: &str = "this cluster wants a credential; get one from `baton credential issue`, \
                        and name its file in --credential or BATON_CREDENTIAL";
-const REVOKED: &str = "the credential has been revoked; ask the cluster's operators for another";
 
 pub struct Gate {
     acceptor: TlsAcceptor,
@@ -76,15 +75,19 @@ impl Gate {
         let (transport, role) = match secure {
             true => self.shake_hands(socket).await?,
             false if admitted => (Box::new(socket) as _, Ok(None)),
-            false => (Box::new(socket) as _, Err(MISSING.into())),
+            false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
         };
         let mut connection = Connection::new(transport);
         let hello = connection.recv().await?;
         match role.and_then(|role| role.map_or(Ok(Rights::ALL), |role| permit(role, &hello))) {
             Ok(rights) => Ok(Arrival::Caller { connection, hello, rights }),
-            Err(why) => {
-                connection.send(&Welcome::Refused(why.clone())).await?;
-                Err(Error::Refused(why))
+            Err(refusal) => {
+                let welcome = match &refusal {
+                    Error::Refused(why) => Welcome::Refused(why.clone()),
+                    _ => Welcome::Revoked,
+                };
+                connection.send(&welcome).await?;
+                Err(refusal)
             }
         }
     }
@@ -92,7 +95,7 @@ impl Gate {
     async fn shake_hands(
         &self,
         socket: Socket,
-    ) -> Result<(Box<dyn Transport>, Result<Option<Role>, String>), Error> {
+    ) -> Result<(Box<dyn Transport>, Result<Option<Role>, Error>), Error> {
         let stream = match self.acceptor.accept(socket).into_fallible().await {
             Ok(stream) => stream,
             Err((error, socket)) => {
@@ -103,32 +106,35 @@ impl Gate {
         };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let holder = certificate.and_then(Holder::of).ok_or(Error::Junk)?;
-        let pass = self.pass_for(holder);
-        let role = pass.as_ref().map(|_| Some(holder.role)).map_err(|why| why.to_string());
-        Ok((Box::new(Checked { stream, pass: pass.ok() }), role))
+        let (pass, role) = match self.pass_for(holder) {
+            Ok(pass) => (Some(pass), Ok(Some(holder.role))),
+            Err(refusal) => (None, Err(refusal)),
+        };
+        Ok((Box::new(Checked { stream, pass }), role))
     }
 
-    fn pass_for(&self, holder: Holder) -> Result<Arc<Pass>, &'static str> {
+    fn pass_for(&self, holder: Holder) -> Result<Arc<Pass>, Error> {
         let mut known = self.known.lock();
         if known.revoked.contains(&holder.serial) {
-            return Err(REVOKED);
+            return Err(Error::Revoked);
         }
         if holder.expires < clock::wall() {
-            return Err(EXPIRED);
+            return Err(Error::Refused(EXPIRED.into()));
         }
         let new = || Arc::new(Pass { holder, withdrawn: AtomicBool::new(false) });
         Ok(known.passes.entry(holder.serial).or_insert_with(new).clone())
     }
 }
 
-fn permit(role: Role, hello: &Hello) -> Result<Rights, String> {
+fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
     let rights = role.rights();
-    let needs = |what| Err(format!("this takes {what} credential, and yours is {role}"));
+    let needs =
+        |what| Err(Error::Refused(format!("this takes {what} credential, and yours is {role}")));
     match hello.purpose {
         Purpose::Peer { .. } | Purpose::Heartbeats if role != Role::Server => needs("a server's"),
         Purpose::Admin if !rights.admin => needs("an admin's"),
         Purpose::Link { session, .. } if hello.secret.map(|s| s.session()) != Some(session) => {
-            Err(format!("the session {session} belongs to another client"))
+            Err(Error::Refused(format!("the session {session} belongs to another client")))
         }
         Purpose::Survey
         | Purpose::Link { .. }

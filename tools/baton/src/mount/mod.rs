@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use baton_client::{BlockCache, RealHost};
+use baton_client::{BlockCache, Client, RealHost};
 use baton_mount::Mount;
+use baton_net::Dialer;
+use baton_protocol::message::Rights;
 use bytesize::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -36,6 +38,9 @@ pub struct Args {
     /// What `baton clients` calls this mount [default: HOSTNAME:MOUNTPOINT]
     #[arg(long)]
     name: Option<String>,
+    /// A file from `baton credential issue`. Servers off loopback want one
+    #[arg(long, env = baton_net::security::VARIABLE, value_name = "FILE")]
+    credential: Option<PathBuf>,
     /// Keep file data in this directory too, where it survives a remount
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -94,9 +99,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mountpoint = std::path::absolute(&args.mountpoint)?;
     let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
-    let options = args.options(&mountpoint)?;
     let endpoint = Endpoint::bind(&args.watching).await?;
-    let mut mount = Mount::start(RealHost::connect(&addresses).await?, &mountpoint, options)?;
+    let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
+    let options = args.options(&mountpoint, dialer.rights())?;
+    let mut mount = Mount::start(RealHost::through(dialer.clone()).await?, &mountpoint, options)?;
+    tokio::spawn(fail_once_revoked(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, &addresses);
     endpoint.serve((mount.client().clone(), mount.waits()));
@@ -121,8 +128,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Calls wait out every other outage, but this one never ends.
+async fn fail_once_revoked(dialer: Dialer, client: Client) {
+    dialer.revoked().await;
+    tracing::error!("the credential has been revoked; unmount, and mount again with another");
+    client.abandon();
+}
+
 impl Args {
-    fn options(&self, mountpoint: &Path) -> anyhow::Result<baton_mount::Options> {
+    fn options(&self, mountpoint: &Path, rights: Rights) -> anyhow::Result<baton_mount::Options> {
         let mut blocks = BlockCache::new(self.memory_cache.as_u64() as usize);
         if let Some(dir) = &self.cache_dir {
             blocks = blocks.with_disk(dir, self.cache_size.as_u64()).with_context(|| {
@@ -135,7 +149,7 @@ impl Args {
         });
         Ok(baton_mount::Options {
             kernel: baton_mount::MountOptions {
-                read_only: self.read_only,
+                read_only: self.read_only || !rights.write,
                 suid: self.suid,
                 dev: self.dev,
                 no_exec: self.noexec,
@@ -144,6 +158,7 @@ impl Args {
             },
             client: baton_client::Options { name, blocks: Some(blocks), ..Default::default() },
             sync_close: self.sync_close,
+            squash_root: !rights.root,
         })
     }
 }

@@ -1,0 +1,170 @@
+//! Credentials, on real servers and mounts.
+
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use baton_testing::{Cluster, command, eventually, refusal};
+
+fn secure_cluster() -> Cluster {
+    Cluster::builder().servers(2).tls().start()
+}
+
+/// Returns the credential's file.
+fn issue(cluster: &Cluster, name: &str, options: &[&str]) -> String {
+    let dir = cluster.dir().to_str().unwrap();
+    let file = format!("{dir}/{name}.pem");
+    cluster.baton(&[&["credential", "issue", dir, name, "--output", &file], options].concat());
+    file
+}
+
+/// Starts `mount-1` again, with a credential that has this role and is named after it.
+fn mount_as(cluster: &Cluster, role: &str) -> PathBuf {
+    let credential = issue(cluster, role, &["--role", role]);
+    fs::rename(credential, cluster.dir().join("credentials/mounts.pem")).unwrap();
+    cluster.terminate("mount-1");
+    cluster.up();
+    cluster.mount(1)
+}
+
+#[test]
+fn files_follow_a_move_and_a_takeover_over_tls() {
+    let cluster = Cluster::builder().tls().start();
+    let frame = vec![7; 3 << 20];
+    fs::create_dir(cluster.mount(0).join("shot")).unwrap();
+    let mut file = File::create(cluster.mount(0).join("shot/frame")).unwrap();
+    file.write_all(&frame).unwrap();
+    cluster.move_to("/shot", "server-1");
+    file.sync_all().unwrap();
+    cluster.kill("server-1");
+    assert!(fs::read(cluster.mount(1).join("shot/frame")).unwrap() == frame);
+}
+
+#[test]
+fn a_bad_credential_or_junk_gets_a_clear_refusal_and_disturbs_nobody() {
+    let (cluster, rival) = (secure_cluster(), Cluster::builder().servers(1).mounts(0).start());
+    let (address, dir) = (&cluster.addresses()[0], cluster.dir().to_str().unwrap());
+    let mut log = File::create(cluster.mount(0).join("log")).unwrap();
+    log.write_all(b"before ").unwrap();
+
+    let revoked = issue(&cluster, "stolen", &["--role=admin"]);
+    cluster.baton(&["credential", "revoke", dir, "stolen"]);
+    let status =
+        |credential: &str| command(&["status", "--cluster", address, "--credential", credential]);
+    eventually("it is revoked", || !status(&revoked).output().unwrap().status.success());
+    let cases = [
+        (revoked, "has been revoked"),
+        (issue(&cluster, "old", &["--role=admin", "--valid-for=0s"]), "has expired"),
+        (issue(&rival, "spy", &["--role=admin"]), "not issued by this cluster"),
+        (format!("{dir}/cluster.json"), "as a credential"),
+        (format!("{dir}/nothing.pem"), "as a credential"),
+    ];
+    let at = cluster.dir().join("log").to_str().unwrap().to_owned();
+    for (credential, why) in &cases {
+        for refused in
+            [status(credential), command(&["mount", address, &at, "--credential", credential])]
+        {
+            let line = refusal(refused);
+            assert!(line.contains(why), "{credential}: {line}");
+        }
+    }
+    assert!(refusal(command(&["mount", address, &at])).contains("wants a credential"));
+    let artist = issue(&cluster, "artist", &["--role=read-write"]);
+    assert!(refusal(status(&artist)).contains("takes an admin's credential"));
+    refusal(cluster.command(&["move", "/", "--to=server-1", "--credential", &artist]));
+    let store = format!("{dir}/store");
+    let impostor = ["server", &store, "--name=x", "--listen=127.0.0.1:0", "--credential", &artist];
+    assert!(refusal(command(&impostor)).contains("--role server"));
+
+    let preamble = [&b"BATS"[..], &baton_protocol::codec::WIRE_VERSION.to_le_bytes(), &[255; 2]];
+    for opening in [Vec::new(), preamble.concat()] {
+        let mut stranger = TcpStream::connect(address).unwrap();
+        stranger.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stranger.write_all(&[opening, vec![0x16; 100_000]].concat()).ok();
+        let ended = stranger.read_to_end(&mut Vec::new());
+        assert!(ended.is_ok() || ended.is_err_and(|e| e.kind() == ErrorKind::ConnectionReset));
+    }
+
+    log.write_all(b"and after").unwrap();
+    log.sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(1).join("log")).unwrap(), b"before and after");
+    assert_eq!(cluster.server_of("/"), "server-0");
+    let listed = cluster.json(&["credential", "list", dir]);
+    let states = listed["credentials"].as_array().unwrap().iter().map(|it| &it["state"]);
+    assert_eq!(states.collect::<Vec<_>>(), ["valid", "valid", "revoked", "expired", "valid"]);
+}
+
+#[test]
+fn a_server_off_loopback_wants_a_credential_without_being_told_to() {
+    let cluster = Cluster::builder().servers(1).mounts(0).start();
+    let (address, store) = (&cluster.addresses()[0], cluster.dir().join("store"));
+    cluster.kill("server-0");
+    let everywhere = address.replace("127.0.0.1", "0.0.0.0");
+    let mut server = command(&["server", store.to_str().unwrap(), "--name=server-0"]);
+    server.args(["--listen", &everywhere, "--advertise", address]).env_remove("BATON_TLS");
+    let mut server = server.stderr(Stdio::null()).spawn().unwrap();
+    // From here on it dies with the cluster.
+    fs::write(cluster.dir().join("run/server-0.pid"), server.id().to_string()).unwrap();
+
+    let admin = issue(&cluster, "ops", &["--role=admin"]);
+    let mut asking = cluster.command(&["where", "/", "--credential", &admin]);
+    eventually("it serves an admin", || asking.output().unwrap().status.success());
+    assert!(refusal(cluster.command(&["where", "/"])).contains("wants a credential"));
+    server.kill().unwrap();
+    server.wait().unwrap();
+}
+
+#[test]
+fn a_read_only_mount_reads_and_cannot_write() {
+    let cluster = secure_cluster();
+    fs::write(cluster.mount(0).join("cut"), "final").unwrap();
+    let review = mount_as(&cluster, "read-only");
+    assert_eq!(fs::read(review.join("cut")).unwrap(), b"final");
+    let refused = fs::write(review.join("cut"), "mine").unwrap_err();
+    assert_eq!(refused.kind(), ErrorKind::ReadOnlyFilesystem);
+}
+
+#[test]
+fn root_on_a_squashed_mount_is_nobody() {
+    let cluster = secure_cluster();
+    fs::write(cluster.mount(0).join("tool"), "#!/bin/sh").unwrap();
+    fs::create_dir(cluster.mount(0).join("out")).unwrap();
+    fs::set_permissions(cluster.mount(0).join("out"), Permissions::from_mode(0o777)).unwrap();
+    let farm = mount_as(&cluster, "root-squashed");
+
+    fs::write(farm.join("out/frame"), "pixels").unwrap();
+    assert_eq!(fs::metadata(cluster.mount(0).join("out/frame")).unwrap().uid(), 65534);
+    let attempts = [
+        fs::write(farm.join("tool"), "evil"),
+        File::options().append(true).open(farm.join("tool")).and_then(|mut it| it.write_all(b"x")),
+        fs::set_permissions(farm.join("tool"), Permissions::from_mode(0o4755)),
+        chown(farm.join("out/frame"), Some(0), None),
+        fs::rename(farm.join("out/frame"), farm.join("tool")),
+        fs::remove_file(farm.join("tool")),
+    ];
+    for (number, attempt) in attempts.into_iter().enumerate() {
+        assert_eq!(attempt.map_err(|e| e.kind()), Err(ErrorKind::PermissionDenied), "{number}");
+    }
+    assert_eq!(fs::read(cluster.mount(0).join("tool")).unwrap(), b"#!/bin/sh");
+}
+
+#[test]
+fn a_mount_whose_credential_is_revoked_fails_and_the_others_carry_on() {
+    let cluster = secure_cluster();
+    let laptop = mount_as(&cluster, "read-write");
+    fs::write(laptop.join("script"), "act one").unwrap();
+    File::open(laptop.join("script")).unwrap().sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(0).join("script")).unwrap(), b"act one");
+
+    cluster.baton(&["credential", "revoke", cluster.dir().to_str().unwrap(), "read-write"]);
+    eventually("its reads fail", || fs::read(laptop.join("script")).is_err());
+    assert!(fs::write(laptop.join("ransom"), "pay").is_err());
+    assert!(cluster.log("mount-1").contains("the credential has been revoked"));
+
+    fs::write(cluster.mount(0).join("script"), "act two").unwrap();
+    assert!(!cluster.mount(0).join("ransom").exists());
+}
