@@ -49,6 +49,13 @@ are therefore refused first. A directory keeps an eighth of its disk, 1 GiB at m
 RADOS, blocks are written with `FULL_TRY` and metadata with `FULL_FORCE`. S3 has no such thing: give
 the metadata a bucket without a quota.
 
+That was not enough. Files under 16 KiB travel inside the log, so nothing refused them. A test that
+filled a disk with them ate the reserve, the log stopped, and every call hung, `rm` included. Servers
+now watch the room for metadata (`nodes/server/src/room.rs`), and once only the reserve is left their
+shards answer `ENOSPC` to creates, links, new attributes and inline data. The reserve must still hold
+what the shards have yet to write back, up to 32 MiB each, which a disk of under a gigabyte or so does
+not guarantee. If something else takes the last byte, calls wait until there is room again.
+
 ## What the suite found in radosgw 16.2.15
 
 We knew of two quirks (it refuses its own quoted ETags, and answers most losers of a swap with a 500).

@@ -43,4 +43,6 @@ pub enum Error {
     Forgotten,
     #[error("the other server is not ready to take the directory")]
     MoveRefused,
+    #[error("the store is full")]
+    NoSpace,
 }

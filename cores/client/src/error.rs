@@ -44,6 +44,7 @@ impl Error {
                 Refusal::NameTooLong => libc::ENAMETOOLONG,
                 Refusal::NoAttribute => libc::ENODATA,
                 Refusal::TooLarge => libc::EFBIG,
+                Refusal::NoSpace => libc::ENOSPC,
                 Refusal::ReadOnly => libc::EROFS,
                 Refusal::Denied => libc::EPERM,
                 Refusal::Locked => libc::EAGAIN,

@@ -47,6 +47,7 @@ pub struct Shard {
     pub(crate) chores: Chores,
     pub(crate) compaction: Compaction,
     pub(crate) load: FxHashMap<Id, u64>,
+    pub(crate) store_is_full: bool,
     stage: Stage,
     next_tick: Tick,
     ticks: u64,
@@ -79,11 +80,17 @@ impl Shard {
             chores: Chores::default(),
             compaction: Compaction::default(),
             load: FxHashMap::default(),
+            store_is_full: false,
             stage: Stage::New,
             next_tick: Tick(0),
             ticks: 0,
             config,
         }
+    }
+
+    /// While it is, changes that would take room are refused, so that those that free some fit.
+    pub fn set_store_full(&mut self, is_full: bool) {
+        self.store_is_full = is_full;
     }
 
     /// The shards that exist, to be told what this one owns and to be moved to.

@@ -50,6 +50,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// The room for file blocks.
     async fn usage(&self) -> Result<Usage, StoreError>;
+
+    /// The room for everything else. When none is available, a reserve is left for deletions.
+    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
+        self.usage().await
+    }
 }
 
 /// The stream that [`Store::list`] returns. After an error it is incomplete.

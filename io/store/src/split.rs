@@ -34,4 +34,8 @@ impl Store for Split {
     async fn usage(&self) -> Result<Usage, StoreError> {
         self.data.usage().await
     }
+
+    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
+        self.metadata.usage().await
+    }
 }

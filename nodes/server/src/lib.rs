@@ -13,6 +13,7 @@ mod gossip;
 mod history;
 mod host;
 mod objects;
+mod room;
 mod roster;
 mod superblock;
 mod sweep;
@@ -20,6 +21,7 @@ mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, anyhow, bail};
 use baton_net::admin::ServerStatus;
@@ -63,6 +65,7 @@ struct Node {
     limits: Limits,
     started: Tick,
     store: Arc<dyn Store>,
+    store_is_full: AtomicBool,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
@@ -101,6 +104,7 @@ impl Server {
             limits,
             started: clock::tick(),
             store,
+            store_is_full: AtomicBool::new(false),
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),
@@ -116,6 +120,7 @@ impl Server {
         on_own_thread("warden".into(), move || watch::run(shared, news))?;
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(sweep::run(node.clone()));
+        tokio::spawn(room::run(node.clone()));
         tokio::spawn(door::run(node.clone(), gate, listener));
         Ok(Server(node))
     }

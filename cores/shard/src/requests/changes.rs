@@ -2,7 +2,7 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request};
-use baton_protocol::{Error, Flush, Id, Ino, Kind, Op, Outcome, Token};
+use baton_protocol::{Error, Flush, Id, Ino, Kind, Op, Outcome, Source, Token};
 
 use super::{Admitted, Answer};
 use crate::Shard;
@@ -64,6 +64,9 @@ impl Shard {
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let new_token = Token(admitted.request.seq.0);
+        if self.store_is_full && takes_room(op) {
+            return Err(Error::NoSpace.into());
+        }
         if !admitted.rights.root {
             self.draft().check_without_root(op)?;
         }
@@ -182,5 +185,15 @@ impl Shard {
         names.into_iter().for_each(|(dir, name)| _ = facts.name(dir, name));
         inodes.into_iter().for_each(|id| facts.inode_if_at_hand(id, true));
         facts.grant().0
+    }
+}
+
+/// Blocks do not count: they have found their room already.
+fn takes_room(op: &Op) -> bool {
+    match op {
+        Op::Create { .. } | Op::Link { .. } => true,
+        Op::SetAttr { change, .. } => matches!(change.xattr, Some((_, Some(_), _))),
+        Op::Flush(flush) => flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_))),
+        _ => false,
     }
 }

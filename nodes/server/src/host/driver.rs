@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -305,6 +306,7 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
+        self.shard.set_store_full(self.node.store_is_full.load(Relaxed));
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
         let run =
