@@ -15,7 +15,7 @@ const LOG: File = File::Log(0, None);
 const FRAME: Stamp = Stamp(77);
 const LEASES: Leases =
     Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
-/// Clients, each in the seat of its number.
+/// Clients, each in the seat of its number. Cat uses the library, and the others mounts.
 const ANN: u8 = 1;
 const BOB: u8 = 2;
 const CAT: u8 = 3;
@@ -33,7 +33,12 @@ fn at(millis: u64) -> Time {
 impl Story {
     fn new() -> Story {
         let client = |seat: u8| {
-            Line::Client(Client { number: seat.into(), seat, through: "story".into(), started: 0 })
+            Line::Client(Client {
+                number: seat.into(),
+                seat,
+                through: if seat == CAT { Through::Library } else { Through::Mount },
+                started: 0,
+            })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
     }
@@ -149,6 +154,31 @@ fn readers_agree_on_the_order_of_racing_writes() {
     let story = story.and_reads(CAT, 10, one).and_reads(CAT, 20, other);
     story.and_reads(CAT, 30, other).is_lawful();
     story.and_reads(CAT, 30, one).breaks(Promise::Fresh);
+}
+
+#[test]
+fn only_the_writers_own_mount_may_see_a_write_ahead_of_the_rest() {
+    let seen_early = |writer, reader| {
+        let (mut story, _, old) = overwritten();
+        let new = story.long(writer, 200, 300, Write(CELLS, 0..1), Done);
+        story.and_reads(reader, 210, new).and_reads(ANN, 220, old).verdict().0
+    };
+    assert!(seen_early(BOB, BOB).is_empty());
+    assert!(!seen_early(BOB, CAT).is_empty());
+    assert!(!seen_early(CAT, CAT).is_empty());
+}
+
+#[test]
+fn a_loss_is_reported_once_even_if_its_handle_was_closed() {
+    let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(ANN, 10, Close(CELLS), Done);
+    let mut story = story.under(Effect::Silent(ANN), 100, 30_000);
+    let mut reopen_and_fail = |when| {
+        story = story.and(ANN, when, Open(CELLS), Done);
+        story = story.and(ANN, when + 10, Sync(CELLS), Failed(libc::EIO));
+        story.clone()
+    };
+    reopen_and_fail(40_000).is_lawful();
+    reopen_and_fail(50_000).breaks(Promise::NoFailure);
 }
 
 #[test]

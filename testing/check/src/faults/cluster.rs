@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -139,7 +139,10 @@ impl<'a> Cluster<'a> {
         ] {
             command.env(flag, "1");
         }
-        command.env("CEPH_CONF", self.store.ceph_conf()).env("RUST_BACKTRACE", "1");
+        command
+            .env("CEPH_CONF", self.store.ceph_conf())
+            .env("RUST_BACKTRACE", "1")
+            .env("RUST_LIB_BACKTRACE", "0");
         command.env("BATON_TLS", "off");
         command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
         command
@@ -201,9 +204,14 @@ impl<'a> Cluster<'a> {
         command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
         // A small memory, so that the cache on disk is used.
         command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
-        self.spawn(&self.client_process(seat), &mut command)?;
+        let name = self.client_process(seat);
+        self.spawn(&name, &mut command)?;
         let entry = format!(" {} ", mountpoint.display());
         wait_for("a mount", || {
+            // It refuses to start while no server answers, which another fault may be seeing to.
+            if self.exit_status(&name).is_some_and(|status| status.code() == Some(1)) {
+                let _ = self.spawn(&name, &mut command);
+            }
             fs::read_to_string("/proc/mounts").is_ok_and(|all| all.contains(&entry))
         })
     }
@@ -233,14 +241,15 @@ impl<'a> Cluster<'a> {
         self.spawn(&format!("load-{seat}"), &mut command)
     }
 
+    fn exit_status(&self, name: &str) -> Option<ExitStatus> {
+        self.running.lock().expect("no panics").get_mut(name)?.try_wait().ok()?
+    }
+
     pub fn await_record(&self, seat: Seat) -> Result<()> {
         let name = format!("load-{seat}");
-        let mut status = None;
-        wait_for(&format!("{name} to finish"), || {
-            let mut running = self.running.lock().expect("no panics");
-            status = running.get_mut(&name).and_then(|child| child.try_wait().ok().flatten());
-            status.is_some() && running.remove(&name).is_some()
-        })?;
+        wait_for(&format!("{name} to finish"), || self.exit_status(&name).is_some())?;
+        let status = self.exit_status(&name);
+        self.running.lock().expect("no panics").remove(&name);
         ensure!(status.is_some_and(|status| status.success()), "{name} failed; see its log");
         Ok(())
     }

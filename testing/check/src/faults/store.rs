@@ -105,9 +105,13 @@ impl Store {
             // The first ask fails, and keeps all that it could get.
             (Kind::Directory, true) => "fallocate -l 8G ext4/ballast || true",
             (Kind::Directory, false) => "rm ext4/ballast",
-            (Kind::Rados, true) => "ceph osd set-full-ratio 0.0001",
+            // A daemon goes by the highest of the three, and takes a moment to act on it.
+            (Kind::Rados, true) => {
+                "for level in nearfull backfillfull full; do ceph osd set-$level-ratio 0.000001; done
+                 timeout 60 sh -c 'until ceph osd dump | grep -q \"[ ,]full[ ,]\"; do sleep 0.2; done'"
+            }
             (Kind::Rados, false) => {
-                "ceph osd set-full-ratio 0.95
+                "for level in nearfull backfillfull full; do ceph osd set-$level-ratio 0.95; done
                  timeout 60 sh -c 'while ceph osd dump | grep -q \"[ ,]full[ ,]\"; do sleep 0.2; done'"
             }
         })

@@ -61,8 +61,15 @@ pub enum Line {
 pub struct Client {
     pub number: u32,
     pub seat: Seat,
-    pub through: String,
+    pub through: Through,
     pub started: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Through {
+    Mount,
+    Library,
 }
 
 /// A call with its reply.

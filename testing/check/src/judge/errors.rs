@@ -9,6 +9,7 @@ use crate::promise::Promise;
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     // When the oldest thing began that an error could be about.
     let mut opened = HashMap::new();
+    let mut unsynced = HashMap::<_, Time>::new();
     let mut locked = HashMap::new();
     let mut synced = HashMap::<u32, Time>::new();
     for op in &case.history.ops {
@@ -16,9 +17,15 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let (client, actor) = (op.client(), op.actor);
         let since = match (&op.call, op.call.writes()) {
             (Call::Open(file), _) => {
+                unsynced.entry((client, *file)).or_insert(op.begin);
                 *opened.entry((client, actor, *file)).insert_entry(op.begin).get()
             }
             (Call::Close(file), _) => opened.remove(&(client, actor, *file)).unwrap_or(op.begin),
+            // What was lost through a handle since closed is reported by the file's next fsync.
+            (Call::Sync(file), _) => {
+                let opened = opened.get(&(client, actor, *file)).copied().unwrap_or(op.begin);
+                unsynced.insert((client, *file), op.begin).map_or(opened, |last| last.min(opened))
+            }
             (_, Some(file)) => opened.get(&(client, actor, file)).copied().unwrap_or(op.begin),
             (Call::SyncAll, _) => synced.insert(client, op.begin).unwrap_or(0),
             (Call::Lock(_), _) => *locked.entry((client, actor)).insert_entry(op.begin).get(),

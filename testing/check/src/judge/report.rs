@@ -98,5 +98,5 @@ fn describe(history: &History, op: &Op) -> String {
         Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
         Some(reply) => format!("{reply:?}"),
     };
-    format!("{:?} seat {} ({}): {:?} -> {reply}", op.stamp, client.seat, client.through, op.call)
+    format!("{:?} seat {} ({:?}): {:?} -> {reply}", op.stamp, client.seat, client.through, op.call)
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_client::{Client, File, Host, Options, Paths, RealHost};
 use baton_protocol::{AttrChange, Inode, Lock, LockKind, LockMode, Timestamp, XattrMode};
@@ -29,7 +30,16 @@ impl Library {
     pub fn connect(servers: &[String], name: String, cheat: bool) -> anyhow::Result<Library> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let host: Arc<dyn Host> = runtime.block_on(RealHost::connect(servers))?;
+        // A fault may have taken every server just now.
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let host: Arc<dyn Host> = loop {
+            match runtime.block_on(RealHost::connect(servers)) {
+                Err(_) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(200))
+                }
+                connected => break connected?,
+            }
+        };
         let world = if cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
         let client =
             runtime.block_on(async { Client::new(world, Options { name, ..Options::default() }) });

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use crate::history::{Client, Line, Reply, Seat, Writer, now};
+use crate::history::{Client, Line, Reply, Seat, Through, Writer, now};
 use actor::Actor;
 pub use tree::RECORD;
 
@@ -125,17 +125,17 @@ struct Recorder<'a> {
 pub fn record(options: &Options) -> Result<()> {
     let name = format!("client-{}", options.client);
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
-        Some(root) => (Box::new(mounted::Mounted::new(root)?), "mount"),
+        Some(root) => (Box::new(mounted::Mounted::new(root)?), Through::Mount),
         None => (
             Box::new(library::Library::connect(&options.servers, name.clone(), options.cheat)?),
-            "library",
+            Through::Library,
         ),
     };
     if options.part == Part::Prepare {
         return tree::prepare(&*fs, options.seats).context("cannot make the tree");
     }
     let writer = Writer::open(&options.history, &name, options.durable)?;
-    let (number, seat, through) = (options.client, options.seat, through.into());
+    let (number, seat) = (options.client, options.seat);
     writer.write_through(&Line::Client(Client { number, seat, through, started: now() }));
     let recorder =
         &Recorder { fs: &*fs, options, writer, serial: 1.into(), stopping: false.into() };
