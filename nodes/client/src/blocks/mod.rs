@@ -2,6 +2,7 @@
 
 mod disk;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -16,7 +17,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use self::disk::Disk;
 use crate::Error;
@@ -24,6 +25,9 @@ use crate::driver::Driver;
 
 /// What the bookkeeping of one stripe costs in memory, roughly.
 const STRIPE_COST: usize = 160;
+/// A block up to this size is fetched whole, whatever is read of it: one request for all of it
+/// takes about as long as two for a tile each.
+const SMALL_BLOCK: u32 = 1 << 20;
 
 /// Bounded, and cheap to clone. Clients that share one fetch each stripe once between them.
 #[derive(Clone)]
@@ -33,16 +37,24 @@ pub struct BlockCache {
     disk: Option<Arc<Disk>>,
 }
 
-/// A block and a stripe of it.
+/// A block, and the first of a run of its stripes.
 type Key = (BlockId, u64);
 /// The file, the block, and the length of its payload.
 type Block = (Id, BlockId, u32);
 type Fetch = Shared<oneshot::Receiver<Result<Arc<[Bytes]>, Fault>>>;
 
+/// Stripes that were fetched together share one buffer, so they are kept and evicted together.
 struct Memory {
-    stripes: LruCache<Key, Bytes, FxBuildHasher>,
+    /// Disjoint, each with its number of stripes.
+    runs: BTreeMap<Key, (u64, Run)>,
+    /// What each run that is ready costs.
+    costs: LruCache<Key, usize, FxBuildHasher>,
     bytes: usize,
-    fetching: FxHashMap<Key, Stripe>,
+}
+
+enum Run {
+    Ready(Arc<[Bytes]>),
+    Coming(Fetch),
 }
 
 #[derive(Clone)]
@@ -72,8 +84,8 @@ impl Stripe {
 impl BlockCache {
     /// Keeps up to `bytes` in memory.
     pub fn new(bytes: usize) -> BlockCache {
-        let stripes = LruCache::unbounded_with_hasher(FxBuildHasher);
-        let memory = Memory { stripes, bytes: 0, fetching: FxHashMap::default() };
+        let costs = LruCache::unbounded_with_hasher(FxBuildHasher);
+        let memory = Memory { runs: BTreeMap::new(), costs, bytes: 0 };
         BlockCache { memory: Arc::new(Mutex::new(memory)), capacity: bytes, disk: None }
     }
 
@@ -93,23 +105,25 @@ impl BlockCache {
         of: Block,
         numbers: Range<u64>,
     ) -> Vec<Stripe> {
+        let (_, block, len) = of;
+        let wanted = match len <= SMALL_BLOCK && len as usize <= self.capacity / 4 {
+            true => block::stripes(0..len.into()),
+            false => numbers.clone(),
+        };
         let (mut claimed, mut fetches) = (Vec::new(), Vec::new());
         let mut memory = self.memory.lock();
-        let mut number = numbers.start;
-        while number < numbers.end {
-            if let Some(stripe) = memory.find((of.1, number)) {
-                claimed.push(stripe);
-                number += 1;
-                continue;
-            }
-            let present = (number..numbers.end).find(|next| memory.find((of.1, *next)).is_some());
-            let run = number..present.unwrap_or(numbers.end);
-            let (sender, fetch) = oneshot::channel();
-            let fetch = fetch.shared();
-            for (index, number) in run.clone().enumerate() {
-                memory.fetching.insert((of.1, number), Stripe::Coming(fetch.clone(), index));
-            }
-            fetches.push((Fetcher { cache: self.clone(), of, run }, sender));
+        for number in numbers {
+            let stripe = memory.find(block, number).unwrap_or_else(|| {
+                let run = memory.gap_around(block, number, wanted.clone());
+                let (sender, fetch) = oneshot::channel();
+                let fetch = fetch.shared();
+                let coming = (run.end - run.start, Run::Coming(fetch.clone()));
+                memory.runs.insert((block, run.start), coming);
+                let stripe = Stripe::Coming(fetch, (number - run.start) as usize);
+                fetches.push((Fetcher { cache: self.clone(), of, run, fetched: None }, sender));
+                stripe
+            });
+            claimed.push(stripe);
         }
         drop(memory);
         for (fetcher, sender) in fetches {
@@ -118,26 +132,39 @@ impl BlockCache {
         }
         claimed
     }
-
-    fn keep(&self, block: BlockId, run: Range<u64>, stripes: &[Bytes]) {
-        let mut memory = self.memory.lock();
-        for (number, stripe) in run.zip(stripes) {
-            if memory.stripes.put((block, number), stripe.clone()).is_none() {
-                memory.bytes += STRIPE_COST + stripe.len();
-            }
-        }
-        while memory.bytes > self.capacity
-            && let Some((_, evicted)) = memory.stripes.pop_lru()
-        {
-            memory.bytes -= STRIPE_COST + evicted.len();
-        }
-    }
 }
 
 impl Memory {
-    fn find(&mut self, key: Key) -> Option<Stripe> {
-        let ready = self.stripes.get(&key).cloned().map(Stripe::Ready);
-        ready.or_else(|| self.fetching.get(&key).cloned())
+    fn find(&mut self, block: BlockId, number: u64) -> Option<Stripe> {
+        let (key, (len, run)) = self.runs.range((block, 0)..=(block, number)).next_back()?;
+        let index = Some(number - key.1).filter(|index| index < len)? as usize;
+        self.costs.promote(key);
+        Some(match run {
+            Run::Ready(stripes) => Stripe::Ready(stripes[index].clone()),
+            Run::Coming(fetch) => Stripe::Coming(fetch.clone(), index),
+        })
+    }
+
+    /// The stripes around `number`, as far as they are `wanted` and neither here nor coming.
+    fn gap_around(&self, block: BlockId, number: u64, wanted: Range<u64>) -> Range<u64> {
+        let before = self.runs.range((block, 0)..(block, number)).next_back();
+        let after = self.runs.range((block, number)..=(block, u64::MAX)).next();
+        let start = before.map_or(0, |((_, first), (len, _))| first + len);
+        let end = after.map_or(u64::MAX, |((_, first), _)| *first);
+        start.max(wanted.start)..end.min(wanted.end.max(number + 1))
+    }
+
+    fn keep(&mut self, key: Key, stripes: Arc<[Bytes]>, capacity: usize) {
+        let cost = stripes.iter().map(|stripe| STRIPE_COST + stripe.len()).sum();
+        self.runs.insert(key, (stripes.len() as u64, Run::Ready(stripes)));
+        self.costs.put(key, cost);
+        self.bytes += cost;
+        while self.bytes > capacity
+            && let Some((evicted, cost)) = self.costs.pop_lru()
+        {
+            self.runs.remove(&evicted);
+            self.bytes -= cost;
+        }
     }
 }
 
@@ -146,17 +173,21 @@ struct Fetcher {
     cache: BlockCache,
     of: Block,
     run: Range<u64>,
+    fetched: Option<Arc<[Bytes]>>,
 }
 
 impl Drop for Fetcher {
     fn drop(&mut self) {
-        let mut memory = self.cache.memory.lock();
-        self.run.clone().for_each(|number| drop(memory.fetching.remove(&(self.of.1, number))));
+        let (mut memory, key) = (self.cache.memory.lock(), (self.of.1, self.run.start));
+        match self.fetched.take() {
+            Some(stripes) => memory.keep(key, stripes, self.cache.capacity),
+            None => drop(memory.runs.remove(&key)),
+        }
     }
 }
 
 impl Fetcher {
-    async fn fetch(self, driver: Arc<Driver>) -> Result<Arc<[Bytes]>, Fault> {
+    async fn fetch(mut self, driver: Arc<Driver>) -> Result<Arc<[Bytes]>, Fault> {
         let (file, block, block_len) = self.of;
         let key = block.key(file);
         let range = block::object_range(self.run.clone(), block_len);
@@ -181,12 +212,6 @@ impl Fetcher {
                 stripes
             }
         };
-        // Copied, or one hot stripe would keep all that was fetched with it in memory.
-        let stripes: Arc<[Bytes]> = match stripes.len() {
-            1 => stripes.into(),
-            _ => stripes.iter().map(|stripe| Bytes::copy_from_slice(stripe)).collect(),
-        };
-        self.cache.keep(block, self.run.clone(), &stripes);
-        Ok(stripes)
+        Ok(self.fetched.insert(stripes.into()).clone())
     }
 }
