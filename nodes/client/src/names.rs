@@ -102,6 +102,31 @@ impl Client {
         to: &Name,
         mode: RenameMode,
     ) -> Result<()> {
+        if mode != RenameMode::Exchange
+            && from_dir == to_dir
+            && self.cached_name(to_dir, to).is_none()
+            && let Some(entry) = self.cached_name(from_dir, from).and_then(|name| name.value)
+        {
+            // In a directory that many are filling, nobody may cache that a name is absent. It
+            // nearly always is, so it is quicker to be refused now and then than to ask each time.
+            self.driver().settle(entry.id).await?;
+            let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
+            let (replaced, exchange) = (None, false);
+            let rename = Rename {
+                from_dir,
+                from_name,
+                entry,
+                to_dir,
+                to_name,
+                replaced,
+                exchange,
+                ancestry,
+            };
+            match self.driver().ask(Op::Rename(Box::new(rename))).await {
+                Err(Error::Refused(Refusal::Raced)) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
         self.unraced(|| self.try_rename((from_dir, from), (to_dir, to), mode)).await
     }
 
