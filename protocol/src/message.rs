@@ -199,6 +199,14 @@ pub enum Fact {
 pub struct Listing {
     /// In order of hash.
     pub names: Vec<(Name, Entry)>,
-    /// The quiet files that were born here, in order of id.
+    /// The quiet files that were born here, in order of id. Layouts with more than a little inline
+    /// data are left out unless [`Op::Layout`] asked for them.
     pub files: Vec<(Id, Inode, Option<Layout>)>,
+}
+
+impl Listing {
+    /// The most bytes that a layout may add to an inode when nobody asked for that layout.
+    pub const LAYOUT_MAX: u64 = 20 << 10;
+    /// The most that all layouts, attributes and link targets may add to a listing.
+    pub const DATA_MAX: u64 = 1 << 20;
 }

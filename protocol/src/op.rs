@@ -36,11 +36,13 @@ pub enum Op {
         id: Id,
         whole: bool,
     },
-    /// Facts: the `Inode`, with a layout that covers `offset` and as much of `len` as fits.
+    /// Facts: the `Inode`, with a layout that covers `offset` and as much of `len` as fits. With
+    /// `neighbours`, perhaps a `Listing` of its home that has the data of the small files too.
     Layout {
         id: Id,
         offset: u64,
         len: u64,
+        neighbours: bool,
     },
     /// `Outcome::Listed` with a `Listing` (only from the start), or `Outcome::Names`, perhaps with
     /// `Name` and `Inode` facts for the files that are finished.

@@ -108,6 +108,11 @@ impl Core {
         self.session.cache.has_listing(dir)
     }
 
+    /// Called before asking for a file's layout: whether to ask for its neighbours' data as well.
+    pub fn wants_neighbours(&mut self, id: Id) -> bool {
+        self.session.cache.wants_neighbours(id)
+    }
+
     /// Asks a shard. Requests that name a hold are the core's own business.
     pub fn call(&mut self, ticket: Ticket, op: Op) {
         match op {

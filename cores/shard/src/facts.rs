@@ -15,11 +15,11 @@ use crate::readers::{ReaderId, Readers};
 use crate::state::{Stamp, ids_in};
 use crate::waiting::Halt;
 
-/// The most that an unasked-for layout may add to an inode.
-const SMALL_LAYOUT: u64 = 20 << 10;
+/// A plain listing has room for where a file's blocks are, and for next to no data: most of those
+/// who look in a directory read few of its files.
+const LEAN_LAYOUT: u64 = 512;
 const LISTING_NAMES: usize = 4096;
 const LISTING_LEAVES: usize = 24;
-const LISTING_BYTES: u64 = 1 << 20;
 const LISTINGS_KEPT: Duration = Duration::from_secs(10);
 const LISTINGS_BYTES: usize = 64 << 20;
 
@@ -65,6 +65,8 @@ pub struct Facts<'a> {
     pub session: SessionId,
     pub now: Tick,
     pub told: Vec<Fact>,
+    /// What is left out of a listing that was encoded for this reply alone.
+    pub left_out: Option<Vec<u64>>,
 }
 
 impl Facts<'_> {
@@ -90,7 +92,7 @@ impl Facts<'_> {
 
     pub fn inode(&mut self, id: Id) -> Result<(), Halt> {
         let inode = self.view.inode(id)?;
-        let layout = self.view.small_layout((id, &inode), SMALL_LAYOUT).unwrap_or(None);
+        let layout = self.view.small_layout((id, &inode), Listing::LAYOUT_MAX).unwrap_or(None);
         self.known_inode(id, inode, layout);
         Ok(())
     }
@@ -119,17 +121,20 @@ impl Facts<'_> {
         self.told.push(Fact::Inode { id, inode, layout, granted, times_granted });
     }
 
+    fn may_list(&self, dir: Id) -> Result<bool, Halt> {
+        Ok(dir.is_directory()
+            && self.readers.is_quiet(dir, self.now)
+            && self.view.own.intents_on(dir).next().is_none()
+            && self.view.cache.leaf_count(dir)? <= LISTING_LEAVES)
+    }
+
     /// Whether the directory was small and quiet enough to be told whole.
     pub fn listing(&mut self, dir: Id) -> Result<bool, Halt> {
-        if !dir.is_directory()
-            || !self.readers.is_quiet(dir, self.now)
-            || self.view.own.intents_on(dir).next().is_some()
-            || self.view.cache.leaf_count(dir)? > LISTING_LEAVES
-        {
+        if !self.may_list(dir)? {
             return Ok(false);
         }
         if !self.listings.by_dir.contains_key(&dir) {
-            let encoded = self.encode_listing(dir)?;
+            let encoded = self.encode_listing(dir, LEAN_LAYOUT)?;
             if self.listings.bytes > LISTINGS_BYTES {
                 *self.listings = Listings::default();
             }
@@ -142,12 +147,22 @@ impl Facts<'_> {
         Ok(true)
     }
 
+    /// It is not kept, since it would crowd out a hundred plain ones.
+    pub fn listing_with_data_if_at_hand(&mut self, dir: Id) {
+        if let Ok(true) = self.may_list(dir)
+            && let Ok(Some(encoded)) = self.encode_listing(dir, Listing::LAYOUT_MAX)
+        {
+            self.left_out = Some(encoded.left_out);
+            self.told.push(Fact::Listing { dir, listing: encoded.bytes, granted: true });
+        }
+    }
+
     pub fn empty_listing(&mut self, dir: Id) {
         let listing = encode(&Listing::default()).into();
         self.told.push(Fact::Listing { dir, listing, granted: true });
     }
 
-    fn encode_listing(&self, dir: Id) -> Result<Option<Encoded>, Halt> {
+    fn encode_listing(&self, dir: Id, layout_max: u64) -> Result<Option<Encoded>, Halt> {
         let names = self.view.names(dir, NameHash(0), LISTING_NAMES + 1)?;
         if names.len() > LISTING_NAMES {
             return Ok(None);
@@ -159,7 +174,7 @@ impl Facts<'_> {
             }
             Ok(inodes.len() < LISTING_NAMES)
         })?;
-        let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), LISTING_BYTES);
+        let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), Listing::DATA_MAX);
         for inode in inodes {
             let (id, own) = (dir.file(inode.ino), self.view.own);
             let xattrs = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
@@ -174,7 +189,7 @@ impl Facts<'_> {
                 continue;
             }
             budget -= weight;
-            let layout = self.view.small_layout((id, &inode), SMALL_LAYOUT.min(budget))?;
+            let layout = self.view.small_layout((id, &inode), layout_max.min(budget))?;
             budget -= layout.as_ref().map_or(0, layout_weight);
             files.push((id, inode, layout));
         }
@@ -199,7 +214,8 @@ impl Facts<'_> {
                 }
                 Fact::Listing { dir, .. } => {
                     let encoded = self.listings.by_dir.get(dir).and_then(|(_, it)| it.as_ref());
-                    let left_out = encoded.map_or(&[][..], |it| &it.left_out);
+                    let left_out = self.left_out.as_ref().or(encoded.map(|it| &it.left_out));
+                    let left_out = left_out.map_or(&[][..], Vec::as_slice);
                     self.readers.grant_listing(*dir, left_out, reader, now);
                 }
                 _ => {}

@@ -35,7 +35,10 @@ impl Client {
 
     /// As much of the committed layout from `offset` on as fits in one reply.
     pub async fn layout(&self, id: Id, offset: u64) -> Result<Layout> {
-        let answer = self.driver().ask(Op::Layout { id, offset, len: u64::MAX - offset }).await?;
+        let answer = self
+            .driver()
+            .ask(Op::Layout { id, offset, len: u64::MAX - offset, neighbours: false })
+            .await?;
         answer.layout(id).cloned().ok_or(Error::BadAnswer)
     }
 }

@@ -148,7 +148,8 @@ impl File {
         }
         let span = if self.habits.lock().contended { 1 } else { LAYOUT_SPAN };
         let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
-        let answer = driver.ask(Op::Layout { id, offset: range.start, len }).await?;
+        let neighbours = driver.with(|core| core.wants_neighbours(id));
+        let answer = driver.ask(Op::Layout { id, offset: range.start, len, neighbours }).await?;
         let view = cached()?;
         self.habits.lock().contended = view.is_none();
         view.map_or_else(|| answer.view(id, range), Ok)

@@ -253,3 +253,31 @@ fn the_disk_cache_outlives_its_client_stays_in_bounds_and_never_serves_damage() 
         assert_eq!(cached_blocks(&dir).len(), 2);
     });
 }
+
+#[test]
+fn reading_a_directory_of_small_files_takes_a_few_requests_and_stays_coherent() {
+    on_a_cluster(async |_, host| {
+        let writer = client(&host);
+        let (path, data) = (|n| format!("/lib/{n}"), |n| Bytes::from(vec![n; 4000]));
+        writer.paths().mkdir("/lib").await.unwrap();
+        for n in 0..100 {
+            writer.paths().write(path(n), data(n)).await.unwrap();
+        }
+        writer.shutdown().await.unwrap();
+
+        // A directory that has just been filled is not given whole, so this may take a few tries.
+        let cold = loop {
+            let cold = client(&host);
+            for n in 0..100 {
+                assert_eq!(cold.paths().read(path(n)).await.unwrap(), data(n));
+            }
+            if cold.stats().requests < 20 {
+                break cold;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        };
+
+        client(&host).paths().write(path(99), data(7)).await.unwrap();
+        assert_eq!(cold.paths().read(path(99)).await.unwrap(), data(7));
+    });
+}

@@ -106,7 +106,10 @@ fn look_around(rig: &mut Rig) -> bool {
             }
             _ => {
                 let change = baton_protocol::AttrChange { size: Some(150), ..Default::default() };
-                [Op::Layout { id, offset: 0, len: FILE_SIZE_MAX }, Op::SetAttr { id, change }]
+                [
+                    Op::Layout { id, offset: 0, len: FILE_SIZE_MAX, neighbours: true },
+                    Op::SetAttr { id, change },
+                ]
             }
         };
         ops.into_iter().all(|op| rig.ask(1, op).is_some())

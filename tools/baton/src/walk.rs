@@ -91,7 +91,9 @@ impl Named {
 pub async fn extents(errand: &mut Errand, id: Id) -> Result<(Inode, Vec<Extent>), ErrandError> {
     let (mut offset, mut extents) = (0, Vec::<Extent>::new());
     loop {
-        let (_, facts) = errand.ask(Op::Layout { id, offset, len: FILE_SIZE_MAX - offset }).await?;
+        let (_, facts) = errand
+            .ask(Op::Layout { id, offset, len: FILE_SIZE_MAX - offset, neighbours: false })
+            .await?;
         let found = facts.into_iter().find_map(|fact| match fact {
             Fact::Inode { inode, layout: Some(layout), .. } => Some((inode, layout)),
             _ => None,

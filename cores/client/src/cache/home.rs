@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Listing};
-use baton_protocol::{Entry, Id, Layout, Name, NameHash, Tick};
+use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick};
 
 use super::Sponsor;
 use crate::answer::{find_in_listing, listed_after};
@@ -14,6 +14,8 @@ use crate::interface::NEVER;
 use crate::{Attr, DirPage, Stale};
 
 const PAGE_NAMES: usize = 1024;
+/// A request is taken to cost as much as sending this many bytes.
+const REQUEST_BYTES: u64 = 64 << 10;
 
 pub(super) struct Home {
     pub sponsor: Sponsor,
@@ -22,6 +24,8 @@ pub(super) struct Home {
     /// These override the listing. `None` is a gap that a revocation has made in it.
     names: BTreeMap<NameHash, Option<CachedName>>,
     inodes: BTreeMap<Id, Option<CachedInode>>,
+    /// Small files whose data was asked for one by one, until it was asked for all of them.
+    read_singly: Option<u64>,
 }
 
 struct CachedName {
@@ -49,7 +53,8 @@ impl CachedInode {
 
 impl Home {
     pub fn new(sponsor: Sponsor, used: Tick) -> Home {
-        Home { sponsor, used, listing: None, names: BTreeMap::new(), inodes: BTreeMap::new() }
+        let (names, inodes) = Default::default();
+        Home { sponsor, used, listing: None, names, inodes, read_singly: Some(0) }
     }
 
     pub fn is_listed(&self) -> bool {
@@ -80,6 +85,25 @@ impl Home {
             self.inodes.insert(id, Some(cached));
         }
         self.inodes.get_mut(&id)?.as_mut()
+    }
+
+    /// True once, when the small files read so far have cost as much as all of them would. Whether
+    /// a program reads one file here or every one, it then pays at most twice what it had to.
+    pub fn wants_neighbours(&mut self, id: Id) -> bool {
+        let (Some(listing), Some(read)) = (&self.listing, &mut self.read_singly) else {
+            return false;
+        };
+        let lacking = listing.files.iter().filter(|(_, inode, layout)| {
+            inode.kind == Kind::File && layout.is_none() && inode.stored <= Listing::LAYOUT_MAX
+        });
+        if !lacking.clone().any(|file| file.0 == id) {
+            return false;
+        }
+        *read += 1;
+        let bytes: u64 = lacking.map(|(_, inode, _)| inode.stored).sum();
+        self.read_singly
+            .take_if(|read| *read * REQUEST_BYTES >= bytes.min(Listing::DATA_MAX))
+            .is_some()
     }
 
     /// Stops short at a gap. From the start it wants none, since asking then mends them all.
@@ -127,6 +151,13 @@ impl Home {
 
     /// Single facts stay: they are as current as the listing, and know who has been told.
     pub fn learn_listing(&mut self, listing: Arc<Listing>) {
+        for (id, inode, layout) in &listing.files {
+            if let (Some(Some(cached)), Some(layout)) = (self.inodes.get_mut(id), layout)
+                && cached.attr.data_version == inode.data_version
+            {
+                cached.layout.learn(layout);
+            }
+        }
         self.listing = Some(listing);
         self.names.retain(|_, slot| slot.is_some());
         self.inodes.retain(|_, slot| slot.is_some());

@@ -121,6 +121,10 @@ impl Cache {
         self.homes.get(&dir).is_some_and(Home::is_listed)
     }
 
+    pub fn wants_neighbours(&mut self, id: Id) -> bool {
+        self.homes.get_mut(&id.home()).is_some_and(|home| home.wants_neighbours(id))
+    }
+
     /// Lease or no lease.
     pub fn has_inode(&mut self, id: Id) -> bool {
         self.homes.get_mut(&id.home()).is_some_and(|home| home.inode(id).is_some())

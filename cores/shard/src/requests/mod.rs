@@ -131,6 +131,7 @@ impl Shard {
             session: admitted.session,
             now: self.now.tick,
             told: Vec::new(),
+            left_out: None,
         };
         (facts, &self.state.ownership)
     }

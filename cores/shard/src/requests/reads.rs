@@ -72,11 +72,14 @@ impl Shard {
                 facts.inode(id)?;
                 _ = whole && facts.listing(id)?;
             }
-            Op::Layout { id, offset, len } => {
+            Op::Layout { id, offset, len, neighbours } => {
                 let inode = facts.view.inode(id)?;
                 let range = offset..offset.saturating_add(len);
                 let layout = facts.view.layout((id, &inode), range, LAYOUT_BYTES)?;
                 facts.known_inode(id, inode, Some(layout));
+                if neighbours {
+                    facts.listing_with_data_if_at_hand(id.home());
+                }
             }
             Op::ReadDir { dir, after } => outcome = read_dir(&mut facts, ownership, dir, after)?,
             Op::Keep { id, token } => {
