@@ -1,6 +1,7 @@
 //! Our end of the connection, and the notices that make the kernel forget.
 
 use std::io::IoSlice;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
@@ -9,18 +10,21 @@ use rustix::io::Errno;
 use crate::NodeId;
 use crate::wire::Record;
 
+/// A length that the kernel reads as negative means "to the end".
+pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
+
 #[derive(Clone)]
 pub struct Kernel {
     pub(crate) device: Arc<OwnedFd>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub enum Notice<'a> {
     /// Forget the attributes and ACLs, and ignore those in any reply now under way. Never blocks.
     Attributes(NodeId),
-    /// As `Attributes`, and drop the pages. Blocks while a read or write holds one of them, and
+    /// As `Attributes`, and drop the pages in a range. Blocks while a read or write holds one of them, and
     /// writes back those dirtied through a mapping.
-    Pages(NodeId),
+    Pages(NodeId, Range<u64>),
     /// The file has this byte at this offset, and so is at least that long, whatever replies are
     /// ignored. Blocks while a read or write holds that page.
     LastByte(NodeId, u64, u8),
@@ -45,7 +49,9 @@ impl Kernel {
         let mut out = Record::new();
         let (code, out) = match notice {
             Notice::Attributes(node) => (INVAL_INODE, out.u64(node.0).u64(NO_PAGES).zeros(8)),
-            Notice::Pages(node) => (INVAL_INODE, out.u64(node.0).zeros(16)),
+            Notice::Pages(node, Range { start, end }) => {
+                (INVAL_INODE, out.u64(node.0).u64(start).u64(end - start))
+            }
             Notice::LastByte(node, offset, byte) => {
                 (STORE, out.u64(node.0).u64(offset).u32(1).zeros(4).bytes(&[byte]))
             }

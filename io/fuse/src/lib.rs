@@ -15,7 +15,7 @@ mod sys;
 mod wire;
 
 pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
-pub use kernel::{Kernel, Notice};
+pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
 pub use rustix::io::Errno;

@@ -79,6 +79,8 @@ pub enum Operation {
         handle: HandleId,
         offset: u64,
         size: u32,
+        /// The bytes go to the page cache, and not straight to the caller.
+        fills_pages: bool,
     },
     Write {
         handle: HandleId,
@@ -271,6 +273,7 @@ impl Operation {
         use Operation::*;
         use opcode::*;
         const GETATTR_FH: u32 = 1 << 0;
+        const READ_LOCKOWNER: u32 = 1 << 1;
         const WRITE_KILL_SUIDGID: u32 = 1 << 2;
         const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
 
@@ -316,7 +319,12 @@ impl Operation {
             },
             LINK => Link { target: NodeId(f.u64()?), name: f.name()? },
             OPEN => Open { flags: f.u32()? as i32 },
-            READ => Read { handle: handle(f)?, offset: f.u64()?, size: f.u32()? },
+            READ => Read {
+                handle: handle(f)?,
+                offset: f.u64()?,
+                size: f.u32()?,
+                fills_pages: f.u32()? & READ_LOCKOWNER == 0,
+            },
             WRITE => {
                 let (handle, offset, size) = (handle(f)?, f.u64()?, f.u32()?);
                 Write {

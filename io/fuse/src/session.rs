@@ -63,6 +63,7 @@ mod feature {
 pub struct Session {
     kernel: Kernel,
     sync: SyncDelivery,
+    maps_direct_files: bool,
 }
 
 impl Session {
@@ -70,12 +71,13 @@ impl Session {
     pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
         let (device, mut sync) = attach::attach(mountpoint, options)?;
         let kernel = Kernel { device: Arc::new(device) };
-        let minor = shake_hands(&kernel).inspect_err(|_| drop(attach::unmount(mountpoint)))?;
+        let (minor, maps_direct_files) =
+            shake_hands(&kernel).inspect_err(|_| drop(attach::unmount(mountpoint)))?;
         if minor < 34 {
             sync = SyncDelivery::Missing("this kernel is older than Linux 5.14".into());
         }
         attach::tune(mountpoint);
-        Ok(Session { kernel, sync })
+        Ok(Session { kernel, sync, maps_direct_files })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -84,6 +86,11 @@ impl Session {
 
     pub fn sync_delivery(&self) -> &SyncDelivery {
         &self.sync
+    }
+
+    /// Whether a file that was opened as `direct` can be mapped with `MAP_SHARED`.
+    pub fn maps_direct_files(&self) -> bool {
+        self.maps_direct_files
     }
 
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
@@ -113,8 +120,8 @@ impl Session {
     }
 }
 
-/// Returns the kernel's minor protocol version.
-fn shake_hands(kernel: &Kernel) -> Result<u32, MountError> {
+/// Returns the kernel's minor protocol version, and whether it maps direct files.
+fn shake_hands(kernel: &Kernel) -> Result<(u32, bool), MountError> {
     let mut buffer = vec![0; BUFFER];
     let len = rustix::io::read(&kernel.device, &mut buffer).map_err(MountError::Handshake)?;
     let mut fields = Fields(&buffer[..len]);
@@ -129,6 +136,7 @@ fn shake_hands(kernel: &Kernel) -> Result<u32, MountError> {
     {
         return Err(MountError::OldKernel { major, minor });
     }
+    let second_word = fields.u32().unwrap_or(0) & feature::DIRECT_IO_ALLOW_MMAP;
     let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
     let mut out = Record::new();
     out.u32(PROTOCOL.0)
@@ -137,7 +145,7 @@ fn shake_hands(kernel: &Kernel) -> Result<u32, MountError> {
         .u32(feature::NEEDED | offered & feature::INIT_EXT);
     out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
     out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
-    out.u32(fields.u32().unwrap_or(0) & feature::DIRECT_IO_ALLOW_MMAP).zeros(28);
+    out.u32(second_word).zeros(28);
     kernel.send(0, header.id.0, &out.0).map_err(MountError::Handshake)?;
-    Ok(minor)
+    Ok((minor, second_word != 0))
 }

@@ -118,7 +118,7 @@ fn pages_outlive_new_attributes_of_the_same_size_and_time() {
     mount.state().content = Some("new");
     mount.kernel.notify(Notice::Attributes(FILE));
     assert_eq!(text(&file), "old");
-    mount.kernel.notify(Notice::Pages(FILE));
+    mount.kernel.notify(Notice::Pages(FILE, ALL_PAGES));
     assert_eq!(text(&file), "new");
 
     let before = mount.state().requests;

@@ -98,7 +98,7 @@ impl FileSystem {
         if file.uses_pages() {
             ledger.opened(file.node);
         }
-        let (direct, flush_on_close) = (file.is_direct(), file.is_writable());
+        let (direct, flush_on_close) = (self.is_direct(&file), file.is_writable());
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
         Opened { handle: self.files.insert(file), direct, keep_pages: true, flush_on_close }
     }

@@ -7,14 +7,16 @@ use bytes::Bytes;
 use crate::acl::{self, Acl};
 use crate::answer::Answer;
 use crate::convert::{self, Result};
+use crate::ledger::Asking;
 use crate::serve::{FileSystem, done};
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
 
 impl FileSystem {
-    pub async fn getattr(&self, id: Id, reading: Option<HandleId>) -> Result<Answer> {
-        let attr = self.client.getattr(id).await?;
+    pub async fn getattr(&self, asking: &Asking, reading: Option<HandleId>) -> Result<Answer> {
+        self.second_tries.wait_for_clearing(asking.thread).await;
+        let attr = self.client.getattr(asking.id).await?;
         if let Some(handle) = reading {
             self.prepare_to_read(&*self.files.get(handle)?, &attr.value).await;
         }
@@ -49,7 +51,8 @@ impl FileSystem {
     /// For changes whose reply carries no attributes, so that the kernel's copy is left behind.
     pub async fn change(&self, id: Id, change: AttrChange) -> Result<Answer> {
         let changed = self.client.setattr(id, change).await;
-        self.caches.forget_attrs(id);
+        let node = self.caches.ledger().node(id);
+        node.into_iter().for_each(|node| self.caches.forget_attrs(node));
         done(changed)
     }
 

@@ -4,11 +4,12 @@
 //! A notice can block on a lock that the kernel holds for a request which we have not answered, so
 //! notices go out on blocking threads, and nobody waits for one beyond the point where it matters.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Stale, UpperCache};
-use baton_fuse::{Kernel, NodeId, Notice};
+use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
 use futures::future::{BoxFuture, join_all};
@@ -63,9 +64,8 @@ impl Caches {
         self.ledger().pages(node).map(act).unwrap_or_default()
     }
 
-    pub fn forget_attrs(&self, id: Id) {
-        let node = self.ledger().node(id);
-        node.map(|node| self.kernel.notify(Notice::Attributes(node)));
+    pub fn forget_attrs(&self, node: NodeId) {
+        self.kernel.notify(Notice::Attributes(node));
     }
 
     /// No recall can come between the promises that `make` records and their being sent.
@@ -77,6 +77,7 @@ impl Caches {
 
     /// Returns once the kernel will no longer use what is recalled.
     pub async fn recall(self: &Arc<Self>, recall: Recall) {
+        let began = now();
         let Recall { threads, attrs, names, names_until, pages } = recall;
         if !threads.is_empty() {
             drop(self.promising.write());
@@ -89,6 +90,7 @@ impl Caches {
             })
             .await;
         }
+        let threads_took = now() - began;
         for node in attrs {
             self.kernel.notify(Notice::Attributes(node));
         }
@@ -108,14 +110,20 @@ impl Caches {
             {}
         }));
         let _ = tokio::join!(timeout(names_until - now(), names), pages);
+        let took = now() - began;
+        if took > MARGIN {
+            tracing::info!(?took, ?threads_took, "the kernel was slow to forget");
+        }
     }
 
     /// Drops the name that a directory had before another mount moved it into `parent`.
     ///
     /// The caller may itself hold the lock that this needs. Then the kernel fails the call, lets go
     /// of the lock and walks the path once more, and it is that walk which waits here.
-    pub async fn make_way(&self, dir: NodeId, parent: NodeId) {
+    /// Returns whether there was such a name.
+    pub async fn make_way(&self, dir: NodeId, parent: NodeId) -> bool {
         let old = self.ledger().places.outside(dir, parent);
+        let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
             spawn_blocking(move || {
@@ -126,6 +134,7 @@ impl Caches {
         if Arc::strong_count(&self.making_way) > 1 {
             let _ = timeout(LOCK_PATIENCE, self.making_way.write()).await;
         }
+        has_moved
     }
 
     /// `version`, if given, is a data version that was current before this call.
@@ -133,10 +142,15 @@ impl Caches {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
             let dropping = caches.pages(node, |pages| pages.start_drop());
-            caches.kernel.notify(Notice::Pages(node));
+            caches.kernel.notify(Notice::Pages(node, ALL_PAGES));
             caches.pages(node, |pages| pages.end_drop(dropping, version));
         })
         .await;
+    }
+
+    pub async fn drop_some_pages(&self, node: NodeId, range: Range<u64>) {
+        let kernel = self.kernel.clone();
+        let _ = spawn_blocking(move || kernel.notify(Notice::Pages(node, range))).await;
     }
 
     /// Sets the kernel's idea of a file's size by the one means that it never ignores.

@@ -1,7 +1,7 @@
 //! Requests about open files.
 
 use baton_client::{Access, File};
-use baton_fuse::{Caller, Errno, HandleId, NodeId};
+use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
 use baton_protocol::{Id, Inode};
 use bytes::Bytes;
 
@@ -38,12 +38,6 @@ impl OpenFile {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
-    /// The page cache would cut an append in two at a page boundary, and keep its bytes at an
-    /// offset that is only a guess. To a plain writer it is just one more copy.
-    pub fn is_direct(&self) -> bool {
-        !self.uses_pages() || (self.is_writable() && self.flags & libc::O_APPEND != 0)
-    }
-
     pub async fn seek(&self, offset: u64, whence: i32) -> Result<Answer> {
         Ok(Answer::Offset(match whence {
             _ if offset > i64::MAX as u64 => return Err(Errno::NXIO.into()),
@@ -74,6 +68,14 @@ impl Drop for Transfer<'_> {
 }
 
 impl FileSystem {
+    /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
+    /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
+    /// Before Linux 6.6 that rules out shared mappings, which most read-write files must allow.
+    pub fn is_direct(&self, open: &OpenFile) -> bool {
+        open.is_writable()
+            && (self.maps_direct_files || !open.uses_pages() || open.flags & libc::O_APPEND != 0)
+    }
+
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
         let open = OpenFile::new(self.client.open(id, access(flags)), node, flags);
         if open.uses_pages() && self.caches.pages(node, |pages| !pages.is_empty()) {
@@ -105,8 +107,14 @@ impl FileSystem {
         }
     }
 
-    pub async fn read(&self, open: &OpenFile, offset: u64, size: u32) -> Result<Answer> {
-        let _transfer = Transfer::start(&self.caches, open.node);
+    pub async fn read(
+        &self,
+        open: &OpenFile,
+        offset: u64,
+        size: u32,
+        fills_pages: bool,
+    ) -> Result<Answer> {
+        let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
         Ok(Answer::Data(open.file.read(offset, size as usize).await?))
     }
 
@@ -120,7 +128,7 @@ impl FileSystem {
     ) -> Result<Answer> {
         let (len, appends) = (data.len(), flags & libc::O_APPEND != 0);
         let is_write_back = access(flags) == Access::Read;
-        let holds_pages = is_write_back || !open.is_direct();
+        let holds_pages = is_write_back || !self.is_direct(open);
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
         if drop_setid {
             self.drop_setid(open.file.id()).await?;
@@ -131,12 +139,13 @@ impl FileSystem {
             open.file.write(offset, data).await?;
         }
         let may_be_mapped = self.caches.pages(open.node, |pages| {
-            pages.wrote(holds_pages && !appends);
+            pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
             pages.grown_to(offset + len as u64);
             pages.may_be_mapped()
         });
         if may_be_mapped && !holds_pages {
-            self.caches.drop_pages(open.node, None).await;
+            let changed = if appends { ALL_PAGES } else { offset..offset + len as u64 };
+            self.caches.drop_some_pages(open.node, changed).await;
         }
         // The kernel follows up with an `fsync` only when it has used its pages.
         if flags & libc::O_DSYNC != 0 && !holds_pages {

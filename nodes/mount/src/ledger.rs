@@ -14,13 +14,12 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acl;
+use crate::dentries::{Class, Dentries};
 use crate::pages::Pages;
 use crate::places::Places;
 
 /// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
 pub const MARGIN: Duration = Duration::from_millis(150);
-/// How long the kernel caches no file's name in a directory that has just changed under it.
-const CONTENDED_FOR: Duration = Duration::from_secs(5);
 /// An answer that more revocations than this have overtaken is not cached.
 const REVOCATIONS_KEPT: usize = 256;
 
@@ -42,16 +41,10 @@ struct Node {
     attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
-    names: FxHashMap<Name, Tick>,
-    contended_until: Tick,
+    /// Changes that wait at this directory's permission check, which must therefore reach us.
+    clearings: u32,
+    names: Dentries,
     pages: Pages,
-}
-
-impl Node {
-    fn promise_name(&mut self, name: &Name, until: Tick) {
-        let promised = self.names.entry(name.clone()).or_default();
-        *promised = until.max(*promised);
-    }
 }
 
 /// A thread that may not yet have put a promise into the kernel's cache.
@@ -74,11 +67,9 @@ pub struct Recall {
 }
 
 impl Recall {
-    fn add_name(&mut self, node: NodeId, dir: &Node, name: &Name) {
-        if let Some(&until) = dir.names.get(name) {
-            self.names.entry(node).or_default().push(name.clone());
-            self.names_until = self.names_until.max(until);
-        }
+    fn add_name(&mut self, dir: NodeId, (name, until): (&Name, Tick)) {
+        self.names.entry(dir).or_default().push(name.clone());
+        self.names_until = self.names_until.max(until);
     }
 
     fn add_inode(&mut self, node: NodeId, known: &mut Node) {
@@ -141,8 +132,8 @@ impl Ledger {
                 lookups: 0,
                 attrs_until: Tick(0),
                 acl: acl::xattr(inode, acl::ACCESS).cloned(),
-                names: FxHashMap::default(),
-                contended_until: Tick(0),
+                clearings: 0,
+                names: Dentries::default(),
                 pages: Pages::new(inode),
             }
         });
@@ -186,12 +177,11 @@ impl Ledger {
         let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
         let timeout = until - (now + MARGIN);
         let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
-        // To take a name back the kernel must lock its directory, which our own change there may
-        // hold while it waits for another mount in the same plight.
-        if timeout.is_zero() || (now < dir.contended_until && kind != Some(Kind::Directory)) {
+        let class = if kind == Some(Kind::Directory) { Class::Directory } else { Class::File };
+        if timeout.is_zero() || dir.names.is_withheld(class, now) {
             return Duration::ZERO;
         }
-        dir.promise_name(name, until);
+        dir.names.promise(name, class, until);
         self.tell(asking, asking.node, now);
         timeout
     }
@@ -215,7 +205,7 @@ impl Ledger {
         }
         let timeout = until - (now + MARGIN);
         let may_be_read = known.pages.told(inode, until);
-        if timeout.is_zero() || !may_be_read || known.acl.as_ref() != acl {
+        if timeout.is_zero() || !may_be_read || known.clearings > 0 || known.acl.as_ref() != acl {
             return Duration::ZERO;
         }
         known.attrs_until = known.attrs_until.max(until);
@@ -241,10 +231,47 @@ impl Ledger {
 
     /// A rename carries a name's timeout along to its new place.
     pub fn renamed(&mut self, from: (NodeId, &Name), to: (NodeId, &Name)) {
-        let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1).copied());
-        if let Some((until, dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
-            dir.promise_name(to.1, until);
+        let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1));
+        if let Some(((class, until), dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
+            dir.names.promise(to.1, class, until);
             self.live.insert(to.0);
+        }
+    }
+
+    /// If the change `may_wait`, returns the promises that are in its way. The caller then takes
+    /// them back, and says when they are [`cleared`](Ledger::cleared).
+    pub fn begin_change(
+        &mut self,
+        dirs: [NodeId; 2],
+        class: Class,
+        may_wait: bool,
+    ) -> Option<Recall> {
+        let mut recall = Recall::default();
+        self.each(dirs, |node, dir| {
+            dir.names.begin_change(class);
+            dir.names.up_to(class).filter(|_| may_wait).for_each(|it| recall.add_name(node, it));
+        });
+        if recall.names.is_empty() {
+            return None;
+        }
+        self.each(dirs, |_, dir| dir.clearings += 1);
+        Some(self.with_threads(recall))
+    }
+
+    pub fn cleared(&mut self, dirs: [NodeId; 2], class: Class) {
+        self.each(dirs, |_, dir| {
+            dir.names.cleared(class);
+            dir.clearings = dir.clearings.saturating_sub(1);
+        });
+    }
+
+    pub fn end_change(&mut self, dirs: [NodeId; 2], class: Class, now: Tick) {
+        self.each(dirs, |_, dir| dir.names.end_change(class, now));
+    }
+
+    fn each(&mut self, [one, other]: [NodeId; 2], mut act: impl FnMut(NodeId, &mut Node)) {
+        for node in [Some(one), (other != one).then_some(other)].into_iter().flatten() {
+            self.nodes.get_mut(&node).into_iter().for_each(|known| act(node, known));
         }
     }
 
@@ -256,9 +283,13 @@ impl Ledger {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
                 let known = self.nodes.get_mut(&node).expect("the two maps agree");
-                known.contended_until = now + CONTENDED_FOR;
+                known.names.unsettle(Class::File, now);
                 match &subject {
-                    Stale::Name(_, name) => recall.add_name(node, known, name),
+                    Stale::Name(_, name) => {
+                        if let Some((_, until)) = known.names.get(name) {
+                            recall.add_name(node, (name, until));
+                        }
+                    }
                     Stale::Inode(_) => recall.add_inode(node, known),
                 }
             }
@@ -275,7 +306,7 @@ impl Ledger {
         let mut recall = Recall::default();
         for &node in &self.live {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
-            known.names.keys().for_each(|name| recall.add_name(node, known, name));
+            known.names.up_to(Class::Directory).for_each(|it| recall.add_name(node, it));
             recall.add_inode(node, known);
         }
         self.with_threads(recall)
@@ -302,10 +333,7 @@ impl Ledger {
             if known.attrs_until < now {
                 known.attrs_until = Tick(0);
             }
-            known.names.retain(|_, until| *until >= now);
-            if known.names.is_empty() {
-                known.names.shrink_to_fit();
-            }
+            known.names.sweep(now);
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
             known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.handles > 0
         });
@@ -363,6 +391,20 @@ mod tests {
         revoke(&mut ledger, "another frame.exr");
         assert!(promise(&mut ledger, "frame.exr", Some(Kind::File)).is_zero());
         assert!(!promise(&mut ledger, "logs", Some(Kind::Directory)).is_zero());
+    }
+
+    #[test]
+    fn our_own_change_first_clears_the_names_that_it_could_run_into() {
+        let (mut ledger, dirs) = (Ledger::new(), [NodeId::ROOT; 2]);
+        promise(&mut ledger, "absent", None);
+        promise(&mut ledger, "logs", Some(Kind::Directory));
+        let in_the_way = ledger.begin_change(dirs, Class::File, true).unwrap();
+        assert_eq!(in_the_way.names[&NodeId::ROOT], [name("absent")]);
+        assert!(promise(&mut ledger, "absent", None).is_zero());
+
+        ledger.cleared(dirs, Class::File);
+        assert_eq!(ledger.begin_change(dirs, Class::File, true), None);
+        assert!(ledger.begin_change(dirs, Class::Directory, true).is_some());
     }
 
     #[test]

@@ -7,14 +7,16 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
-//! | `ledger`, `pages`, `places` | what the kernel may have cached |
-//! | `caches` | making the kernel forget it |
+//! | `ledger`, `dentries`, `pages`, `places` | what the kernel may have cached |
+//! | `caches`, `changes` | making the kernel forget it |
 
 mod acl;
 mod answer;
 mod attrs;
 mod caches;
+mod changes;
 mod convert;
+mod dentries;
 mod files;
 mod handles;
 mod ledger;
@@ -37,6 +39,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::caches::{Caches, Forgetter};
+use crate::handles::Handles;
 use crate::serve::FileSystem;
 
 /// Threads that read requests. None of them ever waits for the cluster.
@@ -80,8 +83,18 @@ impl Mount {
         options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone())));
         let client = Client::new(host, options.client);
         let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();
-        let file_system =
-            FileSystem::new(client.clone(), caches, options.sync_close, options.squash_root);
+        let file_system = Arc::new(FileSystem {
+            client: client.clone(),
+            caches,
+            files: Handles::new(),
+            directories: Handles::new(),
+            locks: Default::default(),
+            second_tries: Default::default(),
+            sync_close: options.sync_close,
+            waits: Arc::default(),
+            squash_root: options.squash_root,
+            maps_direct_files: session.maps_direct_files(),
+        });
 
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {

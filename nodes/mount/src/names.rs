@@ -1,14 +1,17 @@
 //! Requests about the names in a directory.
 
 use baton_client::{Created, DirPage, Error, Leased, RenameMode};
-use baton_fuse::{Errno, Listing, NodeId};
+use baton_fuse::{Errno, Listing, NodeId, Operation};
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::acl;
 use crate::answer::{Answer, Found, Listed};
-use crate::convert::{Failure, Result};
+use crate::changes::Change;
+use crate::convert::{self, Failure, Result};
+use crate::dentries::Class;
 use crate::files::{OpenFile, access};
 use crate::ledger::Asking;
 use crate::serve::FileSystem;
@@ -34,12 +37,39 @@ fn found(name: Name, Created { entry, attr }: Created) -> Found {
 }
 
 impl FileSystem {
+    /// Prepares for the request, if it changes names.
+    pub fn begin_change(&self, asking: &Asking, operation: &Operation) -> Result<Option<Change>> {
+        use Operation::*;
+        let dir = asking.node;
+        let is_directory = |dir, name: &Bytes| {
+            Name::try_from(name.clone())
+                .is_ok_and(|name| self.caches.ledger().places.is_taken(&(dir, name)))
+        };
+        let concerns = match operation {
+            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Unlink { .. } => {
+                ([dir; 2], Class::File)
+            }
+            RemoveDir { .. } => ([dir; 2], Class::Directory),
+            Rename { name, to_dir, to_name, .. } => {
+                let any = is_directory(dir, name) || is_directory(*to_dir, to_name);
+                ([dir, *to_dir], if any { Class::Directory } else { Class::File })
+            }
+            _ => return Ok(None),
+        };
+        // `bind` is the one such call that the kernel does not try again.
+        let is_bind =
+            matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
+        let retrying_thread = Some(asking.thread).filter(|&thread| thread != 0 && !is_bind);
+        self.second_tries.begin(&self.caches, concerns, retrying_thread).map(Some)
+    }
+
     pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
         let answer = self.find(dir.id, name).await?;
         if let Answer::Found(found) = &answer
             && found.entry.value.kind == Kind::Directory
+            && self.caches.make_way(found.node(), dir.node).await
         {
-            self.caches.make_way(found.node(), dir.node).await;
+            self.second_tries.expect(dir.thread);
         }
         Ok(answer)
     }

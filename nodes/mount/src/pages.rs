@@ -15,7 +15,7 @@ pub struct Pages {
     /// Counts the transfers that filled pages, and how many of them the last drop undid.
     fills: u64,
     dropped_fills: u64,
-    /// Some page holds a write of ours, which an expired lease would take back.
+    /// Some page may hold a write of ours, which an expired lease would take back.
     written: bool,
     trusted_until: Tick,
     is_being_checked: bool,
@@ -97,10 +97,10 @@ impl Pages {
         self.certain_size = self.certain_size.max(size);
     }
 
-    /// One of our own writes went through the page cache, or else around it.
-    pub fn wrote(&mut self, through_pages: bool) {
-        self.written |= through_pages;
-        self.version = self.version.filter(|_| through_pages);
+    /// We have written to the file, and perhaps seen to it that the pages show that.
+    pub fn wrote(&mut self, pages_follow: bool) {
+        self.written = true;
+        self.version = self.version.filter(|_| pages_follow);
     }
 
     /// Returns whether the pages must go now. Those of a closed file can wait for the next open,

@@ -15,6 +15,7 @@ use baton_protocol::{Kind, NewInode};
 
 use crate::answer::Answer;
 use crate::caches::Caches;
+use crate::changes::SecondTries;
 use crate::convert::{self, Failure, Result, name};
 use crate::files::OpenFile;
 use crate::handles::Handles;
@@ -36,31 +37,14 @@ pub struct FileSystem {
     pub files: Handles<OpenFile>,
     pub directories: Handles<OpenDirectory>,
     pub locks: Locks,
+    pub second_tries: SecondTries,
     pub sync_close: bool,
     pub waits: Arc<Recorder>,
-    squash_root: bool,
+    pub squash_root: bool,
+    pub maps_direct_files: bool,
 }
 
 impl FileSystem {
-    pub fn new(
-        client: Client,
-        caches: Arc<Caches>,
-        sync_close: bool,
-        squash_root: bool,
-    ) -> Arc<FileSystem> {
-        let (files, directories, locks) = (Handles::new(), Handles::new(), Locks::default());
-        Arc::new(FileSystem {
-            client,
-            caches,
-            files,
-            directories,
-            locks,
-            sync_close,
-            waits: Arc::default(),
-            squash_root,
-        })
-    }
-
     pub fn take(self: &Arc<Self>, request: Request, reply: Reply) {
         let Request { node, caller, operation } = request;
         tracing::trace!(node = node.0, caller.thread, "{:.200}", format!("{operation:?}"));
@@ -106,7 +90,12 @@ impl FileSystem {
     fn finish(&self, asking: &Asking, answer: Result<Answer>, reply: Reply) {
         match answer {
             Ok(answer) => self.send(asking, answer, reply),
-            Err(Failure(errno)) => reply.error(errno),
+            Err(Failure(errno)) => {
+                if errno == Errno::STALE {
+                    self.second_tries.expect(asking.thread);
+                }
+                reply.error(errno)
+            }
         }
     }
 
@@ -128,6 +117,7 @@ impl FileSystem {
             rdev,
             ..NewInode::default()
         };
+        let _change = self.begin_change(&asking, &operation)?;
         match operation {
             Lookup { name: it } => self.lookup(&asking, name(it)?).await,
             Make { name: it, mode, umask, rdev } => {
@@ -155,7 +145,7 @@ impl FileSystem {
             // Changes to names are durable before they return.
             FsyncDir => Ok(Answer::Done),
 
-            GetAttr { handle } => self.getattr(id, handle).await,
+            GetAttr { handle } => self.getattr(&asking, handle).await,
             SetAttr(change) => self.setattr(id, change).await,
             ReadLink => Ok(Answer::Data(self.client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => self.get_xattr(id, &name, size).await,
@@ -168,8 +158,8 @@ impl FileSystem {
             SyncFs => done(self.client.sync_all().await),
 
             Open { flags } => self.open(node, id, flags).await.map(Answer::File),
-            Read { handle, offset, size } => {
-                self.read(&*self.files.get(handle)?, offset, size).await
+            Read { handle, offset, size, fills_pages } => {
+                self.read(&*self.files.get(handle)?, offset, size, fills_pages).await
             }
             Write { handle, offset, data, flags, drop_setid } => {
                 self.write(&*self.files.get(handle)?, offset, data, flags, drop_setid).await
