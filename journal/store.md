@@ -42,6 +42,11 @@ The price is that a dead writer's drafts are scattered, so listings remove them.
 place (4.4), which is not atomic. We did not take `O_TMPFILE`: it syncs the file while its link count
 is zero, and we do not trust every file system to make the later count durable with the directory.
 
+Blocks had the same trouble, since their keys are flat and they all went into `data/` (up to 5da3bb0).
+They are now spread over 256 folders by a hash. With 32 puts of 200 KiB at once, on a busy machine, the
+median fell from 21 and 18 ms to 14 and 12, and the p99 from 69 and 69 to 66 and 36. It costs a `mkdir`
+and one more sync for the first block in a folder.
+
 ## A full store
 
 Deleting a file takes a log append, so a store that refuses everything could never be emptied. Blocks
@@ -83,6 +88,7 @@ directory's single append ranged from 1.1 to 1.8 ms between runs. Median / p99 i
 ## Known limits
 
 - RADOS keeps no order among names, so a listing reads the whole pool whatever its prefix.
-- A directory store keeps all blocks in one directory. ext4 needs `large_dir` beyond about ten million.
+- A directory store keeps the pages of all directories in one folder. ext4 needs `large_dir` beyond
+  about ten million.
 - A process keeps its connections to Ceph until it ends. That spares us any question of an
   asynchronous operation outliving its connection.

@@ -26,7 +26,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         measure("delete", store, writers, each, |w, n| StoreOp::Delete { key: log(w, n) }).await;
     }
 
-    let key = |writer, n| format!("data/latency-{writer}/{n}");
+    let key = |writer, n| format!("data/latency.{writer}.{n}");
+    let tile = block.slice(..200 << 10);
+    measure("put 200 KiB", store, 32, 40, |w, n| put(key(w, n), &tile, Condition::Always)).await;
+    measure("delete", store, 32, 40, |w, n| StoreOp::Delete { key: key(w, n) }).await;
     measure("put 4 MiB", store, 4, 16, |w, n| put(key(w, n), &block, Condition::Always)).await;
     measure("get 4 MiB", store, 4, 16, |w, n| StoreOp::Get { key: key(w, n) }).await;
     measure("delete 4 MiB", store, 4, 16, |w, n| StoreOp::Delete { key: key(w, n) }).await;

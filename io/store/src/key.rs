@@ -3,7 +3,7 @@
 use crate::{StoreError, StoreOp};
 
 const LONGEST: usize = 200;
-const BLOCKS: &str = "data/";
+pub const BLOCKS: &str = "data/";
 
 pub fn of(op: &StoreOp) -> &str {
     match op {
@@ -28,13 +28,5 @@ pub fn check(key: &str) -> Result<(), StoreError> {
         Ok(())
     } else {
         Err(StoreError::Unavailable(format!("{key:?} is not a valid key")))
-    }
-}
-
-/// The whole words of a prefix: `log/3` for `log/3/00`, and nothing for `lo`.
-pub fn folder_of(prefix: &str) -> Result<&str, StoreError> {
-    match prefix.rsplit_once('/') {
-        Some((folder, _)) => check(folder).map(|()| folder),
-        None => Ok(""),
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -153,10 +153,8 @@ impl Store for S3 {
     }
 
     fn list(&self, prefix: &str) -> Listing {
-        let folder = match key::folder_of(prefix) {
-            Ok(folder) => Path::from(folder),
-            Err(error) => return stream::iter([Err(error)]).boxed(),
-        };
+        // `object_store` matches only whole words.
+        let folder = Path::from(prefix.rsplit_once('/').map_or("", |(folder, _)| folder));
         let prefix = prefix.to_owned();
         (self.bucket.list(Some(&folder)).map_err(unavailable))
             .map_ok(|object| Listed { key: object.location.into(), size: object.size })

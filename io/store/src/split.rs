@@ -24,8 +24,8 @@ impl Store for Split {
             return self.data.list(prefix);
         }
         let metadata = self.metadata.list(prefix).try_filter(|o| ready(!key::is_block(&o.key)));
-        if "data/".starts_with(prefix) {
-            metadata.chain(self.data.list("data/")).boxed()
+        if key::BLOCKS.starts_with(prefix) {
+            metadata.chain(self.data.list(key::BLOCKS)).boxed()
         } else {
             metadata.boxed()
         }

@@ -213,14 +213,18 @@ struct Damage {
 }
 
 impl Damage {
-    /// To the last object in `folder` that holds `marker`, in the marker itself.
+    /// To the last object under `folder` that holds `marker`, in the marker itself.
     fn to(cluster: &Cluster, folder: &str, marker: &[u8]) -> Option<Damage> {
         let entries = fs::read_dir(cluster.dir().join("store").join(folder)).ok()?.flatten();
         let marked = entries.filter_map(|entry| {
-            let key = format!("{folder}/{}", entry.file_name().to_str()?.strip_suffix('+')?);
-            let at =
-                fs::read(entry.path()).ok()?.windows(marker.len()).position(|it| it == marker)?;
-            Some(Damage { key, path: entry.path(), at })
+            let (name, path) = (entry.file_name().into_string().ok()?, entry.path());
+            let Some(word) = name.strip_suffix('+') else {
+                let inside = Damage::to(cluster, &format!("{folder}/{name}"), marker)?;
+                // The folders that blocks are spread over are no part of their keys.
+                return Some(Damage { key: inside.key.replace(&format!("{name}/"), ""), ..inside });
+            };
+            let at = fs::read(&path).ok()?.windows(marker.len()).position(|it| it == marker)?;
+            Some(Damage { key: format!("{folder}/{word}"), path, at })
         });
         marked.max_by_key(|damage| damage.key.clone())
     }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::claim::{self, Claim, Staged};
 use super::settle;
@@ -14,6 +14,8 @@ use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Vers
 
 /// Ends the name of every object's file.
 pub const SUFFIX: char = '+';
+/// Begins the name of each of the folders that blocks are spread over.
+pub const SPREAD: &str = "data/_";
 /// Holds the claims. No key can name it.
 const STAGING: &str = "_staging";
 
@@ -40,7 +42,7 @@ impl Files {
     }
 
     pub fn execute(&self, op: StoreOp) -> StoreResult {
-        let path = self.root.join(format!("{}{SUFFIX}", key::of(&op)));
+        let path = self.path_of(key::of(&op));
         match op {
             StoreOp::Get { .. } => self.read(&path, 0, u64::MAX).map(|body| found(body, version)),
             StoreOp::GetRange { offset, len, .. } => {
@@ -68,6 +70,14 @@ impl Files {
             Some(_) => Ok(()),
             None => Err(io::Error::other(format!("{} has disappeared", self.root.display()))),
         }
+    }
+
+    /// Writers to one folder take turns at syncing it, and ext4 limits its size.
+    fn path_of(&self, key: &str) -> PathBuf {
+        self.root.join(match key.strip_prefix(key::BLOCKS) {
+            Some(rest) => format!("{SPREAD}{:02x}/{rest}{SUFFIX}", xxh3_64(key.as_bytes()) as u8),
+            None => format!("{key}{SUFFIX}"),
+        })
     }
 
     fn read(&self, path: &Path, offset: u64, len: u64) -> io::Result<Option<Vec<u8>>> {

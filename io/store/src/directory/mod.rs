@@ -1,7 +1,10 @@
 //! A store in a local directory, shared by the processes of one machine.
 //!
 //! The object `log/3/17` is the file `log/3/17+`, and holds the body and nothing else. The `+`
-//! lets a key be the beginning of another. No process ever waits for another ([`claim`]), and no
+//! lets a key be the beginning of another. Blocks are spread over folders that are no part of their
+//! keys: `data/x` is a file such as `data/_7c/x+`.
+//!
+//! No process ever waits for another ([`claim`]), and no
 //! reader is shown what a power cut could take back ([`settle`]).
 
 mod claim;
@@ -64,7 +67,7 @@ impl Store for Directory {
         let walk = walk::Walk::new(self.files.clone(), prefix);
         stream::try_unfold(walk, |mut walk| {
             on_a_thread(move || {
-                let batch = walk.next_batch()?;
+                let batch = walk.next_batch().map_err(unavailable)?;
                 Ok((!batch.is_empty()).then(|| (stream::iter(batch).map(Ok), walk)))
             })
         })

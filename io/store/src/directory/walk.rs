@@ -2,12 +2,13 @@
 
 use std::fs::{self, ReadDir};
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use super::claim::{DRAFT, discard_if_abandoned};
-use super::files::{Files, SUFFIX};
-use crate::backend::{if_present, unavailable};
-use crate::{Listed, StoreError, key};
+use super::files::{Files, SPREAD, SUFFIX};
+use crate::backend::if_present;
+use crate::{Listed, key};
 
 const BATCH: usize = 1024;
 
@@ -25,24 +26,10 @@ impl Walk {
     }
 
     /// Empty at the end.
-    pub fn next_batch(&mut self) -> Result<Vec<Listed>, StoreError> {
+    pub fn next_batch(&mut self) -> io::Result<Vec<Listed>> {
         if !std::mem::replace(&mut self.started, true) {
-            let folder = key::folder_of(&self.prefix)?.to_owned();
-            self.enter(&folder).map_err(unavailable)?;
+            self.enter(&self.files.root.clone(), String::new())?;
         }
-        self.read().map_err(unavailable)
-    }
-
-    fn enter(&mut self, folder: &str) -> io::Result<()> {
-        match if_present(fs::read_dir(self.files.root.join(folder)))? {
-            Some(entries) if folder.is_empty() => self.open.push((String::new(), entries)),
-            Some(entries) => self.open.push((format!("{folder}/"), entries)),
-            None => {}
-        }
-        self.files.check_present()
-    }
-
-    fn read(&mut self) -> io::Result<Vec<Listed>> {
         let mut batch = Vec::new();
         while batch.len() < BATCH
             && let Some((beginning, entries)) = self.open.last_mut()
@@ -51,22 +38,29 @@ impl Walk {
                 self.open.pop();
                 continue;
             };
-            if entry.file_name().as_encoded_bytes().starts_with(DRAFT.as_bytes()) {
+            let word = entry.file_name().to_string_lossy().into_owned();
+            let name = format!("{beginning}{word}");
+            if word.starts_with(DRAFT) {
                 discard_if_abandoned(&entry);
-            }
-            let name = format!("{beginning}{}", entry.file_name().to_string_lossy());
-            let key = name.strip_suffix(SUFFIX).unwrap_or(&name);
-            if !key.starts_with(&self.prefix) || key::check(key).is_err() {
-                continue;
-            }
-            match if_present(entry.metadata())? {
-                Some(metadata) if metadata.is_dir() => self.enter(&name)?,
-                Some(metadata) if key != name => {
+            } else if name.starts_with(SPREAD) {
+                self.enter(&entry.path(), key::BLOCKS.into())?;
+            } else if let Some(key) = name.strip_suffix(SUFFIX) {
+                if key.starts_with(&self.prefix)
+                    && let Some(metadata) = if_present(entry.metadata())?
+                {
                     batch.push(Listed { key: key.to_owned(), size: metadata.len() });
                 }
-                _ => {}
+            } else if key::check(&name).is_ok() && entry.file_type()?.is_dir() {
+                self.enter(&entry.path(), name + "/")?;
             }
         }
         Ok(batch)
+    }
+
+    fn enter(&mut self, folder: &Path, beginning: String) -> io::Result<()> {
+        if beginning.starts_with(&self.prefix) || self.prefix.starts_with(&beginning) {
+            self.open.extend(if_present(fs::read_dir(folder))?.map(|entries| (beginning, entries)));
+        }
+        self.files.check_present()
     }
 }
