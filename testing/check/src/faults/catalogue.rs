@@ -361,9 +361,7 @@ impl<'a> Strike<'a> {
     pub fn cut_power_then(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         let cluster = self.cluster;
         self.noted(Effect::Outage, "everything", || {
-            for seat in 0..cluster.seats.len() as Seat {
-                self.noted(Effect::Killed(seat), &format!("seat {seat}"), || Ok(()))?;
-            }
+            cluster.note_all_killed(self.kind);
             cluster.store.cut_power()?;
             cluster.kill_all();
             cluster.store.restore_power()?;

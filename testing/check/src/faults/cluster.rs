@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use super::Options;
 use super::lab::{Host, PATIENCE, output, shell, wait_for};
 use super::store::Store;
-use crate::history::{Line, Seat, Writer, now};
+use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
 
 const PORT: u16 = 7400;
 
@@ -279,6 +279,14 @@ impl<'a> Cluster<'a> {
             }
         }
         Ok(())
+    }
+
+    pub fn note_all_killed(&self, kind: &str) {
+        for seat in 0..self.seats.len() as Seat {
+            let (label, kind, effect) = (WITH_THE_REST.into(), kind.into(), Effect::Killed(seat));
+            self.notes.write(&Line::Fault { label, kind, effect, at: now() });
+        }
+        self.notes.write(&Line::Mended { label: WITH_THE_REST.into(), at: now() });
     }
 
     pub fn damage(&self, error: &anyhow::Error) {

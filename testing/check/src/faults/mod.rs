@@ -105,14 +105,10 @@ pub fn round(options: &Options, dir: &Path, seed: u64, length: Duration) -> Resu
         });
         if let Err(error) = exercise(&cluster, &faults, seed, length) {
             cluster.damage(&error);
+            cluster.note_all_killed("run-abandoned");
         }
         finished.store(true, Ordering::Relaxed);
     });
-    // Calls that fail from here on fail because the run is over.
-    for seat in 0..cluster.seats.len() as Seat {
-        let (label, kind) = (format!("seat {seat}"), "end-of-run".into());
-        cluster.notes.write(&Line::Fault { label, kind, effect: Effect::Killed(seat), at: now() });
-    }
     cluster.kill_all();
     cluster.store.remove()?;
     Ok(cluster.history())

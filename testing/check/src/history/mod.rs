@@ -23,6 +23,9 @@ pub type Time = u64;
 pub const NEVER: Time = Time::MAX;
 pub const SECOND: Time = 1_000_000_000;
 
+/// Labels a further effect of a fault that is noted already, so that it is counted once.
+pub const WITH_THE_REST: &str = "with the rest";
+
 pub fn nanos(duration: Duration) -> Time {
     duration.as_nanos() as Time
 }
@@ -179,6 +182,10 @@ impl History {
         history.faults.sort_by_key(|fault| fault.begin);
         history.moves.sort();
         Ok(history)
+    }
+
+    pub fn distinct_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(|fault| fault.label != WITH_THE_REST)
     }
 
     pub fn first_moment(&self) -> Time {

@@ -109,7 +109,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
             _ => {}
         }
     }
-    verdict.checked.insert(Promise::Sound, history.faults.len() as u64);
+    verdict.checked.insert(Promise::Sound, history.distinct_faults().count() as u64);
     for (_, what) in &history.damage {
         verdict.broken(Promise::Sound, what, &[]);
     }

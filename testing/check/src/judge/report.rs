@@ -19,7 +19,7 @@ impl Verdict<'_> {
             history.clients.len(),
             seconds(history.last_moment() - history.first_moment()),
             history.moves.len(),
-            history.faults.len(),
+            history.distinct_faults().count(),
         )?;
         writeln!(out, "{:<14}{:>12}{:>8}", "promise", "checked", "broken")?;
         for promise in Promise::ALL {
@@ -71,7 +71,7 @@ fn witness(history: &History, found: &Violation, out: &mut impl Write) -> Result
         lines.push((op.begin, op.end, describe(history, op)));
     }
     let (from, to) = (first.begin.max(last.begin - last.begin.min(30 * SECOND)), last.end);
-    for fault in &history.faults {
+    for fault in history.distinct_faults() {
         if fault.begin <= to && from <= fault.end.saturating_add(5 * SECOND) {
             lines.push((fault.begin, fault.end, format!("FAULT {}: {}", fault.kind, fault.label)));
         }
@@ -95,6 +95,7 @@ fn describe(history: &History, op: &Op) -> String {
         Some(Reply::Records(all)) if all.len() > 12 => {
             format!("{} records, ending {:?}", all.len(), &all[all.len() - 8..])
         }
+        Some(Reply::Names(all)) if all.len() > 12 => format!("{} names", all.len()),
         Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
         Some(reply) => format!("{reply:?}"),
     };

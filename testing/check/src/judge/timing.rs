@@ -19,7 +19,7 @@ pub struct Cost {
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let trouble = &case.trouble;
-    for fault in &case.history.faults {
+    for fault in case.history.distinct_faults() {
         let cost = verdict.costs.entry(fault.kind.clone()).or_default();
         cost.times += 1;
         cost.alone +=
