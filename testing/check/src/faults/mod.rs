@@ -145,6 +145,7 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
         cluster.record("audit", 0)?;
         cluster.await_record(0)
     })?;
+    eprint!("{}", cluster.baton(lab::PATIENCE, &["fsck", "--deep"])?);
     cluster.check_alive()
 }
 
