@@ -151,8 +151,8 @@ impl Shard {
             self.log.poll(now.tick, &self.config, &self.state, &mut self.io);
         }
         out.append(&mut self.io.effects);
-        let is_in_grace = now.tick < self.grace_until;
-        if is_in_grace { self.next_tick.min(self.grace_until) } else { self.next_tick }
+        let sooner = [Some(self.grace_until), self.log.append_due()].into_iter().flatten();
+        sooner.filter(|at| now.tick < *at).fold(self.next_tick, Tick::min)
     }
 
     fn set_clocks(&mut self, now: Now) {
@@ -234,7 +234,7 @@ impl Shard {
                 Err(why) => return self.io.stop(why),
             }
         } else {
-            self.log.answered(what, answer, &self.config, &mut self.io);
+            self.log.answered(now, (what, answer), &self.config, &mut self.io);
         }
         let until = self.log.promised_until;
         self.readers.release(self.log.durable, now, until, &mut self.io);

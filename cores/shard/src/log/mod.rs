@@ -1,7 +1,9 @@
 //! The shard's log: one object per group commit, each created only if its position is free.
 //!
-//! One append is in flight at a time, so a deposed owner's next position is exactly where its
-//! successor put the fence. Fences are never trimmed, which makes them hold for ever.
+//! A few appends may be in flight, but a record counts only once all before it are there. A successor
+//! puts its fence in the first free position, which the old owner can therefore never get past, and
+//! goes on beyond the few that the old owner may still write. Fences are never trimmed, which makes
+//! them hold for ever.
 //!
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits.
@@ -9,6 +11,7 @@
 mod checkpoint;
 mod recovery;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_protocol::codec::seal;
@@ -25,6 +28,11 @@ use crate::io::{Answer, Io, Purpose};
 use crate::state::{Edit, Stamp, State};
 use crate::{Config, Stop};
 
+/// The most appends in flight. It is part of the format, as a fence skips this many positions.
+const PIPELINE: u64 = 4;
+/// Appends start no closer together than this. A fast store gains nothing from overlapping them.
+const SPACING_MIN: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogIo {
     ReadClaim,
@@ -32,7 +40,7 @@ pub enum LogIo {
     ReadCheckpoint,
     WriteCheckpoint,
     Read(u64),
-    Append,
+    Append(u64),
     Trim,
 }
 
@@ -40,6 +48,8 @@ pub enum LogIo {
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
     term: u64,
+    /// Its writer knew that all before this were there. That tells a lost record from a late one.
+    durable_below: u64,
     inos_drawn: u64,
     edits: Vec<Edit>,
 }
@@ -59,12 +69,13 @@ struct Append {
     started: Tick,
     through: Stamp,
     epoch: u64,
+    is_won: bool,
 }
 
 #[derive(Default)]
 pub struct Log {
     pub term: u64,
-    /// Where the next record goes, or the one in flight.
+    /// The first record that is not known to be there.
     pub position: u64,
     pub latest: Stamp,
     pub durable: Stamp,
@@ -73,7 +84,9 @@ pub struct Log {
     pub promised_until: Tick,
     open: Vec<Edit>,
     open_bytes: usize,
-    in_flight: Option<Append>,
+    in_flight: VecDeque<Append>,
+    /// How long an append has lately taken.
+    latency: Duration,
     heartbeat_due: Tick,
     checkpoints: Checkpoints,
 }
@@ -94,39 +107,65 @@ impl Log {
     }
 
     pub fn stalled_for(&self, now: Tick) -> Duration {
-        self.in_flight.as_ref().map_or(Duration::ZERO, |append| now - append.started)
+        self.in_flight.front().map_or(Duration::ZERO, |append| now - append.started)
     }
 
-    /// Appends all that was pushed while the last append was in flight, or a heartbeat.
+    /// When the next append may start, if there is one to make and room for it. Spread evenly over
+    /// the time that one takes, each carries a fair share, and no change waits long for its start.
+    pub fn append_due(&self) -> Option<Tick> {
+        let spacing = SPACING_MIN.max(self.latency / PIPELINE as u32);
+        match self.in_flight.back() {
+            None => Some(if self.open.is_empty() { self.heartbeat_due } else { Tick(0) }),
+            Some(_) if self.open.is_empty() || self.in_flight.len() as u64 == PIPELINE => None,
+            Some(last) => Some(last.started + spacing),
+        }
+    }
+
+    /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
         self.checkpoints.poll(now, config, io);
-        if self.in_flight.is_some() || (self.open.is_empty() && now < self.heartbeat_due) {
+        if self.append_due().is_none_or(|due| now < due) {
             return;
         }
         let edits = std::mem::take(&mut self.open);
-        let key = record_key(config.id, self.position);
-        let body = seal(&key, &Record { term: self.term, inos_drawn: state.inos_drawn, edits });
+        let position = self.position + self.in_flight.len() as u64;
+        let key = record_key(config.id, position);
+        let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
+        let body = seal(&key, &Record { term, durable_below, inos_drawn, edits });
         let bytes = body.len();
         io.counters.appends += 1;
         let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
-        io.put(Purpose::Log(LogIo::Append), key, body, when);
+        io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
         self.open_bytes = 0;
         self.heartbeat_due = now + config.leases.read / 8;
-        self.in_flight = Some(Append { started: now, through: self.latest, epoch: state.epoch });
+        let (through, epoch) = (self.latest, state.epoch);
+        self.in_flight.push_back(Append { started: now, through, epoch, is_won: false });
         // Only now does the state match a whole number of records.
-        self.checkpoints.appended(self.position + 1, bytes, config, state, io);
+        self.checkpoints.appended(position + 1, bytes, config, state, io);
     }
 
-    pub fn answered(&mut self, what: LogIo, answer: Answer, config: &Config, io: &mut Io) {
+    pub fn answered(
+        &mut self,
+        now: Tick,
+        (what, answer): (LogIo, Answer),
+        config: &Config,
+        io: &mut Io,
+    ) {
         match (what, answer) {
-            (LogIo::Append, Answer::Won(_)) => {
-                let append = self.in_flight.take().expect("an answer follows an append");
-                self.position += 1;
-                self.durable = append.through;
-                self.durable_epoch = append.epoch;
-                self.promised_until = append.started + config.leases.read;
+            (LogIo::Append(position), Answer::Won(_)) => {
+                let append = &mut self.in_flight[(position - self.position) as usize];
+                append.is_won = true;
+                // One stall must not space the next appends far apart.
+                let took = (now - append.started).min(2 * self.latency + SPACING_MIN);
+                self.latency = (self.latency * 7 + took) / 8;
+                while let Some(append) = self.in_flight.pop_front_if(|append| append.is_won) {
+                    self.position += 1;
+                    self.durable = append.through;
+                    self.durable_epoch = append.epoch;
+                    self.promised_until = append.started + config.leases.read;
+                }
             }
-            (LogIo::Append, _) => return io.stop(Stop::Deposed),
+            (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
             (what, answer) => self.checkpoints.answered(what, answer, config, io),
         }
         self.checkpoints.advance(self.position, config, io);

@@ -13,7 +13,7 @@ use baton_protocol::store::{Condition, Version};
 use bytes::Bytes;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
-use super::{Log, LogIo, Record, record_key};
+use super::{Log, LogIo, PIPELINE, Record, record_key};
 use crate::audit::{Stored, open};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Edit, Served, Stamp, State};
@@ -200,20 +200,29 @@ impl Recovery {
         config: &Config,
         io: &mut Io,
     ) -> Result<(), Stop> {
-        for body in batch.values().map_while(Option::as_ref) {
-            let record: Record = read(&record_key(config.id, self.position), body)?;
+        let record_at = |position: u64| -> Result<Option<Record>, Stop> {
+            let body = batch.get(&position).and_then(Option::as_ref);
+            body.map(|body| read(&record_key(config.id, position), body)).transpose()
+        };
+        while let Some(record) = record_at(self.position)? {
             if record.term >= self.claim.term {
                 return Err(Stop::Deposed);
             }
             self.apply(record);
         }
-        let key = record_key(config.id, self.position);
-        if !batch.contains_key(&self.position) {
+        if !batch.contains_key(&(self.position + PIPELINE)) {
             self.read_ahead(config, io);
-        } else if batch.range(self.position..).all(|(_, body)| body.is_none()) {
+            return Ok(());
+        }
+        let mut should_be_there = false;
+        for later in batch.range(self.position..).map(|(position, _)| *position) {
+            should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
+        }
+        let key = record_key(config.id, self.position);
+        if !should_be_there {
             self.phase = Phase::Fencing { started: now };
             let body = seal(&key, &self.fence());
-            io.put(Purpose::Log(LogIo::Append), key, body, Condition::Absent);
+            io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
@@ -224,8 +233,8 @@ impl Recovery {
     }
 
     fn fence(&self) -> Record {
-        let inos_drawn = self.state.inos_drawn;
-        Record { term: self.claim.term, inos_drawn, edits: vec![Edit::Fence] }
+        let (durable_below, inos_drawn) = (self.position, self.state.inos_drawn);
+        Record { term: self.claim.term, durable_below, inos_drawn, edits: vec![Edit::Fence] }
     }
 
     fn apply(&mut self, record: Record) {
@@ -233,6 +242,7 @@ impl Recovery {
         for edit in record.edits {
             if matches!(edit, Edit::Fence) {
                 self.fences.push(self.position);
+                self.position += PIPELINE - 1;
             }
             self.state.apply(edit, Stamp::default(), Served::START);
         }
@@ -254,8 +264,8 @@ impl Recovery {
         Recovered {
             state,
             log,
-            fenced: (self.position > 1).then_some(fenced),
-            replayed: self.position - 1 - self.claim.replay_from(),
+            fenced: (self.position > PIPELINE).then_some(fenced),
+            replayed: self.position - PIPELINE - self.claim.replay_from(),
             took: now - self.began,
         }
     }
