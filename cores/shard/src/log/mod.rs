@@ -32,6 +32,9 @@ use crate::{Config, Stop};
 const PIPELINE: u64 = 4;
 /// Appends start no closer together than this. A fast store gains nothing from overlapping them.
 const SPACING_MIN: Duration = Duration::from_millis(1);
+/// Nor do they overlap once this many edits are waiting or in flight. Under such load more appends
+/// only make the store slower, and a group that goes together comes back together.
+const OVERLAP_EDITS: u64 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogIo {
@@ -117,6 +120,7 @@ impl Log {
         match self.in_flight.back() {
             None => Some(if self.open.is_empty() { self.heartbeat_due } else { Tick(0) }),
             Some(_) if self.open.is_empty() || self.in_flight.len() as u64 == PIPELINE => None,
+            Some(_) if self.latest.0 - self.durable.0 > OVERLAP_EDITS => None,
             Some(last) => Some(last.started + spacing),
         }
     }
