@@ -17,8 +17,8 @@ They collect in a dirty map above the clean pages. This one choice removed sever
 **A large directory is a head over immutable leaves.** Only the head is swapped, so a split needs no protocol. An
 importer whose cached head has been overtaken finds a leaf missing and reads the head again.
 
-**Fences are never trimmed, and one append is in flight at a time.** A deposed owner's next position is then exactly
-the fence, for ever. The alternative, SlateDB's check of a boundary after every put, adds a read to every commit. We pay
+**Fences are never trimmed.** A deposed owner must then meet the fence before it can acknowledge anything, for ever
+(also with [appends overlapping](pipelined-log.md)). The alternative, SlateDB's check of a boundary after every put, adds a read to every commit. We pay
 that read once per takeover instead, and keep one tiny object per takeover.
 
 **A busy owner would win every race for the next position**, so a successor first swaps a claim, which the owner reads
