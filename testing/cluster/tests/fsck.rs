@@ -172,6 +172,11 @@ async fn each_kind_of_planted_damage_is_named() {
     assert_eq!(problems(&cluster, &[]), expected);
     expected.insert("damaged_block /rotten".into());
     assert_eq!(problems(&cluster, &["--deep"]), expected);
+
+    // As the manual advises.
+    ["lost", "torn", "rotten"].iter().for_each(|name| fs::remove_file(root.join(name)).unwrap());
+    expected.retain(|problem| !problem.contains("_block"));
+    assert_eq!(problems(&cluster, &["--deep"]), expected);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
@@ -93,6 +94,19 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
         let why = refusal(start);
         assert!(why.contains("not formatted") || why.contains("no server answers"), "{why}");
     }
+}
+
+#[test]
+fn a_mount_tells_systemd_when_it_works() {
+    let scratch = tempfile::tempdir().unwrap();
+    let socket = scratch.path().join("notify");
+    let systemd = UnixDatagram::bind(&socket).unwrap();
+    let _cluster =
+        Cluster::builder().mounts(1).env("NOTIFY_SOCKET", socket.to_str().unwrap()).start();
+    systemd.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    let mut message = [0; 64];
+    let length = systemd.recv(&mut message).unwrap();
+    assert_eq!(&message[..length], b"READY=1\n");
 }
 
 #[test]
