@@ -46,8 +46,8 @@ pub struct Heartbeat {
     pub(crate) hosts: Vec<(ShardId, Host)>,
 }
 
-/// What a server keeps rewriting in the store. While it changes, that server is alive and can
-/// work, whether or not it can be heard.
+/// What a server keeps rewriting in the store whenever anything seems amiss. While it changes, that
+/// server is alive and can work, whether or not it can be heard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
     pub(crate) nonce: u64,

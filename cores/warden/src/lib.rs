@@ -142,7 +142,9 @@ impl Warden {
         let round = now >= self.next_round;
         if round {
             self.next_round = now + HEARTBEAT;
-            out.extend(self.pulses.write(now, self.config.nonce, &self.camp()));
+            if self.is_uneasy() {
+                out.extend(self.pulses.write(now, self.config.nonce, &self.camp()));
+            }
             out.push(Effect::Broadcast(self.heartbeat()));
         }
         if std::mem::take(&mut self.hurried) || round {
@@ -167,6 +169,18 @@ impl Warden {
             reading_claim: false,
             not_before: self.now,
         });
+    }
+
+    /// Whether anybody may soon need this server's pulse, as evidence for or against a takeover.
+    fn is_uneasy(&self) -> bool {
+        let is_ailing = |runs: &BTreeMap<ShardId, Run>, outage: Duration| {
+            runs.is_empty()
+                || outage > HEARTBEAT
+                || runs.values().any(|run| !run.serving || run.stalled_for > HEARTBEAT)
+        };
+        self.peers.is_anyone_late(self.now)
+            || is_ailing(&self.runs, self.pulses.outage(self.now))
+            || self.peers.allies(self.now).any(|(_, ally)| is_ailing(&ally.runs, ally.store_outage))
     }
 
     fn heartbeat(&self) -> Heartbeat {

@@ -75,6 +75,11 @@ impl Peers {
         2 * (self.allies(now).count() + 1) > self.peers.len() + 1
     }
 
+    /// Whether any server has missed a few heartbeats, or says that it has missed ours.
+    pub fn is_anyone_late(&self, now: Tick) -> bool {
+        self.peers.values().any(|peer| peer.in_touch_until - now < SILENCE / 2)
+    }
+
     /// Whether most of this camp has lost touch with it. One broken cable deposes nobody.
     pub fn is_lost(&self, now: Tick, server: ShardId) -> bool {
         let Some(peer) = self.peers.get(&server) else { return false };

@@ -36,6 +36,8 @@ struct Watch {
     reading: Option<Tick>,
     /// What was last read, and when it was first seen.
     seen: Option<(Option<Pulse>, Tick)>,
+    /// It has changed while watched, so it tells of the present.
+    beating: bool,
     /// It has not changed although it had every chance to.
     still: bool,
 }
@@ -95,7 +97,10 @@ impl Pulses {
                 let proven = self.written.len() == PROOF && self.written[0] >= *since;
                 watch.still |= proven && began - *since >= OUTAGE && began >= self.lenient_until;
             }
-            _ => (watch.seen, watch.still) = (Some((pulse, now)), false),
+            earlier => {
+                watch.beating = earlier.is_some();
+                (watch.seen, watch.still) = (Some((pulse, now)), false);
+            }
         }
     }
 
@@ -105,7 +110,7 @@ impl Pulses {
         let strength = |camp: &BTreeSet<ShardId>| (camp.len(), Reverse(camp.first().copied()));
         self.watched.values().all(|watch| match &watch.seen {
             _ if watch.still => true,
-            Some((Some(pulse), _)) => strength(camp) > strength(&pulse.camp),
+            Some((Some(pulse), _)) if watch.beating => strength(camp) > strength(&pulse.camp),
             _ => false,
         })
     }

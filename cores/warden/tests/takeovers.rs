@@ -203,6 +203,17 @@ fn a_minority_loses_its_shards_and_leaves_them_until_the_network_heals() {
 }
 
 #[test]
+fn pulses_cost_nothing_while_all_is_well_and_old_ones_mislead_no_minority() {
+    let mut farm = Farm::of(5);
+    let at_the_start = farm.pulses.clone();
+    farm.run(60.0);
+    assert_eq!(farm.pulses, at_the_start);
+    farm.separate(&[0, 1], &[2, 3, 4]);
+    farm.run(30.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![2, 3, 2, 3, 4], 2));
+}
+
+#[test]
 fn an_even_split_has_one_winner() {
     let mut farm = Farm::of(4);
     farm.separate(&[0, 3], &[1, 2]);

@@ -28,6 +28,8 @@ impl Lanes {
         let lane = match key {
             _ if key::is_block(key) => &self.blocks,
             _ if key.starts_with("log/") && !trims => &self.log,
+            // Takeovers turn on these, and must not mistake a long write-back for an outage.
+            _ if key.starts_with("pulse/") || key.starts_with("shard/") => &self.log,
             _ => &self.pages,
         };
         Ok(lane.clone().acquire_owned().await.expect("lanes are never closed"))

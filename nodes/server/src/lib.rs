@@ -116,8 +116,8 @@ impl Server {
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
-        let shared = node.clone();
-        on_own_thread("warden".into(), move || watch::run(shared, news))?;
+        let (shared, main) = (node.clone(), tokio::runtime::Handle::current());
+        on_own_thread("warden".into(), move || watch::run(shared, main, news))?;
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(sweep::run(node.clone()));
         tokio::spawn(room::run(node.clone()));

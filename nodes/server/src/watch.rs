@@ -9,6 +9,7 @@ use baton_protocol::ShardId;
 use baton_shard::Claim;
 use baton_store::Condition;
 use baton_warden::{Config, Effect, Heartbeat, Host, Input, NoAnswer, Pulse, Warden};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -20,6 +21,9 @@ use crate::{Node, Roster, objects};
 pub const NEWS_MAX: usize = 4096;
 /// Heartbeats tell of a new roster sooner. This is for a server that no longer gets any.
 const ROSTER_CHECK: Duration = Duration::from_secs(5);
+/// While all is well the thread naps this long before it listens again. Waking for each heartbeat
+/// of each server would be most of what an idle server does.
+const NAP: Duration = Duration::from_millis(50);
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
 pub enum News {
@@ -40,6 +44,7 @@ pub enum News {
 
 struct Watch {
     node: Arc<Node>,
+    main: Handle,
     warden: Warden,
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
@@ -47,26 +52,36 @@ struct Watch {
     roster_is_stale: Arc<Notify>,
 }
 
-pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
+/// The store is used from `main`, because its pooled connections must not belong to a thread that
+/// naps.
+pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) {
     let leases = node.dialer.cluster().leases;
     let mut watch = Watch {
         warden: Warden::new(Config { me: node.me.shard, nonce: fastrand::u64(..), leases }),
+        camp: [node.me.shard].into(),
         node,
+        main,
         effects: Vec::new(),
-        camp: BTreeSet::new(),
         roster_revision: 0,
         roster_is_stale: Arc::default(),
     };
-    tokio::spawn(follow_roster(watch.node.clone(), watch.roster_is_stale.clone()));
+    watch.main.spawn(follow_roster(watch.node.clone(), watch.roster_is_stale.clone()));
     let mut batch = Vec::new();
     loop {
         watch.meet_new_servers();
         batch.drain(..).for_each(|news| watch.hear(news));
         let now = clock::tick();
         let wake = watch.warden.poll(now, &mut watch.effects);
+        let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
-        let _ = timeout(wake - now, news.recv_many(&mut batch, NEWS_MAX)).await;
+        if only_beats && watch.warden.camp().len() > watch.node.peers.lock().len() {
+            // Lets the heartbeats go out first.
+            tokio::task::yield_now().await;
+            std::thread::sleep(NAP.min(wake - now));
+            tokio::task::yield_now().await;
+        }
+        let _ = timeout(wake - clock::tick(), news.recv_many(&mut batch, NEWS_MAX)).await;
     }
 }
 
@@ -154,7 +169,7 @@ impl Watch {
 
     fn ask_store(&self, answer: impl Future<Output = Input> + Send + 'static) {
         let warden = self.node.warden.clone();
-        tokio::spawn(async move { warden.send(News::Input(answer.await)).await.is_ok() });
+        self.main.spawn(async move { warden.send(News::Input(answer.await)).await.is_ok() });
     }
 
     fn publish_hosts(&self) {
