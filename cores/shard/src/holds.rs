@@ -1,11 +1,11 @@
 //! Holds: the logged side of a client's rights. One hold carries a session's grant to write a
 //! file, its locks on it, and its claim that the file outlive its last name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{
-    Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, Release, SessionId, Token,
+    Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, Release, SessionId, Tick, Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -138,7 +138,8 @@ pub struct Nudges {
     pub arrivals: u64,
     prods: BTreeMap<(Id, SessionId), Prod>,
     recalls: BTreeMap<Id, Served>,
-    lock_waiters: BTreeMap<Id, BTreeSet<ReaderId>>,
+    /// With when each was first and last refused.
+    lock_waiters: BTreeMap<Id, BTreeMap<ReaderId, (Tick, Tick)>>,
 }
 
 impl Shard {
@@ -194,13 +195,23 @@ impl Shard {
     }
 
     pub(crate) fn await_unlock(&mut self, id: Id, reader: ReaderId) {
-        self.nudges.lock_waiters.entry(id).or_default().insert(reader);
+        let (waiters, now) = (self.nudges.lock_waiters.entry(id).or_default(), self.now.tick);
+        waiters.entry(reader).or_insert((now, now)).1 = now;
+    }
+
+    /// Those who have kept asking for a lock, and since when. One refusal may be of a mere try.
+    pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ReaderId, Tick)> {
+        let refused = self.nudges.lock_waiters.get(&id).into_iter().flatten();
+        refused.filter_map(|(reader, &(first, last))| {
+            (first < last && self.now.tick - last < self.config.leases.read)
+                .then_some((*reader, first))
+        })
     }
 
     pub(crate) fn hold_changed(&mut self, id: Id) {
         self.nudges.recalls.remove(&id);
         self.waiting.wake(Wait::File(id));
-        for waiter in self.nudges.lock_waiters.remove(&id).into_iter().flatten() {
+        for (waiter, _) in self.nudges.lock_waiters.remove(&id).into_iter().flatten() {
             if let Some(reader) = self.readers.get_mut(waiter) {
                 reader.send(ToClient::Unlocked { id }, &mut self.io);
             }
@@ -213,7 +224,7 @@ impl Shard {
         nudges.prods.retain(|key, _| holds.holds.contains_key(key));
         nudges.recalls.retain(|_, sent| served.since(*sent) < self.config.leases.read / 8);
         nudges.lock_waiters.retain(|id, waiters| {
-            waiters.retain(|waiter| self.readers.get(*waiter).is_some());
+            waiters.retain(|waiter, _| self.readers.get(*waiter).is_some());
             holds.holds_on(*id).next().is_some()
         });
     }

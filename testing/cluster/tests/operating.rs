@@ -103,6 +103,22 @@ fn caps_names_the_frozen_client_that_a_render_waits_for_and_evict_frees_it() {
 }
 
 #[test]
+fn caps_names_the_process_whose_lock_another_waits_for() {
+    let cluster = Cluster::builder().servers(1).start();
+    let [ours, theirs] = [0, 1].map(|mount| cluster.mount(mount).join("scene"));
+    fs::write(&ours, "").unwrap();
+    let artist = "exec 3<$0; flock 3; echo ready; exec sleep 600";
+    let artist = Running::until_it_speaks(shell(artist, &ours));
+    let mut render = Running(shell("exec flock $0 true", &theirs).spawn().unwrap());
+    let caps = || cluster.baton(&["caps", "/scene"]);
+    eventually("the render waits", || caps().contains("Waiting: mount-1, for mount-0 to unlock"));
+    assert!(caps().contains("exclusive flock by pid"));
+    drop(artist);
+    assert!(render.0.wait().unwrap().success());
+    assert!(caps().contains("Nobody is waiting"));
+}
+
+#[test]
 fn a_path_inside_a_mount_needs_no_cluster_option() {
     let cluster = Cluster::builder().mounts(1).start();
     let shot = cluster.mount(0).join("shows/the shot");

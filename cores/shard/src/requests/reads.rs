@@ -129,6 +129,11 @@ impl Shard {
             holder.holds_for = Some(self.config.leases.write.saturating_sub(silence));
             (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());
         }
+        for (waiter, since) in self.lock_waiters(id) {
+            if let Some(reader) = self.readers.get(waiter) {
+                of(&mut holders, reader.session, Some(reader)).waited = Some(now - since);
+            }
+        }
         for work in self.waiting.iter() {
             if let Work::Request(waiter) = work
                 && waiter.request.op.target() == id
