@@ -160,7 +160,8 @@ fn check_register<'h>(
         } else if let Some((used, other)) = others.next().filter(|&(used, _)| seen.due() < used) {
             let witness = seen.proof(used).chain(other.proof(read.begin));
             let witness: Vec<_> = witness.chain([other.last_use, read]).collect();
-            verdict.broken(Promise::Fresh, "reads disagree on the order of two writes", &witness);
+            let promise = if file.is_some() { Promise::Fresh } else { Promise::Coherent };
+ verdict.broken(promise, "reads disagree on the order of two writes", &witness);
         }
     }
 }
