@@ -157,15 +157,20 @@ fn readers_agree_on_the_order_of_racing_writes() {
 }
 
 #[test]
-fn only_the_writers_own_mount_may_see_a_write_ahead_of_the_rest() {
-    let seen_early = |writer, reader| {
-        let (mut story, _, old) = overwritten();
-        let new = story.long(writer, 200, 300, Write(CELLS, 0..1), Done);
-        story.and_reads(reader, 210, new).and_reads(ANN, 220, old).verdict().0
-    };
-    assert!(seen_early(BOB, BOB).is_empty());
-    assert!(!seen_early(BOB, CAT).is_empty());
-    assert!(!seen_early(CAT, CAT).is_empty());
+fn not_even_the_writers_own_mount_sees_a_write_ahead_of_the_rest() {
+    let (mut story, _, old) = overwritten();
+    let new = story.long(BOB, 200, 300, Write(CELLS, 0..1), Done);
+    let story = story.and_reads(BOB, 210, new);
+    story.and_reads(CAT, 220, new).is_lawful();
+    assert!(story.and_reads(CAT, 220, old).verdict().0.contains(&Promise::Coherent));
+}
+
+#[test]
+fn only_a_mounts_rename_of_a_contested_directory_may_find_it_stale() {
+    let stale = |who, call| Story::new().and(who, 0, call, Failed(libc::ESTALE));
+    stale(ANN, Tangle).is_lawful();
+    stale(CAT, Tangle).breaks(Promise::NoFailure);
+    stale(ANN, Put(Key::Link(0))).breaks(Promise::NoFailure);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, Reply, Time};
+use crate::history::{Call, Effect, Reply, Through, Time};
 use crate::promise::Promise;
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
@@ -35,7 +35,10 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let Some(Reply::Failed(errno)) = op.reply else { continue };
         let full =
             case.trouble.during(since, op.end).any(|fault| fault.effect == Effect::StoreFull);
+        // docs/semantics.md: the kernel's own answer for a directory in use that was renamed elsewhere.
+        let mounted = case.history.clients[&client].through == Through::Mount;
         let excused = case.trouble.killed_at(client) <= op.end
+            || errno == libc::ESTALE && op.call == Call::Tangle && mounted
             || [libc::EIO, libc::ESTALE].contains(&errno)
                 && case.trouble.may_have_expired(client, since, op.end)
             || [libc::EIO, libc::ENOSPC].contains(&errno) && full;

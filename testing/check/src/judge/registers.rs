@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::fates::Fate;
 use super::latest::Latest;
 use super::{Case, Verdict};
-use crate::history::{Call, File, NEVER, Op, Reply, Stamp, Through, Time};
+use crate::history::{Call, File, NEVER, Op, Reply, Stamp, Time};
 use crate::promise::Promise;
 
 /// One write, with the reads that saw it.
@@ -75,7 +75,6 @@ fn check_register<'h>(
     verdict: &mut Verdict<'h>,
 ) {
     let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Get(_));
-    let is_mount = |read: &Op| case.history.clients[&read.client()].through == Through::Mount;
     let is_private = |read| file.is_some_and(|file| case.fates.is_private(read, file));
     let (mut reads, writes): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_read);
     reads.retain(|read| !read.in_doubt());
@@ -100,12 +99,7 @@ fn check_register<'h>(
             }
             return false;
         };
-        // Linux fills its page cache before it tells the mount of a write, so the writer's own
-        // mount may show one that is still under way. That says nothing of what others see.
-        let early = file.is_some() && is_mount(read) && read.begin <= value.write.end;
-        if value.write.client() == read.client()
-            && (early || value.fate.at_risk && is_private(read))
-        {
+        if value.fate.at_risk && value.write.client() == read.client() && is_private(read) {
             return false;
         }
         if read.end < value.first_seen() {
@@ -161,7 +155,7 @@ fn check_register<'h>(
             let witness = seen.proof(used).chain(other.proof(read.begin));
             let witness: Vec<_> = witness.chain([other.last_use, read]).collect();
             let promise = if file.is_some() { Promise::Fresh } else { Promise::Coherent };
- verdict.broken(promise, "reads disagree on the order of two writes", &witness);
+            verdict.broken(promise, "reads disagree on the order of two writes", &witness);
         }
     }
 }
