@@ -17,7 +17,6 @@ use tokio::task::JoinHandle;
 
 use crate::caches::Caches;
 use crate::convert::Result;
-use crate::dentries::Class;
 
 /// A second try that has not reached us after this long has failed in the kernel.
 const SECOND_TRY_WITHIN: Duration = Duration::from_secs(60);
@@ -31,16 +30,15 @@ struct SecondTry {
     clearing: Option<JoinHandle<()>>,
 }
 
-/// While this lasts, the kernel is promised no names of its class in its directories.
+/// While this lasts, the kernel is promised no names in its directories.
 pub struct Change {
     caches: Arc<Caches>,
     dirs: [NodeId; 2],
-    class: Class,
 }
 
 impl Drop for Change {
     fn drop(&mut self) {
-        self.caches.ledger().end_change(self.dirs, self.class, now());
+        self.caches.ledger().end_change(self.dirs, now());
     }
 }
 
@@ -55,18 +53,18 @@ impl SecondTries {
     pub fn begin(
         &self,
         caches: &Arc<Caches>,
-        (dirs, class): ([NodeId; 2], Class),
+        dirs: [NodeId; 2],
         retrying_thread: Option<u32>,
     ) -> Result<Change> {
         let thread = retrying_thread.filter(|thread| self.0.lock().remove(thread).is_none());
-        let in_the_way = caches.ledger().begin_change(dirs, class, thread.is_some());
-        let change = Change { caches: caches.clone(), dirs, class };
+        let in_the_way = caches.ledger().begin_change(dirs, thread.is_some());
+        let change = Change { caches: caches.clone(), dirs };
         let Some((thread, recall)) = thread.zip(in_the_way) else { return Ok(change) };
 
         dirs.into_iter().for_each(|dir| caches.forget_attrs(dir));
         let clearing = Some(tokio::spawn(async move {
             change.caches.recall(recall).await;
-            change.caches.ledger().cleared(dirs, class);
+            change.caches.ledger().cleared(dirs);
             drop(change);
         }));
         self.0.lock().insert(thread, SecondTry { since: now(), clearing });

@@ -6,27 +6,22 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Name, Tick};
+use baton_protocol::{Kind, Name, Tick};
 use rustc_hash::FxHashMap;
 
-/// How long after a change we expect another.
-const UNSETTLED_FOR: Duration = Duration::from_secs(3);
-
-/// Every path below a subdirectory needs its name, and few changes touch it, so it is given up
-/// only for those.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub enum Class {
-    /// Anything but a directory, and names that are absent.
-    File,
-    Directory,
-}
+/// How long after a change we expect another, and so promise no file's name.
+const FILES_WITHHELD_FOR: Duration = Duration::from_secs(3);
+/// Every path below a subdirectory needs its name, so those are promised again sooner.
+const SUBDIRECTORIES_WITHHELD_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Dentries {
-    promised: FxHashMap<Name, (Class, Tick)>,
-    /// By class: our own changes under way, and until when others are expected.
-    changing: [u32; 2],
-    unsettled_until: [Tick; 2],
+    promised: FxHashMap<Name, Tick>,
+    /// Our own changes under way, and when the last one ended.
+    changing: u32,
+    changed_at: Option<Tick>,
+    /// When anybody last changed the directory, as far as we know.
+    unsettled_at: Option<Tick>,
 }
 
 impl Dentries {
@@ -34,46 +29,47 @@ impl Dentries {
         self.promised.is_empty()
     }
 
-    pub fn is_withheld(&self, class: Class, now: Tick) -> bool {
-        (class as usize..2).any(|by| self.changing[by] > 0 || now < self.unsettled_until[by])
+    pub fn is_withheld(&self, kind: Option<Kind>, now: Tick) -> bool {
+        let (since, pause) = match kind {
+            Some(Kind::Directory) => (self.changed_at, SUBDIRECTORIES_WITHHELD_FOR),
+            _ => (self.unsettled_at, FILES_WITHHELD_FOR),
+        };
+        self.changing > 0 || since.is_some_and(|since| now < since + pause)
     }
 
-    pub fn promise(&mut self, name: &Name, class: Class, until: Tick) {
-        let promised = self.promised.entry(name.clone()).or_insert((class, until));
-        *promised = (class, until.max(promised.1));
+    pub fn promise(&mut self, name: &Name, until: Tick) {
+        let promised = self.promised.entry(name.clone()).or_default();
+        *promised = until.max(*promised);
     }
 
-    pub fn get(&self, name: &Name) -> Option<(Class, Tick)> {
+    pub fn get(&self, name: &Name) -> Option<Tick> {
         self.promised.get(name).copied()
     }
 
-    /// The promises that a change of this class could run into.
-    pub fn up_to(&self, class: Class) -> impl Iterator<Item = (&Name, Tick)> {
-        let concerned = self.promised.iter().filter(move |(_, (of, _))| *of <= class);
-        concerned.map(|(name, (_, until))| (name, *until))
+    pub fn all(&self) -> impl Iterator<Item = (&Name, Tick)> {
+        self.promised.iter().map(|(name, until)| (name, *until))
     }
 
-    pub fn unsettle(&mut self, class: Class, now: Tick) {
-        self.unsettled_until[class as usize] = now + UNSETTLED_FOR;
+    pub fn unsettle(&mut self, now: Tick) {
+        self.unsettled_at = Some(now);
     }
 
-    pub fn begin_change(&mut self, class: Class) {
-        self.changing[class as usize] += 1;
+    pub fn begin_change(&mut self) {
+        self.changing += 1;
     }
 
-    pub fn end_change(&mut self, class: Class, now: Tick) {
-        self.changing[class as usize] = self.changing[class as usize].saturating_sub(1);
-        self.unsettle(class, now);
+    pub fn end_change(&mut self, now: Tick) {
+        self.changing = self.changing.saturating_sub(1);
+        (self.changed_at, self.unsettled_at) = (Some(now), Some(now));
     }
 
-    /// The kernel has dropped all that [`Dentries::up_to`] named, and a change has kept it from
-    /// getting more.
-    pub fn cleared(&mut self, class: Class) {
-        self.promised.retain(|_, (of, _)| *of > class);
+    /// The kernel has dropped them all, and a change has kept it from getting more.
+    pub fn cleared(&mut self) {
+        self.promised.clear();
     }
 
     pub fn sweep(&mut self, now: Tick) {
-        self.promised.retain(|_, (_, until)| *until >= now);
+        self.promised.retain(|_, until| *until >= now);
         if self.promised.is_empty() {
             self.promised.shrink_to_fit();
         }

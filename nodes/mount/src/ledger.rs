@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acl;
-use crate::dentries::{Class, Dentries};
+use crate::dentries::Dentries;
 use crate::pages::Pages;
 use crate::places::Places;
 
@@ -177,11 +177,10 @@ impl Ledger {
         let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
         let timeout = until - (now + MARGIN);
         let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
-        let class = if kind == Some(Kind::Directory) { Class::Directory } else { Class::File };
-        if timeout.is_zero() || dir.names.is_withheld(class, now) {
+        if timeout.is_zero() || dir.names.is_withheld(kind, now) {
             return Duration::ZERO;
         }
-        dir.names.promise(name, class, until);
+        dir.names.promise(name, until);
         self.tell(asking, asking.node, now);
         timeout
     }
@@ -232,24 +231,19 @@ impl Ledger {
     /// A rename carries a name's timeout along to its new place.
     pub fn renamed(&mut self, from: (NodeId, &Name), to: (NodeId, &Name)) {
         let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1));
-        if let Some(((class, until), dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
-            dir.names.promise(to.1, class, until);
+        if let Some((until, dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
+            dir.names.promise(to.1, until);
             self.live.insert(to.0);
         }
     }
 
     /// If the change `may_wait`, returns the promises that are in its way. The caller then takes
     /// them back, and says when they are [`cleared`](Ledger::cleared).
-    pub fn begin_change(
-        &mut self,
-        dirs: [NodeId; 2],
-        class: Class,
-        may_wait: bool,
-    ) -> Option<Recall> {
+    pub fn begin_change(&mut self, dirs: [NodeId; 2], may_wait: bool) -> Option<Recall> {
         let mut recall = Recall::default();
         self.each(dirs, |node, dir| {
-            dir.names.begin_change(class);
-            dir.names.up_to(class).filter(|_| may_wait).for_each(|it| recall.add_name(node, it));
+            dir.names.begin_change();
+            dir.names.all().filter(|_| may_wait).for_each(|it| recall.add_name(node, it));
         });
         if recall.names.is_empty() {
             return None;
@@ -258,15 +252,15 @@ impl Ledger {
         Some(self.with_threads(recall))
     }
 
-    pub fn cleared(&mut self, dirs: [NodeId; 2], class: Class) {
+    pub fn cleared(&mut self, dirs: [NodeId; 2]) {
         self.each(dirs, |_, dir| {
-            dir.names.cleared(class);
+            dir.names.cleared();
             dir.clearings = dir.clearings.saturating_sub(1);
         });
     }
 
-    pub fn end_change(&mut self, dirs: [NodeId; 2], class: Class, now: Tick) {
-        self.each(dirs, |_, dir| dir.names.end_change(class, now));
+    pub fn end_change(&mut self, dirs: [NodeId; 2], now: Tick) {
+        self.each(dirs, |_, dir| dir.names.end_change(now));
     }
 
     fn each(&mut self, [one, other]: [NodeId; 2], mut act: impl FnMut(NodeId, &mut Node)) {
@@ -283,10 +277,10 @@ impl Ledger {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
                 let known = self.nodes.get_mut(&node).expect("the two maps agree");
-                known.names.unsettle(Class::File, now);
+                known.names.unsettle(now);
                 match &subject {
                     Stale::Name(_, name) => {
-                        if let Some((_, until)) = known.names.get(name) {
+                        if let Some(until) = known.names.get(name) {
                             recall.add_name(node, (name, until));
                         }
                     }
@@ -306,7 +300,7 @@ impl Ledger {
         let mut recall = Recall::default();
         for &node in &self.live {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
-            known.names.up_to(Class::Directory).for_each(|it| recall.add_name(node, it));
+            known.names.all().for_each(|it| recall.add_name(node, it));
             recall.add_inode(node, known);
         }
         self.with_threads(recall)
@@ -397,14 +391,12 @@ mod tests {
     fn our_own_change_first_clears_the_names_that_it_could_run_into() {
         let (mut ledger, dirs) = (Ledger::new(), [NodeId::ROOT; 2]);
         promise(&mut ledger, "absent", None);
-        promise(&mut ledger, "logs", Some(Kind::Directory));
-        let in_the_way = ledger.begin_change(dirs, Class::File, true).unwrap();
+        let in_the_way = ledger.begin_change(dirs, true).unwrap();
         assert_eq!(in_the_way.names[&NodeId::ROOT], [name("absent")]);
         assert!(promise(&mut ledger, "absent", None).is_zero());
 
-        ledger.cleared(dirs, Class::File);
-        assert_eq!(ledger.begin_change(dirs, Class::File, true), None);
-        assert!(ledger.begin_change(dirs, Class::Directory, true).is_some());
+        ledger.cleared(dirs);
+        assert_eq!(ledger.begin_change(dirs, true), None);
     }
 
     #[test]

@@ -4,14 +4,12 @@ use baton_client::{Created, DirPage, Error, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
-use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::acl;
 use crate::answer::{Answer, Found, Listed};
 use crate::changes::Change;
 use crate::convert::{self, Failure, Result};
-use crate::dentries::Class;
 use crate::files::{OpenFile, access};
 use crate::ledger::Asking;
 use crate::serve::FileSystem;
@@ -41,26 +39,17 @@ impl FileSystem {
     pub fn begin_change(&self, asking: &Asking, operation: &Operation) -> Result<Option<Change>> {
         use Operation::*;
         let dir = asking.node;
-        let is_directory = |dir, name: &Bytes| {
-            Name::try_from(name.clone())
-                .is_ok_and(|name| self.caches.ledger().places.is_taken(&(dir, name)))
-        };
-        let concerns = match operation {
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Unlink { .. } => {
-                ([dir; 2], Class::File)
-            }
-            RemoveDir { .. } => ([dir; 2], Class::Directory),
-            Rename { name, to_dir, to_name, .. } => {
-                let any = is_directory(dir, name) || is_directory(*to_dir, to_name);
-                ([dir, *to_dir], if any { Class::Directory } else { Class::File })
-            }
+        let dirs = match operation {
+            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } => [dir; 2],
+            Unlink { .. } | RemoveDir { .. } => [dir; 2],
+            Rename { to_dir, .. } => [dir, *to_dir],
             _ => return Ok(None),
         };
         // `bind` is the one such call that the kernel does not try again.
         let is_bind =
             matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
         let retrying_thread = Some(asking.thread).filter(|&thread| thread != 0 && !is_bind);
-        self.second_tries.begin(&self.caches, concerns, retrying_thread).map(Some)
+        self.second_tries.begin(&self.caches, dirs, retrying_thread).map(Some)
     }
 
     pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {

@@ -40,10 +40,6 @@ impl Places {
         }
     }
 
-    pub fn is_taken(&self, place: &Place) -> bool {
-        self.occupant.contains_key(place)
-    }
-
     /// The kernel's name for the directory, if that is under another parent.
     pub fn outside(&self, dir: NodeId, parent: NodeId) -> Option<Place> {
         self.place_of.get(&dir).filter(|place| place.0 != parent).cloned()

@@ -47,7 +47,12 @@ pub struct FileSystem {
 impl FileSystem {
     pub fn take(self: &Arc<Self>, request: Request, reply: Reply) {
         let Request { node, caller, operation } = request;
-        tracing::trace!(node = node.0, caller.thread, "{:.200}", format!("{operation:?}"));
+        match &operation {
+            Operation::Write { offset, data, .. } => {
+                tracing::trace!(node = node.0, caller.thread, "Write {} at {offset}", data.len())
+            }
+            _ => tracing::trace!(node = node.0, caller.thread, "{operation:?}"),
+        }
         let node = match operation {
             Operation::Forget(forgotten) => {
                 let mut ledger = self.caches.ledger();
@@ -76,6 +81,7 @@ impl FileSystem {
                 biased;
                 answer = &mut answer => {
                     this.finish(&asking, answer, reply);
+                    tracing::trace!(caller.thread, "waited {:?}", now() - began);
                     return this.waits.record(now() - began);
                 }
                 () = until_dying(caller.thread) => reply.error(Errno::INTR),
