@@ -1,6 +1,7 @@
 //! The core itself: calls and messages come in here, and go to the part that they concern.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_protocol::message::{Cap, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
@@ -88,6 +89,7 @@ impl Core {
         let valid_for = until.min(cached.times_until) - turn.now;
         (!valid_for.is_zero()).then(|| {
             turn.stats.cache_hits += 1;
+            let valid_for = if self.files.is_changing(id) { Duration::ZERO } else { valid_for };
             Leased { value: self.files.with_buffered_writes(id, &cached.attr), valid_for }
         })
     }

@@ -32,7 +32,7 @@ impl File {
     }
 
     /// Such a batch is always alone, and nothing is buffered behind it.
-    fn is_writing_through(&self) -> bool {
+    pub fn is_writing_through(&self) -> bool {
         self.batches.front().is_some_and(|batch| batch.visible.is_none())
     }
 

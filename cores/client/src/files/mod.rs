@@ -270,6 +270,12 @@ impl Files {
         }
     }
 
+    /// Whether a change of ours has yet to show. The upper cache learns of it only from its caller,
+    /// who may have gone by then, so meanwhile it must keep nothing.
+    pub fn is_changing(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| !file.jobs.is_empty() || file.is_writing_through())
+    }
+
     pub fn with_buffered_writes(&self, id: Id, attr: &Attr) -> Attr {
         let mut attr = attr.clone();
         if let Some(file) = self.files.get(&id).filter(|file| file.is_dirty()) {
