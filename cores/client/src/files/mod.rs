@@ -65,6 +65,8 @@ pub(crate) struct Files {
     dirty: usize,
     /// Files whose next write waits for `dirty` to fall.
     stalled: BTreeSet<Id>,
+    /// Some buffer may be waiting for its timer, which a stalled write must not wait for too.
+    any_unsealed: bool,
     /// Losses that the next `fsync` of the file reports.
     unreported: BTreeMap<Id, Error>,
     /// A loss that the next `syncfs` reports.
@@ -300,17 +302,16 @@ impl Files {
 
     /// Every change to a file goes through here, and is followed by whatever it makes possible.
     fn update(&mut self, session: &mut Session, id: Id, act: impl FnOnce(&mut File, &mut Session)) {
-        let stalled_before = self.stalled.len();
         self.update_one(session, id, act);
-        if stalled_before == 0 && !self.stalled.is_empty() {
-            for id in self.files.keys().copied().collect::<Vec<_>>() {
-                self.update_one(session, id, |file, session| file.seal(session));
-            }
-        }
         while self.dirty < session.config.dirty_bytes.max(1)
             && let Some(id) = self.stalled.pop_first()
         {
             self.update_one(session, id, |_, _| {});
+        }
+        if !self.stalled.is_empty() && std::mem::take(&mut self.any_unsealed) {
+            for id in self.files.keys().copied().collect::<Vec<_>>() {
+                self.update_one(session, id, |file, session| file.seal(session));
+            }
         }
     }
 
@@ -327,6 +328,7 @@ impl Files {
             self.stalled.insert(id);
         }
         self.dirty = others + file.cost();
+        self.any_unsealed |= !file.buffer.is_empty();
         if let Some(loss) = file.loss.take() {
             for handle in &file.writers {
                 let opening = self.handles.get_mut(handle).and_then(Option::as_mut);
