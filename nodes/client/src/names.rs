@@ -178,32 +178,37 @@ impl Client {
 
     /// (directory, parent) for each step from either up to their lowest common ancestor.
     async fn ancestry(&self, one: Id, other: Id) -> Result<Vec<(Id, Id)>> {
-        let (mut one, mut other) =
-            (self.steps_to_root(one).await?, self.steps_to_root(other).await?);
-        while one.last().is_some() && one.last() == other.last() {
-            one.pop();
-            other.pop();
-        }
-        one.append(&mut other);
-        Ok(one)
-    }
-
-    async fn steps_to_root(&self, start: Id) -> Result<Vec<(Id, Id)>> {
-        let (mut steps, mut dir) = (Vec::new(), start);
-        while dir != Id::ROOT {
-            let parent = match self.getattr(dir).await {
-                Ok(attr) => attr.value.parent.filter(|_| attr.value.nlink > 0),
-                Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => None,
-                Err(error) => return Err(error),
-            };
-            let gone = if dir == start { Refusal::NotFound } else { Refusal::Raced };
-            steps.push((dir, parent.ok_or(gone)?));
-            dir = parent.ok_or(gone)?;
-            if steps.iter().any(|(visited, _)| *visited == dir) {
-                return Err(Refusal::Raced.into());
+        // By turns, so that neighbours deep in a tree ask nothing of the shards above them.
+        let mut climbs = [vec![one], vec![other]];
+        for turn in [0, 1].into_iter().cycle() {
+            let top = *climbs[turn].last().expect("a climb has a start");
+            let meeting = climbs[0].iter().find(|dir| climbs[1].contains(dir)).copied();
+            if let Some(ancestor) = meeting {
+                for climb in &mut climbs {
+                    climb.truncate(1 + climb.iter().take_while(|dir| **dir != ancestor).count());
+                }
+                break;
+            }
+            if top != Id::ROOT {
+                let gone = if climbs[turn].len() == 1 { Refusal::NotFound } else { Refusal::Raced };
+                let parent = self.parent(top).await?.ok_or(gone)?;
+                if climbs[turn].contains(&parent) {
+                    return Err(Refusal::Raced.into());
+                }
+                climbs[turn].push(parent);
             }
         }
-        Ok(steps)
+        let steps = climbs.iter().flat_map(|climb| climb.windows(2));
+        Ok(steps.map(|step| (step[0], step[1])).collect())
+    }
+
+    /// `None` once the directory has been removed.
+    async fn parent(&self, dir: Id) -> Result<Option<Id>> {
+        match self.getattr(dir).await {
+            Ok(attr) => Ok(attr.value.parent.filter(|_| attr.value.nlink > 0)),
+            Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     async fn unraced<F: Future<Output = Result<()>>>(&self, attempt: impl Fn() -> F) -> Result<()> {
