@@ -15,6 +15,9 @@ use crate::{Event, Shard};
 
 /// How long a silent session's watermark and completion records are kept. A change that was first
 /// sent more than half as long ago is refused, so none can be applied twice.
+///
+/// A session is kept for as long as it has a hold, so a change that needs one may be of any age,
+/// and a flush outlasts any outage.
 pub const SESSION_MEMORY: Duration = Duration::from_secs(3600);
 
 const DELETES_IN_FLIGHT: usize = 32;
@@ -125,8 +128,15 @@ impl Shard {
         let worn = self.compaction.due(self.served, rest, &self.config.limits);
         self.start_chores(worn.into_iter());
 
-        let served = self.served;
-        self.state.own.sessions.retain(|_, session| served.since(session.heard) < SESSION_MEMORY);
+        let (served, own) = (self.served, &mut self.state.own);
+        own.sessions.retain(|id, session| {
+            if served.since(session.heard) >= SESSION_MEMORY
+                && own.holds.keys().any(|(_, of)| of == id)
+            {
+                session.heard = served;
+            }
+            served.since(session.heard) < SESSION_MEMORY
+        });
     }
 
     pub(crate) fn evict(&mut self, session: SessionId) {

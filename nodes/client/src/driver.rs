@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use crate::{BlockCache, Error, Host, Options, Result};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
-/// A store that fails for this many write leases on end fails the call that needs it.
+/// A store that fails us alone for this many write leases on end fails the call that needs it.
 const STORE_PATIENCE_LEASES: u32 = 3;
 const STORE_PAUSE_FIRST: Duration = Duration::from_millis(10);
 const STORE_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -269,7 +269,10 @@ impl Driver {
             };
             // One long attempt may only mean that this process was frozen.
             let spent = (self.host.now() - began).min(self.host.leases().write / 2) + pause;
-            patience = patience.saturating_sub(spent);
+            // Shards that give no lease have no store either, and an outage must lose nothing.
+            if self.state.lock().core.has_lease(self.host.now()) {
+                patience = patience.saturating_sub(spent);
+            }
             if patience.is_zero() || self.state.lock().stopped {
                 return Err(Error::Store(error.to_string()));
             }

@@ -27,7 +27,9 @@ impl Shard {
             Progress::New if self.state.own.transactions.contains_key(&(id, call)) => {
                 return Err(Wait::File(id).into());
             }
-            Progress::New if u64::from(age) > SESSION_MEMORY.as_secs() / 2 => {
+            Progress::New
+                if u64::from(age) > SESSION_MEMORY.as_secs() / 2 && op.token().is_none() =>
+            {
                 return Err(Error::Forgotten.into());
             }
             Progress::New => self.may_change()?,
