@@ -108,15 +108,11 @@ impl Requests {
         &self.handled
     }
 
-    /// The inodes under `cap` that we gave up for a change, and the upper cache still has.
-    ///
-    /// Names are left alone. The kernel holds a directory's lock while it waits for our change
-    /// there, so two mounts that change one name would each wait for the other to drop it.
-    pub fn told_inodes(&self, cap: Cap) -> impl Iterator<Item = Stale> {
+    /// What we gave up of `cap` for a change of our own, and the upper cache may still have.
+    pub fn told(&self, cap: Cap) -> impl Iterator<Item = Stale> {
         let may_be_any = matches!(cap, Cap::Home(_)) || self.handled.contains_key(&cap);
-        let pending = self.pending.values().take_while(move |_| may_be_any);
-        let inodes = pending.flat_map(|it| &it.told).filter(|it| matches!(it, Stale::Inode(_)));
-        inodes.filter(move |it| cap == it.cap() || cap == Cap::Home(it.cap().home())).cloned()
+        let told = self.pending.values().take_while(move |_| may_be_any).flat_map(|it| &it.told);
+        told.filter(move |it| cap == it.cap() || cap == Cap::Home(it.cap().home())).cloned()
     }
 
     pub fn has_changes(&self) -> bool {

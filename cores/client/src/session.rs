@@ -161,7 +161,7 @@ impl Core {
             ToClient::Revoke { number, cap } => {
                 turn.stats.revocations += 1;
                 cache.revoke(cap);
-                cache.stale.extend(requests.told_inodes(cap));
+                cache.stale.extend(requests.told(cap));
                 self.session.pass_on_stale();
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }

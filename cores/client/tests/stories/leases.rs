@@ -129,3 +129,15 @@ fn a_revocation_reaches_the_kernel_while_our_own_change_is_in_flight() {
     story.hear(A, ToClient::Revoke { number: 1, cap: Cap::Inode(frame().id) });
     assert_eq!(story.forgets, [(1, vec![Stale::Inode(frame().id)])]);
 }
+
+#[test]
+fn a_name_that_we_are_waiting_to_change_is_still_taken_from_the_kernel_for_another_s_change() {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    story.learn(vec![listing_fact()]);
+    story.cached("frame");
+    story.ask(A, Op::Unlink { dir: shot(), name: name("frame"), entry: frame() });
+
+    story.hear(A, revoke_frame_name());
+    assert_eq!(story.forgets, [(1, vec![Stale::Name(shot(), name("frame"))])]);
+    assert_eq!(story.said(), []);
+}
