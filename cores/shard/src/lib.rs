@@ -24,6 +24,7 @@ mod requests;
 mod shard;
 mod state;
 mod transaction;
+mod turns;
 mod waiting;
 
 pub use audit::{PREFIXES, inodes_in};

@@ -20,6 +20,7 @@ use crate::pages::{Cache, Loaded, WriteBack};
 use crate::readers::{ReaderId, Readers};
 use crate::state::{Edit, Served, State};
 use crate::transaction::Post;
+use crate::turns::Turns;
 use crate::waiting::{Wait, Waiting, Work};
 use crate::{ClientStatus, Config, Effect, Event, Input, LinkId, Status};
 
@@ -43,6 +44,7 @@ pub struct Shard {
     pub(crate) nudges: Nudges,
     pub(crate) waiting: Waiting,
     pub(crate) post: Post,
+    pub(crate) turns: Turns,
     pub(crate) handoff: Handoff,
     pub(crate) chores: Chores,
     pub(crate) compaction: Compaction,
@@ -76,6 +78,7 @@ impl Shard {
             nudges: Nudges::default(),
             waiting: Waiting::default(),
             post: Post::default(),
+            turns: Turns::default(),
             handoff: Handoff::default(),
             chores: Chores::default(),
             compaction: Compaction::default(),
@@ -272,6 +275,7 @@ impl Shard {
             self.readers.sweep(now);
         }
         if self.ticks.is_multiple_of(4) {
+            self.turns.skip_absent(self.config.leases.read / 4, now);
             self.waiting.wake_all();
         }
         for _ in 0..16 {
@@ -348,8 +352,12 @@ impl Shard {
         let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
         puts.chain(edits).for_each(|edit| self.log_edit(edit));
         for cap in ends {
-            if let Cap::Inode(id) = cap {
-                self.waiting.wake(Wait::File(id));
+            match cap {
+                Cap::Inode(id) => self.waiting.wake(Wait::File(id)),
+                Cap::Name(dir, hash) if self.turns.taken((dir, hash), session, self.now.tick) => {
+                    self.waiting.wake(Wait::File(dir));
+                }
+                _ => {}
             }
         }
         Ok(())

@@ -5,7 +5,7 @@
 //! in order of id, so transactions cannot deadlock. A prepared part is an **intent**, which hides
 //! what it will change from every reader until the verdict, so no observer sees half of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id, Outcome, Seq, Tick};
@@ -20,6 +20,7 @@ use crate::{Event, Shard};
 
 /// Orders that are waiting at a participant. Any beyond it will be sent again.
 const ORDERS_MAX: usize = 1 << 16;
+const EARLY_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
@@ -66,7 +67,9 @@ pub enum Letter {
 pub struct Post {
     orders: BTreeMap<(Call, u16), (Id, Order)>,
     /// Letters that wait for the log, in order of stamp.
-    outgoing: std::collections::VecDeque<(Stamp, Id, Letter)>,
+    outgoing: VecDeque<(Stamp, Id, Letter)>,
+    /// Letters for a subtree that is on its way here.
+    early: Vec<(Id, Letter)>,
 }
 
 impl Shard {
@@ -116,10 +119,22 @@ impl Shard {
         any
     }
 
+    /// Saves the senders from waiting to send them again.
+    pub(crate) fn deliver_early_letters(&mut self) {
+        let early = std::mem::take(&mut self.post.early);
+        early.into_iter().for_each(|(to, letter)| self.deliver(to, letter, 1));
+    }
+
     pub(crate) fn deliver(&mut self, to: Id, letter: Letter, hops: u8) {
         if !self.state.ownership.owns(to) {
-            if let (Some((_, shard)), Some(hops)) = (self.route(to), hops.checked_sub(1)) {
-                self.io.tell(shard, Message::Letter { to, letter, hops });
+            match (self.route(to), hops.checked_sub(1)) {
+                (Some((_, shard)), Some(hops)) => {
+                    self.io.tell(shard, Message::Letter { to, letter, hops });
+                }
+                (None, _) if self.post.early.len() < EARLY_MAX => {
+                    self.post.early.push((to, letter))
+                }
+                _ => {}
             }
             return;
         }
@@ -204,8 +219,13 @@ impl Shard {
             return Ok(());
         }
         self.may_change()?;
+        self.await_turn(id, steps, call.session)?;
         let mut draft = self.draft();
-        steps.iter().try_for_each(|step| draft.step(id, step))?;
+        match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
+            // If the file is gone, so is its name. Let that part refuse, as it also queues the loser.
+            (Err(Halt::Refuse(Error::Raced)), [Step::Relink { by: -1, .. }]) => return Ok(()),
+            (tried, _) => tried?,
+        }
         let mut ends = draft.change.ends;
         ends.retain(|cap| !matches!(cap, Cap::Times(_)));
         let edits = vec![Edit::Intent { id, call, steps: Some(steps.to_vec()) }];

@@ -272,6 +272,7 @@ impl Shard {
                 self.readers.adopt((id, &region), roll, clocks, &mut self.io);
             }
             self.handoff.expected.remove(&from);
+            self.deliver_early_letters();
             self.io.counters.imports += 1;
             self.io.report(Event::Imported { dir: region.root, from });
             self.waiting.wake(Wait::Move);

@@ -82,6 +82,25 @@ fn rename(from: (Id, &str), entry: Entry, to: (Id, &str), ancestry: Vec<(Id, Id)
 }
 
 #[test]
+fn a_rename_that_lost_a_race_wins_the_next() {
+    let mut stage = Stage::new();
+    let root = Id::ROOT;
+    let [latest, slow, quick] =
+        ["latest", "slow", "quick"].map(|name| stage.make(A, root, name, Kind::File));
+    let over = |from, entry, replaced| {
+        let Op::Rename(it) = rename((root, from), entry, (root, "latest"), Vec::new()) else {
+            panic!()
+        };
+        Op::Rename(Box::new(Rename { replaced, ..*it }))
+    };
+    assert_eq!(stage.call(READER, A, over("slow", slow, None)).outcome, Err(Error::Raced));
+
+    let rival = stage.ask(WRITER, A, over("quick", quick, Some(latest)));
+    assert_eq!(stage.call(READER, A, over("slow", slow, Some(latest))).outcome, Ok(Outcome::Done));
+    assert_eq!(stage.reply(WRITER, A, &rival).unwrap().outcome, Err(Error::Raced));
+}
+
+#[test]
 fn of_two_renames_across_shards_that_would_make_a_cycle_only_one_commits() {
     let mut stage = Stage::new();
     let root = Id::ROOT;

@@ -1,0 +1,73 @@
+//! Fairness between renames over one name.
+//!
+//! A rename says what it expects to replace, and must look again if another got there first. A slow
+//! client, or one whose rename spans shards, could lose that race for ever. So losers queue, and the
+//! name is kept as it is for the first of them. Losing the queue in a move costs only another race.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::{Error, Id, NameHash, SessionId, Tick};
+
+use crate::Shard;
+use crate::namespace::Step;
+use crate::waiting::{Halt, Wait};
+
+const NAMES_MAX: usize = 1 << 16;
+const LOSERS_MAX: usize = 1024;
+
+struct Queue {
+    losers: VecDeque<SessionId>,
+    /// Since when the name has been kept for the first.
+    since: Tick,
+}
+
+#[derive(Default)]
+pub struct Turns(BTreeMap<(Id, NameHash), Queue>);
+
+impl Turns {
+    /// The session has had its turn. Returns whether that lets another go.
+    pub fn taken(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) -> bool {
+        let Some(queue) = self.0.get_mut(&name) else { return false };
+        queue.since = now;
+        queue.losers.pop_front_if(|first| *first == session).is_some()
+    }
+
+    /// Passes over whoever has not come back in time.
+    pub fn skip_absent(&mut self, patience: Duration, now: Tick) {
+        self.0.retain(|_, queue| {
+            if now - queue.since > patience {
+                queue.losers.pop_front();
+                queue.since = now;
+            }
+            !queue.losers.is_empty()
+        });
+    }
+}
+
+impl Shard {
+    pub(crate) fn await_turn(
+        &mut self,
+        dir: Id,
+        steps: &[Step],
+        session: SessionId,
+    ) -> Result<(), Halt> {
+        for step in steps {
+            let Step::Name { name, from, to: Some(_), or: Error::Raced } = step else { continue };
+            let key = (dir, name.hashed());
+            let has_lost = self.draft().name(dir, key.1)?.map(|(_, entry)| entry) != *from;
+            let (turns, since) = (&mut self.turns.0, self.now.tick);
+            if has_lost && turns.len() < NAMES_MAX {
+                let queue = turns.entry(key).or_insert(Queue { losers: VecDeque::new(), since });
+                if queue.losers.len() < LOSERS_MAX && !queue.losers.contains(&session) {
+                    queue.losers.push_back(session);
+                }
+            }
+            let first = turns.get(&key).and_then(|queue| queue.losers.front());
+            if !has_lost && first.is_some_and(|first| *first != session) {
+                return Err(Wait::File(dir).into());
+            }
+        }
+        Ok(())
+    }
+}
