@@ -9,7 +9,8 @@ a second replay would check a state that no client sees. So `baton fsck` walks t
 That leaves two things that no walk can show, and each gets a step of its own:
 
 - **An inode that no name leads to.** fsck lists the stored pages, and asks the owner about each inode that the walk did not meet.
-  Pages lag behind the log by about ten seconds, so a younger one is missed.
+  Pages lag behind the log by about ten seconds, so a younger one is missed. If it is a directory, fsck walks that too: at first it
+  did not, so that a directory that was lost, or renamed across the walk, made everything inside it look nameless.
 - **Two owners, or none.** A client just follows redirects to one of them. fsck asks every shard about every subtree.
 
 The price is that change looks like damage: a file renamed across the walk is met twice or not at all. So anything that looks wrong

@@ -9,7 +9,7 @@ use baton_net::{Dialer, Errand};
 use baton_protocol::codec::{encode, seal_bytes, unseal_bytes};
 use baton_protocol::{Entry, Ino, Inode};
 use baton_store::{Condition, Store, StoreOp, StoreReply};
-use baton_testing::{Cluster, syncfs};
+use baton_testing::{Cluster, eventually, syncfs};
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -39,6 +39,10 @@ fn renames_links_and_moves_under_its_feet_are_not_damage() {
     symlink("a/plate", root.join("latest")).unwrap();
     syncfs(&root).unwrap();
     cluster.move_to("/b", "server-1");
+    // Only what is in a page can seem to have no name.
+    let page =
+        format!("store/dir/{}+", cluster.json(&["where", "/b/deep"])["id"].as_str().unwrap());
+    eventually("its page is written", || cluster.dir().join(&page).exists());
 
     let report = cluster.json(&["fsck", "--deep"]);
     assert_eq!([&report["directories"], &report["files"]], [4, 122], "{report}");
@@ -109,12 +113,14 @@ async fn each_kind_of_planted_damage_is_named() {
     let files = ["sound", "lost", "torn", "rotten", "miscounted", "misled", "shrunk", "mistaken"];
     files.iter().for_each(|name| fs::write(root.join(name), vec![7; 300_000]).unwrap());
     fs::create_dir_all(root.join("shot/astray")).unwrap();
-    fs::create_dir(root.join("other")).unwrap();
+    fs::create_dir_all(root.join("other/adrift/inside")).unwrap();
     syncfs(&root).unwrap();
 
     let mut errand = Errand::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
     let mut known = std::collections::BTreeMap::new();
-    for path in files.into_iter().chain(["shot/astray", "other"]) {
+    for path in
+        files.into_iter().chain(["shot/astray", "other", "other/adrift", "other/adrift/inside"])
+    {
         let entry = errand.resolve(path).await.unwrap();
         known.insert(path, (entry, errand.inode(entry.id).await.unwrap()));
     }
@@ -125,12 +131,14 @@ async fn each_kind_of_planted_damage_is_named() {
     };
     assert_eq!(problems(&cluster, &["--deep"]), BTreeSet::new());
     // Nameless inodes are looked for in pages, so wait until these have been written.
-    while !objects(store, "dir/").await.iter().any(|(key, object)| {
-        baton_shard::inodes_in(key, object)
-            .unwrap()
-            .iter()
-            .any(|(id, _)| *id == known["misled"].0.id)
-    }) {
+    let in_pages = async || {
+        let pages = objects(store, "dir/").await;
+        let inodes =
+            pages.iter().flat_map(|(key, page)| baton_shard::inodes_in(key, page).unwrap());
+        inodes.map(|(id, _)| id).collect::<BTreeSet<_>>()
+    };
+    let all = known.values().map(|(entry, _)| entry.id).collect();
+    while !in_pages().await.is_superset(&all) {
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
     cluster.down();
@@ -152,6 +160,14 @@ async fn each_kind_of_planted_damage_is_named() {
     let ino = Ino(misled.ino.0 + 1);
     forge(store, encode(&misled), encode(&Entry { id: Entry::ROOT.id.file(ino), ino, ..misled }))
         .await;
+    let (other, adrift) = (known["other"].0, known["other/adrift"].0);
+    let ino = Ino(adrift.ino.0 + 1);
+    forge(
+        store,
+        encode(&adrift),
+        encode(&Entry { id: other.id.subdirectory(9, ino), ino, ..adrift }),
+    )
+    .await;
     put(store, "dir/i7d".into(), "what a bad disk made of a page").await;
     cluster.up();
 
@@ -165,6 +181,10 @@ async fn each_kind_of_planted_damage_is_named() {
             "wrong_parent /shot/astray",
             "dangling_name /misled",
             &format!("nameless {}", misled.id),
+            // What is inside a lost directory is not lost a second time.
+            &format!("nameless {}", adrift.id),
+            "dangling_name /other/adrift",
+            "link_count /other",
             "damaged_object dir/i7d",
         ]
         .map(String::from),

@@ -34,9 +34,9 @@ enum Job {
 }
 
 /// Goes depth first, so that what waits is bounded by the tree's depth and not by its size.
-pub async fn walk(dialer: &Dialer, top: Entry, visitor: &impl Visitor) -> Result<()> {
+pub async fn walk(dialer: &Dialer, top: Named, visitor: &impl Visitor) -> Result<()> {
     let mut idle: Vec<_> = (0..ERRANDS).map(|_| Errand::new(dialer)).collect();
-    let mut jobs = vec![Job::Look(vec![Named { path: Vec::new(), dir: None, entry: top }])];
+    let mut jobs = vec![Job::Look(vec![top])];
     let mut running = FuturesUnordered::new();
     loop {
         while !jobs.is_empty()
@@ -76,6 +76,10 @@ async fn work(errand: &mut Errand, job: Job, visitor: &impl Visitor) -> Result<V
 }
 
 impl Named {
+    pub fn top(entry: Entry) -> Named {
+        Named { path: Vec::new(), dir: None, entry }
+    }
+
     fn child(&self, name: &Name, entry: Entry) -> Named {
         let path = [&self.path, &b"/"[..], name.as_bytes()].concat();
         Named { path, dir: Some(self.entry), entry }

@@ -90,7 +90,7 @@ pub async fn run(Args { path, target, output }: Args) -> Result<()> {
         to_read: RefCell::default(),
         unreadable: RefCell::default(),
     };
-    walk::walk(&dialer, top, &warming).await?;
+    walk::walk(&dialer, Named::top(top), &warming).await?;
     warming.progress.finish_and_clear();
     if let Some(what) = warming.unreadable.take() {
         bail!("cannot read {what}; run `baton fsck`");

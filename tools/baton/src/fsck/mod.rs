@@ -21,7 +21,7 @@ use serde::Serialize;
 use self::tree::{Found, Links, Tree};
 use crate::output::{self, Output, bytes};
 use crate::target::Target;
-use crate::walk::walk;
+use crate::walk::{Named, walk};
 
 const PASSES: usize = 3;
 const OWNERSHIP_PASSES: usize = 5;
@@ -153,10 +153,10 @@ async fn check_contents(
             suspects,
             found: RefCell::default(),
         };
-        walk(dialer, Entry::ROOT, &tree).await?;
+        walk(dialer, Named::top(Entry::ROOT), &tree).await?;
         tree.progress.finish_and_clear();
-        let mut found = tree.found.into_inner();
-        pages::check(dialer, store, &mut found).await?;
+        pages::check(dialer, &tree).await?;
+        let found = tree.found.into_inner();
 
         let Found { mut problems, mut links, .. } = found;
         confirm(&mut problems, confirmed.as_deref());

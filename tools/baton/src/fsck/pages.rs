@@ -1,50 +1,76 @@
 //! Reads the metadata as it is stored, which shows what no server will: a damaged object that
 //! nobody has needed yet, and an inode that no name leads to.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use baton_net::{Dialer, Errand, ErrandError};
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_store::Store;
+use baton_protocol::{Entry, Id, Ino, Inode};
 use futures::{StreamExt, TryStreamExt};
 
-use super::tree::Found;
+use super::tree::Tree;
 use super::{Fault, Problem};
 use crate::output;
-use crate::walk::ERRANDS;
+use crate::walk::{ERRANDS, Named, walk};
 
-pub async fn check(dialer: &Dialer, store: &dyn Store, found: &mut Found) -> Result<()> {
-    let progress = output::counter("stored objects checked");
+/// Goes on from where the walk of `tree` ended.
+pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
+    let mut unmet = read_all(tree).await?;
+    // Directories first, since what is in one that the walk missed does have a name.
+    unmet.sort_by_key(|(id, _)| (!id.is_directory(), *id));
     let mut errand = Errand::new(dialer);
+    for (mut id, _) in unmet.into_iter().filter(|(_, ino)| !tree.has_met(*ino)) {
+        let Some(mut inode) = linked(&mut errand, id).await? else { continue };
+        let mut climbed = BTreeSet::from([id]);
+        while let Some(parent) = inode.parent.filter(|parent| climbed.insert(*parent))
+            && let Some(above) = linked(&mut errand, parent).await?
+            && !tree.has_met(above.ino)
+        {
+            (id, inode) = (parent, above);
+        }
+        let Inode { ino, kind, size, ctime: changed, .. } = inode;
+        let detail = format!("no name leads to this {kind:?} of {size} bytes");
+        let problem = Problem { changed, ..Problem::about(Fault::Nameless, id, detail) };
+        tree.found.borrow_mut().problems.push(problem);
+        if id.is_directory() {
+            let (path, entry) = (id.to_string().into(), Entry { id, ino, kind });
+            walk(dialer, Named { path, dir: None, entry }, tree).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Pages lag behind the log, so only its server knows whether an inode should still have a name.
+async fn linked(errand: &mut Errand, id: Id) -> Result<Option<Inode>> {
+    match errand.inode(id).await {
+        Ok(inode) => Ok(Some(inode).filter(|inode| inode.nlink > 0)),
+        Err(ErrandError::Refused(_)) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Returns the inodes that the walk did not meet.
+async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
+    let (store, progress) = (tree.store, output::counter("stored objects checked"));
     let listed = futures::stream::iter(baton_shard::PREFIXES).flat_map(|prefix| store.list(prefix));
     let fetch = async |listed: baton_store::Listed| {
         Ok((store.execute(StoreOp::Get { key: listed.key.clone() }).await?, listed.key))
     };
     let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ERRANDS));
+    let mut unmet = Vec::new();
     while let Some((reply, key)) = objects.try_next().await? {
         let StoreReply::Found { body, .. } = reply else { continue };
         progress.inc(1);
-        found.counts.objects += 1;
-        let inodes = match baton_shard::inodes_in(&key, &body) {
-            Ok(inodes) => inodes,
+        tree.found.borrow_mut().counts.objects += 1;
+        match baton_shard::inodes_in(&key, &body) {
+            Ok(inodes) => unmet.extend(inodes.into_iter().filter(|(_, ino)| !tree.has_met(*ino))),
             Err(why) => {
-                found.problems.push(Problem::about(Fault::DamagedObject, key, why.to_string()));
-                continue;
-            }
-        };
-        for (id, _) in inodes.into_iter().filter(|(_, ino)| !found.links.contains_key(ino)) {
-            // Pages lag behind the log, so only its server knows whether it is still there.
-            match errand.inode(id).await {
-                Ok(inode) if inode.nlink > 0 => {
-                    let (kind, size) = (inode.kind, inode.size);
-                    let detail = format!("no name leads to this {kind:?} of {size} bytes");
-                    let problem = Problem::about(Fault::Nameless, id, detail);
-                    found.problems.push(Problem { changed: inode.ctime, ..problem });
-                }
-                Ok(_) | Err(ErrandError::Refused(_)) => {}
-                Err(error) => return Err(error.into()),
+                let problem = Problem::about(Fault::DamagedObject, key, why.to_string());
+                tree.found.borrow_mut().problems.push(problem);
             }
         }
     }
     progress.finish_and_clear();
-    Ok(())
+    Ok(unmet)
 }

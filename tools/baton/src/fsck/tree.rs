@@ -81,6 +81,10 @@ impl Visitor for Tree<'_> {
 }
 
 impl Tree<'_> {
+    pub fn has_met(&self, ino: Ino) -> bool {
+        self.found.borrow().links.contains_key(&ino)
+    }
+
     fn report(&self, fault: Fault, named: &Named, detail: String) {
         self.report_unless_changing(fault, named, detail, Timestamp(0));
     }
@@ -104,7 +108,7 @@ impl Tree<'_> {
             let (named_as, is) = ((kind, ino.0), (inode.kind, inode.ino.0));
             self.report(Fault::Mismatch, named, format!("named as {named_as:?}, but is {is:?}"));
         }
-        if is_directory && inode.parent != named.dir.map(|dir| dir.id) {
+        if is_directory && named.dir.is_some_and(|dir| inode.parent != Some(dir.id)) {
             let detail = "its `..` is another directory".into();
             self.report_unless_changing(Fault::WrongParent, named, detail, inode.ctime);
         }
