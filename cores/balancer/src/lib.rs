@@ -104,7 +104,7 @@ impl Balancer {
             self.planned.clear();
         }
         if rules.policy == Policy::Hottest {
-            self.planned.extend(picture.hottest());
+            self.planned.extend(picture.hottest().filter(|_| self.in_flight.is_empty()));
         } else if rules.policy == Policy::Eager && self.planned.is_empty() {
             self.resting.clear();
             (self.corrections_left, self.measuring_until) = (CORRECTIONS, now);

@@ -1,5 +1,5 @@
 //! Twenty-four shots on one of 24 servers turn hot at once. How soon are they spread, with how many
-//! moves, and does it stop? Then one directory turns hotter than all the rest together.
+//! moves, and does it stop? Does the balancer chase bursts, or a directory that is too hot?
 //!
 //!     cargo run --release -p baton-testing --example spread
 
@@ -21,17 +21,30 @@ fn main() {
     let files: Vec<_> = dirs.iter().map(|(dir, rate)| (load.file_in(dir), *rate)).collect();
     let texture = load.file_in("/show0/shot0/textures");
 
-    files.into_iter().for_each(|(file, rate)| load.heat(file, rate));
-    watch(&cluster, 60);
-    println!("one directory turns hot");
+    println!("all turn hot");
+    files.iter().for_each(|&(file, rate)| load.heat(file, rate));
+    watch(&cluster, 40, || ());
+
+    println!("every few seconds, another has a burst");
+    let (mut burst, mut turns) = (Load::new(&clients), 0..);
+    watch(&cluster, 40, || {
+        burst = Load::new(&clients);
+        let turn = turns.next().unwrap_or(0);
+        let shot = files.chunks(RATES.len()).nth(turn * 7 % SERVERS).unwrap_or_default();
+        shot.iter().for_each(|&(file, rate)| (0..6).for_each(|_| burst.heat(file, rate)));
+    });
+    drop(burst);
+
+    println!("one directory turns hotter than all the rest");
     (0..30).for_each(|_| load.heat(texture, 1000));
-    watch(&cluster, 60);
+    watch(&cluster, 40, || ());
 }
 
-fn watch(cluster: &Cluster, seconds: u64) {
+fn watch(cluster: &Cluster, seconds: u64, mut before_each_look: impl FnMut()) {
     println!("seconds  requests/s  busiest/mean  moves  longest pause (ms)");
     let began = Instant::now();
     while began.elapsed().as_secs() < seconds {
+        before_each_look();
         std::thread::sleep(Duration::from_secs(2));
         let status = cluster.status();
         let rates = || status.servers.iter().map(|server| server.requests_per_s);
