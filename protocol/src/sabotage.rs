@@ -14,6 +14,7 @@ pub enum Defence {
     LeasesMove,
     RevocationsMove,
     SuccessorWaits,
+    ResignerWaits,
     BrokenLinksDropTheCache,
     CompletionRecords,
     SizeCheck,

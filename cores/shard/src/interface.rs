@@ -104,6 +104,8 @@ pub enum Input {
     },
     /// Ends the session's holds and its link.
     Evict(SessionId),
+    /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
+    Resign,
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +133,8 @@ pub enum Effect {
 pub enum Stop {
     #[error("another server has taken the shard over")]
     Deposed,
+    #[error("it has resigned, and its successor need not wait")]
+    Resigned,
     #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
     Damaged { key: String, why: String },
 }

@@ -21,6 +21,7 @@ mod pages;
 mod peer;
 mod readers;
 mod requests;
+mod resignation;
 mod shard;
 mod state;
 mod transaction;

@@ -18,6 +18,7 @@ use crate::log::{Log, LogIo, Recovered, Recovery};
 use crate::namespace::Step;
 use crate::pages::{Cache, Loaded, WriteBack};
 use crate::readers::{ReaderId, Readers};
+use crate::resignation::Resignation;
 use crate::state::{Edit, Served, State};
 use crate::transaction::Post;
 use crate::turns::Turns;
@@ -50,6 +51,7 @@ pub struct Shard {
     pub(crate) compaction: Compaction,
     pub(crate) load: FxHashMap<Id, u64>,
     pub(crate) store_is_full: bool,
+    pub(crate) resignation: Resignation,
     stage: Stage,
     next_tick: Tick,
     ticks: u64,
@@ -84,6 +86,7 @@ impl Shard {
             compaction: Compaction::default(),
             load: FxHashMap::default(),
             store_is_full: false,
+            resignation: Resignation::None,
             stage: Stage::New,
             next_tick: Tick(0),
             ticks: 0,
@@ -128,6 +131,7 @@ impl Shard {
             }
             Input::Move { dir, to } => self.offer(dir, to),
             Input::Evict(session) => self.evict(session),
+            Input::Resign => self.resign(),
         }
         self.run();
         out.append(&mut self.io.effects);
@@ -151,11 +155,12 @@ impl Shard {
             self.advance_deliveries();
             self.announce();
             self.run();
+            self.advance_resignation();
             self.log.poll(now.tick, &self.config, &self.state, &mut self.io);
         }
         out.append(&mut self.io.effects);
-        let sooner = [Some(self.grace_until), self.log.append_due()].into_iter().flatten();
-        sooner.filter(|at| now.tick < *at).fold(self.next_tick, Tick::min)
+        let sooner = [Some(self.grace_until), self.log.append_due(), self.resignation.due()];
+        sooner.into_iter().flatten().filter(|at| now.tick < *at).fold(self.next_tick, Tick::min)
     }
 
     fn set_clocks(&mut self, now: Now) {

@@ -82,6 +82,8 @@ pub enum Edit {
         consignment: Arc<Consignment>,
     },
     Fence,
+    /// Its writer serves no more, and every lease that it knew of has run out.
+    Resign,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +197,7 @@ impl State {
                 own.absorb(cargo, stamp, now);
             }
             Edit::Fence => self.epoch += 1,
+            Edit::Resign => {}
         }
     }
 }

@@ -43,6 +43,9 @@ pub struct Heartbeat {
     /// For how long it has tried in vain to write its pulse.
     pub(crate) store_outage: Duration,
     pub(crate) runs: BTreeMap<ShardId, Run>,
+    /// Shards whose hosts it asks to resign.
+    pub(crate) wants: BTreeSet<ShardId>,
+    pub(crate) is_leaving: bool,
     pub(crate) hosts: Vec<(ShardId, Host)>,
 }
 
@@ -80,6 +83,8 @@ pub enum Input {
         shard: ShardId,
         run: Run,
     },
+    /// This server is about to stop. It resigns its shards, and takes no more.
+    Leave,
     /// A shard has stopped by itself. Not needed after an [`Effect::Stop`].
     Stopped {
         shard: ShardId,
@@ -110,6 +115,8 @@ pub enum Effect {
     ReadPulse(ShardId),
     /// Run the shard here, unless its claim has passed the term `succeeds`.
     Start { shard: ShardId, succeeds: u64, reason: Reason },
+    /// Have the shard resign, so that the next server takes it without a wait.
+    Resign(ShardId),
     /// Another server has it: close its links and drop it.
     Stop(ShardId),
 }

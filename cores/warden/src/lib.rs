@@ -9,6 +9,7 @@
 //! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
 //! | Gone with most of the cluster | Its pulse in the store stands still | The largest camp left |
+//! | Nothing, but it stands in for a server that is back | That server asks it to resign | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
 //!
 //! ```text
@@ -40,6 +41,8 @@ const SILENCE: Duration = Duration::from_millis(800);
 const TURN: Duration = Duration::from_millis(300);
 /// How long a server must have been fit before it takes a shard from a host that is fit too.
 const SETTLE: Duration = Duration::from_secs(1);
+/// A host that has been asked to resign has this many read leases to do so.
+const RESIGNATION: u32 = 5;
 /// If the store keeps a successor waiting as well, the trouble may be with the shard's objects,
 /// and passing it round would only slow its return.
 const SUCCESSOR_OUTAGE: Duration = Duration::from_secs(5);
@@ -60,6 +63,10 @@ pub struct Warden {
     fit_since: Option<Tick>,
     shards: BTreeMap<ShardId, Ward>,
     runs: BTreeMap<ShardId, Run>,
+    resigning: BTreeSet<ShardId>,
+    /// Shards that this server asks their hosts for.
+    wants: BTreeSet<ShardId>,
+    is_leaving: bool,
 }
 
 /// What is known of one shard, wherever it runs.
@@ -68,7 +75,8 @@ struct Ward {
     /// When `host` was learnt.
     since: Tick,
     has_served: bool,
-    wanting_since: Option<Tick>,
+    /// Why this server should take it, and since when.
+    wanting: Option<(Reason, Tick)>,
     reading_claim: bool,
     not_before: Tick,
 }
@@ -86,6 +94,9 @@ impl Warden {
             fit_since: None,
             shards: BTreeMap::new(),
             runs: BTreeMap::new(),
+            resigning: BTreeSet::new(),
+            wants: BTreeSet::new(),
+            is_leaving: false,
         }
     }
 
@@ -99,15 +110,24 @@ impl Warden {
         self.peers.camp(self.now)
     }
 
+    /// Whether nothing is under way for which a heartbeat might be urgent.
+    pub fn is_calm(&self) -> bool {
+        !self.is_uneasy() && self.wants.is_empty() && self.resigning.is_empty()
+    }
+
     pub fn step(&mut self, now: Tick, input: Input, out: &mut Vec<Effect>) {
         let now = self.advance(now);
         match input {
             Input::Servers(servers) => servers.into_iter().for_each(|server| self.enrol(server)),
             Input::Heartbeat { from, heartbeat } => {
                 heartbeat.hosts.iter().for_each(|&(shard, host)| self.learn(shard, host, out));
-                heartbeat.runs.iter().for_each(|(&shard, run)| self.note(shard, run));
-                let before = self.peers.ally(now, from).map_or(0, |before| before.camp.len());
-                self.hurried |= heartbeat.camp.len() < before;
+                if heartbeat.hears.contains(&self.config.me) {
+                    heartbeat.runs.iter().for_each(|(&shard, run)| self.note(shard, run));
+                }
+                self.hurried |= self.peers.ally(now, from).is_some_and(|before| {
+                    heartbeat.camp.len() < before.camp.len()
+                        || heartbeat.runs.len() < before.runs.len()
+                });
                 self.peers.hear(now, from, heartbeat);
             }
             Input::Refused(server) => {
@@ -124,7 +144,9 @@ impl Warden {
                 self.learn(shard, Host { term: run.term, server: self.config.me }, out);
                 self.note(shard, &run);
             }
+            Input::Leave => (self.is_leaving, self.next_round) = (true, now),
             Input::Stopped { shard, damaged } => {
+                self.next_round = now;
                 self.runs.remove(&shard);
                 if let Some(ward) = self.shards.get_mut(&shard) {
                     ward.not_before = now + if damaged { DAMAGED_RETRY } else { TURN };
@@ -165,7 +187,7 @@ impl Warden {
             host: Host { term: 0, server },
             since: self.now,
             has_served: false,
-            wanting_since: None,
+            wanting: None,
             reading_claim: false,
             not_before: self.now,
         });
@@ -189,6 +211,8 @@ impl Warden {
             camp: self.camp(),
             store_outage: self.pulses.outage(self.now),
             runs: self.runs.clone(),
+            wants: self.wants.clone(),
+            is_leaving: self.is_leaving,
             hosts: self.hosts().collect(),
         }
     }
@@ -197,7 +221,7 @@ impl Warden {
         let Some(ward) = self.shards.get_mut(&shard) else { return };
         if host.term > ward.host.term {
             (ward.host, ward.since) = (host, self.now);
-            (ward.has_served, ward.wanting_since) = (false, None);
+            (ward.has_served, ward.wanting) = (false, None);
             if host.server != self.config.me && self.runs.remove(&shard).is_some() {
                 out.push(Effect::Stop(shard));
             }
@@ -219,19 +243,40 @@ impl Warden {
         let fit = self.prevails() && self.pulses.outage(now) < OUTAGE;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
 
+        self.resign_what_is_wanted(out);
+        self.wants.clear();
         let mut loads = self.loads();
         let wanted: Vec<_> = self.shards.keys().map(|&shard| (shard, self.reason(shard))).collect();
         for (shard, reason) in wanted {
             let ward = self.shards.get_mut(&shard).expect("just listed");
-            ward.wanting_since = reason.map(|_| ward.wanting_since.unwrap_or(now));
-            let (Some(reason), Some(since)) = (reason, ward.wanting_since) else { continue };
-            let place = match reason {
-                Reason::Own | Reason::HostCrowded => 0,
-                _ => queue_for(shard, self.config.me, &mut loads),
+            let unchanged = ward.wanting.filter(|(earlier, _)| Some(*earlier) == reason);
+            ward.wanting = unchanged.or(reason.map(|reason| (reason, now)));
+            let Some((reason, since)) = ward.wanting else { continue };
+            let is_asked_for = self.peers.ally(now, ward.host.server).is_some();
+            let wait = match reason {
+                Reason::Own | Reason::HostCrowded if is_asked_for => {
+                    self.wants.insert(shard);
+                    self.config.leases.read * RESIGNATION
+                }
+                Reason::Own | Reason::HostCrowded => Duration::ZERO,
+                _ => TURN * queue_for(shard, self.config.me, &mut loads),
             };
-            if now >= since + TURN * place && now >= ward.not_before && !ward.reading_claim {
+            if now >= since + wait && now >= ward.not_before && !ward.reading_claim {
                 ward.reading_claim = true;
                 out.push(Effect::ReadClaim(shard));
+            }
+        }
+    }
+
+    fn resign_what_is_wanted(&mut self, out: &mut Vec<Effect>) {
+        self.resigning.retain(|shard| self.runs.contains_key(shard));
+        for &shard in self.runs.keys() {
+            let is_wanted =
+                self.peers.allies(self.now).any(|(_, ally)| ally.wants.contains(&shard));
+            if (self.is_leaving || is_wanted && shard != self.config.me)
+                && self.resigning.insert(shard)
+            {
+                out.push(Effect::Resign(shard));
             }
         }
     }
@@ -246,8 +291,11 @@ impl Warden {
         let Some(ward) = self.shards.get_mut(&shard) else { return };
         ward.reading_claim = false;
         let Ok(claim) = claim else { return };
+        self.hurried = true;
         claim.into_iter().for_each(|host| self.learn(shard, host, out));
-        if let Some(reason) = self.reason(shard) {
+        let earlier = self.shards[&shard].wanting.map(|(reason, _)| reason);
+        if let Some(reason) = self.reason(shard).filter(|&reason| Some(reason) == earlier) {
+            self.resigning.remove(&shard);
             self.runs.insert(shard, Run::default());
             self.next_round = self.now;
             out.push(Effect::Start { shard, succeeds: self.shards[&shard].host.term, reason });
@@ -261,14 +309,14 @@ impl Warden {
     /// Why this server should run a shard that it does not.
     fn reason(&self, shard: ShardId) -> Option<Reason> {
         let (now, me, ward) = (self.now, self.config.me, &self.shards[&shard]);
-        if self.runs.contains_key(&shard) {
+        if self.is_leaving || self.runs.contains_key(&shard) {
             return None;
         }
         if shard == me && ward.host.server == me {
             return Some(Reason::Own);
         }
         // A new host gets the time to be heard from.
-        if now - ward.since < SILENCE || self.is_being_claimed(shard) {
+        if !ward.has_served && now - ward.since < SILENCE || self.is_being_claimed(shard) {
             return None;
         }
         let trouble = match self.peers.ally(now, ward.host.server) {
@@ -282,9 +330,11 @@ impl Warden {
         if trouble.is_some() {
             return trouble.filter(|_| self.prevails());
         }
-        // Writers that have waited out one takeover get their turn before the next.
+        // Without the host's help it is a takeover like any other, and the writers who have waited
+        // out the last one get their turn first.
         let settled = self.fit_since.is_some_and(|since| now - since >= SETTLE)
-            && now - ward.since >= self.config.leases.read + SETTLE;
+            && (self.peers.ally(now, ward.host.server).is_some()
+                || now - ward.since >= self.config.leases.read + SETTLE);
         match shard {
             _ if !settled => None,
             _ if shard == me => Some(Reason::Own),
@@ -318,12 +368,15 @@ impl Warden {
             && self.loads().into_iter().min_by_key(|&(_, load)| load).map(|(id, _)| id) == Some(me)
     }
 
-    /// How many shards each server of this camp runs. One without the store counts as full.
+    /// How many shards each server of this camp runs. One that cannot take any counts as full.
     fn loads(&self) -> BTreeMap<ShardId, usize> {
-        let load = |runs: usize, outage| if outage < OUTAGE { runs } else { usize::MAX / 2 };
+        let load = |runs: usize, outage, is_leaving: bool| {
+            if outage < OUTAGE && !is_leaving { runs } else { usize::MAX / 2 }
+        };
         let allies = self.peers.allies(self.now);
-        let allies = allies.map(|(id, ally)| (id, load(ally.runs.len(), ally.store_outage)));
-        let mine = load(self.runs.len(), self.pulses.outage(self.now));
+        let allies =
+            allies.map(|(id, it)| (id, load(it.runs.len(), it.store_outage, it.is_leaving)));
+        let mine = load(self.runs.len(), self.pulses.outage(self.now), self.is_leaving);
         allies.chain([(self.config.me, mine)]).collect()
     }
 }

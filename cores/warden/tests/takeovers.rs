@@ -27,6 +27,7 @@ struct Farm {
     claims: BTreeMap<ShardId, Host>,
     pulses: BTreeMap<ShardId, Pulse>,
     takeovers: u32,
+    resignations: u32,
 }
 
 impl Farm {
@@ -115,6 +116,10 @@ impl Farm {
                     self.servers.get_mut(&receiver).unwrap().inbox.push(input);
                 }
             }
+            Effect::Resign(shard) => {
+                server.inbox.push(Input::Stopped { shard, damaged: false });
+                self.resignations += 1;
+            }
             Effect::Stop(shard) => drop(server.runs.remove(&shard)),
             effect if server.stalled.is_some() => server.waiting.push(effect),
             Effect::ReadClaim(shard) => server
@@ -148,10 +153,19 @@ fn a_killed_server_is_replaced_at_once_and_gets_its_shard_back_when_it_returns()
     farm.run(0.2);
     assert_eq!(farm.hosts(), [1, 1, 2]);
     farm.start(0);
-    farm.run(2.5);
-    assert_eq!(farm.hosts(), [1, 1, 2], "the writers that waited must get their turn first");
     farm.run(30.0);
     assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2], 2));
+    assert_eq!(farm.resignations, 1, "a return must not cost the writers a second wait");
+}
+
+#[test]
+fn a_server_that_leaves_resigns_and_does_not_take_its_shard_again() {
+    let mut farm = Farm::of(3);
+    farm.servers.get_mut(&0).unwrap().inbox.push(Input::Leave);
+    farm.run(0.1);
+    assert_eq!(farm.hosts(), [1, 1, 2]);
+    farm.run(30.0);
+    assert_eq!((farm.takeovers, farm.resignations), (1, 1));
 }
 
 #[test]

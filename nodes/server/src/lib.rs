@@ -22,6 +22,7 @@ mod watch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use baton_net::admin::ServerStatus;
@@ -43,6 +44,9 @@ use crate::host::Hosted;
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 const FIRST_SHARD: ShardId = ShardId(0);
 
+/// For the last append of a shard that resigns.
+const LEAVING: Duration = Duration::from_secs(1);
+
 pub struct Options {
     pub url: String,
     pub name: String,
@@ -54,8 +58,8 @@ pub struct Options {
     pub security: Security,
 }
 
-/// It runs until the process ends. There is nothing to shut down: all that it has acknowledged is
-/// in the store, and its closed port tells the others to take over.
+/// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
+/// the store, and its closed port tells the others to take over.
 #[derive(Clone)]
 pub struct Server(Arc<Node>);
 
@@ -127,6 +131,16 @@ impl Server {
 
     pub fn status(&self) -> ServerStatus {
         self.0.status()
+    }
+
+    /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
+    /// up to one read lease, and is given up if the store does not answer.
+    pub async fn leave(&self) {
+        let _ = self.0.warden.send(watch::News::Input(baton_warden::Input::Leave)).await;
+        let deadline = clock::tick() + self.0.dialer.cluster().leases.read + LEAVING;
+        while !self.0.shards.lock().is_empty() && clock::tick() < deadline {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
     }
 
     /// Returns if another process takes this server's name, and says so. This one must then end.

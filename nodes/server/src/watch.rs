@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::gossip::{self, Gossip};
-use crate::host::Hosted;
+use crate::host::{Command, Hosted};
 use crate::{Node, Roster, objects};
 
 pub const NEWS_MAX: usize = 4096;
@@ -75,7 +75,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
-        if only_beats && watch.warden.camp().len() > watch.node.peers.lock().len() {
+        if only_beats && watch.warden.is_calm() {
             // Lets the heartbeats go out first.
             tokio::task::yield_now().await;
             std::thread::sleep(NAP.min(wake - now));
@@ -158,6 +158,13 @@ impl Watch {
                         warn!(%shard, %error, "cannot start a thread for the shard");
                         self.step(Input::Stopped { shard, damaged: false });
                     }
+                }
+            }
+            Effect::Resign(shard) => {
+                info!(%shard, "resigning, once the leases have run out");
+                let resign = Command::Input(baton_shard::Input::Resign);
+                if let Some(hosted) = node.shards.lock().get(&shard).cloned() {
+                    tokio::spawn(async move { hosted.tell(resign).await });
                 }
             }
             Effect::Stop(shard) => {

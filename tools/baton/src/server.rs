@@ -4,10 +4,12 @@ use baton_net::security::Credential;
 use baton_server::credentials::Security;
 use baton_server::{Limits, Options, Server};
 use bytesize::ByteSize;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::metrics::{Endpoint, Watching};
 
-/// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time
+/// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time.
+/// SIGTERM is gentler: it first hands its work over, which keeps no writer waiting
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  baton server rados://batonfs --name mds-a --listen 10.0.0.1:7420"
@@ -58,5 +60,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
     let server = Server::start(Options { url, name, listen, advertise, limits, security }).await?;
     endpoint.serve(server.clone());
-    Err(server.replaced().await)
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::select! {
+        why = server.replaced() => return Err(why),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    server.leave().await;
+    Ok(())
 }

@@ -19,6 +19,7 @@ pub use self::ownership::{Ownership, Subtrees};
 use crate::chores::Chore;
 use crate::peer::Message;
 use crate::readers::Roll;
+use crate::resignation::Resignation;
 use crate::state::{Consignment, Edit, Stamp, ids_in};
 use crate::waiting::{Halt, Wait};
 use crate::{Event, Shard};
@@ -122,7 +123,8 @@ impl Shard {
             _ if !self.is_serving() => {}
             Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
             Message::Offer { dir } => {
-                let has_room = self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 2;
+                let has_room = self.resignation == Resignation::None
+                    && self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 2;
                 if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
                     self.handoff.expected.insert(from, (dir, now + lease / 2));
                     self.io.tell(from, Message::Accept { dir });

@@ -85,6 +85,8 @@ pub struct Log {
     /// Only this may be written into pages: a higher one might never reach the log.
     pub durable_epoch: u64,
     pub promised_until: Tick,
+    /// Set when the shard resigns.
+    last_promise: Option<Tick>,
     open: Vec<Edit>,
     open_bytes: usize,
     in_flight: VecDeque<Append>,
@@ -103,6 +105,10 @@ impl Log {
         self.open.push(edit);
         self.latest.0 += 1;
         self.latest
+    }
+
+    pub fn promise_no_more_than(&mut self, until: Tick) {
+        (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
     }
 
     pub fn is_backed_up(&self, config: &Config) -> bool {
@@ -166,7 +172,8 @@ impl Log {
                     self.position += 1;
                     self.durable = append.through;
                     self.durable_epoch = append.epoch;
-                    self.promised_until = append.started + config.leases.read;
+                    let until = append.started + config.leases.read;
+                    self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
                 }
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),

@@ -55,12 +55,14 @@ pub struct Recovery {
     fences: Vec<u64>,
     /// A position that was missing although a later one was there.
     gap: Option<u64>,
+    /// Whether the last owner to put a fence before ours has resigned.
+    resigned: bool,
 }
 
 pub struct Recovered {
     pub state: State,
     pub log: Log,
-    /// When the fence was known to stand, unless it is the first record of the log.
+    /// When the fence was known to stand, unless nobody before it can have a lease left.
     pub fenced: Option<Tick>,
     pub replayed: u64,
     pub took: Duration,
@@ -79,6 +81,7 @@ impl Recovery {
             position: 0,
             fences: Vec::new(),
             gap: None,
+            resigned: false,
         }
     }
 
@@ -243,7 +246,9 @@ impl Recovery {
             if matches!(edit, Edit::Fence) {
                 self.fences.push(self.position);
                 self.position += PIPELINE - 1;
+                self.resigned &= record.term == self.claim.term;
             }
+            self.resigned |= matches!(edit, Edit::Resign);
             self.state.apply(edit, Stamp::default(), Served::START);
         }
         self.position += 1;
@@ -264,7 +269,7 @@ impl Recovery {
         Recovered {
             state,
             log,
-            fenced: (self.position > PIPELINE).then_some(fenced),
+            fenced: (self.position > PIPELINE && !self.resigned).then_some(fenced),
             replayed: self.position - PIPELINE - self.claim.replay_from(),
             took: now - self.began,
         }

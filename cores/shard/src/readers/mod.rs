@@ -171,6 +171,10 @@ impl Readers {
         self.all.get(self.by_session.get(&session)?)
     }
 
+    pub fn last_lease(&self) -> Tick {
+        self.all.values().map(|reader| reader.lease_until).max().unwrap_or_default()
+    }
+
     pub fn link_count(&self) -> usize {
         self.by_link.len()
     }

@@ -62,6 +62,11 @@ impl Stage {
         self.starts.len() - 1
     }
 
+    pub fn tell(&mut self, to: usize, input: Input) {
+        self.queue.push_back((to, input));
+        self.settle();
+    }
+
     pub fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_millis() / 10 {
             self.now.tick = self.now.tick + Duration::from_millis(10);

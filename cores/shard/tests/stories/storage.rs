@@ -36,6 +36,27 @@ fn a_successor_reads_at_once_and_changes_nothing_for_one_lease() {
 }
 
 #[test]
+fn an_owner_that_resigns_serves_until_its_leases_end_and_then_only_its_successor_need_not_wait() {
+    let (mut stage, reader) = (Stage::new(), Client(3));
+    let lease = stage.call(reader, A, Op::GetAttr { id: Id::ROOT, whole: false }).lease;
+    stage.tell(A, baton_shard::Input::Resign);
+    stage.pass(lease / 2);
+    assert!(stage.call(reader, A, Op::Locate { id: Id::ROOT }).lease <= lease / 2);
+    assert!(stage.stops.is_empty());
+    stage.pass(lease / 2 + LEASES.read / 16);
+    assert_eq!(stage.stops, [(A, Stop::Resigned)]);
+
+    let successor = stage.start(ShardId(0));
+    let change = stage.ask(WRITER, successor, chmod(Id::ROOT, 0o700));
+    assert!(stage.await_reply(WRITER, successor, &change).1 < LEASES.read / 16);
+
+    stage.paused = vec![successor];
+    let third = stage.start(ShardId(0));
+    let change = stage.ask(WRITER, third, chmod(Id::ROOT, 0o750));
+    assert!(stage.await_reply(WRITER, third, &change).1 >= LEASES.read);
+}
+
+#[test]
 fn an_owner_that_wakes_after_its_log_was_trimmed_acknowledges_nothing() {
     let mut stage = Stage::with(tiny());
     stage.paused = vec![A];

@@ -132,6 +132,7 @@ impl Driver {
         let more = self.take_commands(cx, commands) | self.visit_links(cx, began + TURN);
         let wake = self.shard.poll(clock::now(), &mut self.effects);
         if let Err(stop) = self.carry_out() {
+            self.flush();
             return Poll::Ready(ControlFlow::Break(stop));
         }
         // The append goes before the answers, which take a system call each.

@@ -137,6 +137,10 @@ impl Driver {
                 trace!(here, "takes s{shard}: {reason}");
                 self.start(shard, succeeds);
             }
+            Effect::Resign(shard) => {
+                trace!(here, "resigns s{shard}");
+                self.shards.get(&shard).inspect(|(it, _)| it.tell(baton_shard::Input::Resign));
+            }
             Effect::Stop(shard) => {
                 trace!(here, "gives up s{shard}");
                 self.shards.remove(&shard).into_iter().for_each(|(_, task)| task.abort());

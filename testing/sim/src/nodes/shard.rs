@@ -142,9 +142,12 @@ impl Running {
             }
             Effect::Report(event) => self.report(cluster, event),
             Effect::Stop(stop) => {
-                assert_eq!(stop, Stop::Deposed, "s{shard} stopped");
-                trace!(machine, "s{shard} DEPOSED");
-                world().trace.count("shard: deposed");
+                trace!(machine, "s{shard} STOPPED: {stop}");
+                world().trace.count(match stop {
+                    Stop::Deposed => "shard: deposed",
+                    Stop::Resigned => "shard: resigned",
+                    Stop::Damaged { .. } => panic!("s{shard} stopped: {stop}"),
+                });
                 return Some(stop);
             }
         }

@@ -160,6 +160,18 @@ fn a_successor_waits_out_the_read_lease() {
 }
 
 #[test]
+fn an_owner_that_resigns_first_waits_out_the_leases_that_it_gave() {
+    needs(Defence::ResignerWaits, "stale read", async |stage| {
+        let reader = stage.reader().await;
+        let cut = stage.cluster.isolate_client(&reader);
+        stage.cluster.hosts(A).iter().for_each(|host| host.tell(baton_shard::Input::Resign));
+        sleep(ms(10)).await;
+        stage.publish().await;
+        cut.lasting(secs(1)).await;
+    });
+}
+
+#[test]
 fn a_client_trusts_nothing_that_a_predecessor_granted() {
     needs(Defence::BrokenLinksDropTheCache, "stale read", async |stage| {
         let reader = stage.bystander().await;

@@ -1,0 +1,63 @@
+//! Leaving a shard to another server without making its writers wait.
+//!
+//! A successor waits one read lease because it cannot know what its predecessor promised. One that
+//! leaves on purpose can tell it. It goes on serving, but extends no lease beyond the latest that
+//! it has given already. When that has run out it stops serving, and says so in the log.
+
+use baton_protocol::Tick;
+use baton_protocol::sabotage::{Defence, is_off};
+
+use crate::state::{Edit, Stamp};
+use crate::{Shard, Stop};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Resignation {
+    #[default]
+    None,
+    Asked,
+    /// Leases are running out, which should take until then.
+    Lapsing(Tick),
+    Logged(Stamp),
+}
+
+impl Resignation {
+    pub fn due(self) -> Option<Tick> {
+        if let Resignation::Lapsing(until) = self { Some(until) } else { None }
+    }
+}
+
+impl Shard {
+    pub(crate) fn resign(&mut self) {
+        if self.resignation == Resignation::None {
+            self.resignation = Resignation::Asked;
+        }
+    }
+
+    pub(crate) fn advance_resignation(&mut self) {
+        if self.resignation == Resignation::Asked {
+            let until = self.last_lease();
+            self.log.promise_no_more_than(until);
+            self.resignation = Resignation::Lapsing(until);
+        }
+        match self.resignation {
+            Resignation::Lapsing(until) if until <= self.now.tick => {
+                // A move may have brought in later leases meanwhile.
+                self.resignation = Resignation::Lapsing(self.last_lease());
+                if self.resignation == Resignation::Lapsing(self.now.tick) {
+                    self.log_edit(Edit::Resign);
+                    self.resignation = Resignation::Logged(self.log.latest);
+                }
+            }
+            Resignation::Logged(stamp) if stamp <= self.log.durable => self.io.stop(Stop::Resigned),
+            _ => {}
+        }
+    }
+
+    /// From when no reader, ours or a predecessor's, can be using what it has cached.
+    fn last_lease(&self) -> Tick {
+        if is_off(Defence::ResignerWaits) {
+            return self.now.tick;
+        }
+        self.readers.last_lease().max(self.grace_until).max(self.now.tick)
+    }
+}
