@@ -23,6 +23,10 @@ pub enum Message {
     Accept {
         dir: Id,
     },
+    /// No bundle is coming, so the requests that were parked for it should go elsewhere.
+    Withdraw {
+        dir: Id,
+    },
     /// The roll comes with its age. It is missing if the exporter was taken over, in which case
     /// the successor has waited for the region's readers to lapse.
     Bundle {
@@ -48,6 +52,7 @@ impl PeerMessage {
             Message::Owns(_) => "owns",
             Message::Offer { .. } => "offer",
             Message::Accept { .. } => "accept",
+            Message::Withdraw { .. } => "withdraw",
             Message::Bundle { .. } => "bundle",
             Message::Imported { .. } => "imported",
             Message::Letter { letter: Letter::Order(_), .. } => "order",

@@ -134,7 +134,13 @@ impl Shard {
                 if let Some(offer) = self.handoff.offers.get_mut(&from).filter(|it| it.dir == dir) {
                     offer.is_accepted = true;
                     self.advance_offers();
+                } else if !self.state.outbox.contains_key(&from) {
+                    self.io.tell(from, Message::Withdraw { dir });
                 }
+            }
+            Message::Withdraw { dir } => {
+                self.handoff.expected.retain(|of, (expected, _)| (*of, *expected) != (from, dir));
+                self.waiting.wake(Wait::Move);
             }
             Message::Bundle { number, consignment, roll } => {
                 self.import(MoveId { exporter: from, number }, consignment, roll);
@@ -178,6 +184,7 @@ impl Shard {
             let (dir, waited) = (offer.dir, self.now.tick - offer.made);
             if waited > lease / 2 || !self.may_export(dir, to) {
                 self.io.report(Event::MoveDropped { dir, to });
+                self.io.tell(to, Message::Withdraw { dir });
                 continue;
             }
             let (region, dirty) = (self.state.ownership.region(dir), &self.state.own.dirty);
