@@ -9,7 +9,7 @@ use baton_protocol::{BlockId, Id, Kind};
 use crate::check;
 use crate::history::{Ask, CELL, NEVER, Told, Victim};
 use crate::nodes::{Actor, Cluster};
-use crate::world::{Store, ms, now, secs, sleep, within, world};
+use crate::world::{Machine, Store, ms, now, secs, sleep, within, world};
 
 /// One pass of the collector: any block that its file's owner calls garbage is deleted.
 pub async fn sweep(sweeper: &Actor) {
@@ -77,6 +77,27 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             }
             _ => {}
         }
+    }
+}
+
+/// Once all clients are gone and their leases over, nothing is held, nothing waits, and one sweep
+/// leaves only the blocks that files use.
+pub async fn nothing_is_left_behind(cluster: &Cluster) {
+    cluster.clients().for_each(Machine::kill);
+    let leases = cluster.settings.leases;
+    sleep(2 * (leases.write + 3 * leases.read)).await;
+    for status in cluster.running().iter().map(|running| running.status()) {
+        assert_eq!((status.holds, status.waiting), (0, 0), "left behind: {status:?}");
+    }
+    let sweeper = cluster.client();
+    sweep(&sweeper).await;
+    sleep(secs(1)).await;
+    for (key, _) in world().store.list("data/") {
+        let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
+        let is_named = sweeper.client.getattr(file).await.is_ok_and(|attr| attr.value.nlink > 0);
+        let layout = sweeper.client.layout(file, 0).await;
+        let is_used = layout.is_ok_and(|it| it.extents.iter().any(|it| it.block() == Some(block)));
+        assert!(is_named && is_used, "left behind: {key}");
     }
 }
 

@@ -9,7 +9,7 @@ use baton_shard::Input;
 use crate::history::Victim;
 use crate::nodes::{Actor, Cluster, Running, session_of};
 use crate::trace;
-use crate::world::{Machine, Pid, Room, Weather, ms, now, secs, sleep, world};
+use crate::world::{Gate, Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world};
 
 /// When TCP gives up on a connection that is cut.
 const GIVE_UP: Duration = secs(2);
@@ -123,6 +123,21 @@ impl Cluster {
             pairs.iter().for_each(|&(from, to)| world().net.mend(from, to));
             // Links that were given up on may still be breaking.
             Fault(Box::new(over)).heal_after(ms(1200));
+        })
+    }
+
+    /// Holds back the traffic that `which` picks, and all that is behind it on its link.
+    pub fn hold(
+        &self,
+        what: &'static str,
+        victim: Victim,
+        which: impl FnMut(Traffic) -> bool + 'static,
+    ) -> Fault {
+        let gate = Gate::default();
+        let rule = Rule::hold(&gate, which);
+        self.fault(what, victim, move || {
+            drop(rule);
+            gate.open();
         })
     }
 

@@ -107,6 +107,9 @@ pub struct History {
     /// In order of their starts.
     pub calls: Vec<Call>,
     pub troubles: Vec<Trouble>,
+    /// Until the first trouble, a call that takes longer than this has waited for something that
+    /// never came. That breaks no promise, but it is what a user would feel.
+    pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
 }
 

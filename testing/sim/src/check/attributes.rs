@@ -1,6 +1,7 @@
 //! Only a truncate lowers the size, only `utimensat` lowers mtime, and no late flush undoes either.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use baton_protocol::Timestamp;
 
@@ -18,8 +19,8 @@ struct Sight<'a> {
     /// The size, in cells, lay in this range.
     size: RangeInclusive<u64>,
     mtime: Option<Timestamp>,
-    /// Its client had nothing in its buffer, so what it saw was committed.
-    committed: bool,
+    /// When the oldest write began that may have been only in its client's buffer.
+    buffered: Option<Duration>,
 }
 
 pub(super) fn check(file: &File) -> Verdict {
@@ -44,10 +45,15 @@ fn sight<'a>(file: &File, call: &'a Call) -> Option<Sight<'a>> {
         }
         _ => return None,
     };
-    let buffered = |own: &Change| {
+    let buffered = |own: &&Change| {
         own.call.client == call.client && own.call.start < call.end && own.committed > call.start
     };
-    Some(Sight { call, size, mtime, committed: !file.changes.iter().any(buffered) })
+    Some(Sight {
+        call,
+        size,
+        mtime,
+        buffered: file.changes.iter().find(buffered).map(|own| own.call.start),
+    })
 }
 
 fn truncates<'a>(file: &'a File, at_most: u64) -> impl Iterator<Item = &'a Change<'a>> {
@@ -103,7 +109,9 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
     };
     let last_write = file.changes.iter().rfind(is_binding_write).map(|write| write.call);
     for earlier in before.iter().filter(|earlier| earlier.call.end < later.call.start) {
-        let binds = || earlier.committed || file.buffer_binds(earlier.call, later.call);
+        let binds = || {
+            earlier.buffered.is_none_or(|since| file.buffer_binds(earlier.call, since, later.call))
+        };
         let between =
             |it: &Change| it.over() > earlier.call.start && it.call.start < later.call.end;
         let most = *later.size.end();
@@ -118,7 +126,8 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
         if now < then && binds() && !set() {
             return violation("mtime went backward", [earlier.call, later.call]);
         }
-        if let Some(write) = written.filter(|_| now == then && earlier.committed && !set()) {
+        if let Some(write) = written.filter(|_| now == then && earlier.buffered.is_none() && !set())
+        {
             return violation("a write did not raise mtime", [earlier.call, write, later.call]);
         }
     }

@@ -157,13 +157,15 @@ impl<'a> File<'a> {
 
     /// Whether `observer` must see the change, or something newer.
     pub fn binds(&self, change: &Change, observer: &Call) -> bool {
-        change.committed < observer.start || self.buffer_binds(change.call, observer)
+        change.committed < observer.start
+            || self.buffer_binds(change.call, change.call.start, observer)
     }
 
-    /// The same, for what may be only in the buffer of the client that made the `earlier` call.
-    pub fn buffer_binds(&self, earlier: &Call, observer: &Call) -> bool {
+    /// The same, for what the `earlier` call wrote or saw, if that may have been only in its
+    /// client's buffer `since` then.
+    pub fn buffer_binds(&self, earlier: &Call, since: Duration, observer: &Call) -> bool {
         let (history, writer) = (self.history, earlier.client);
-        let may_lose = history.may_have_lost(writer, earlier.start..observer.end);
+        let may_lose = history.may_have_lost(writer, since..observer.end);
         earlier.succeeded()
             && earlier.end < observer.start
             && match writer == observer.client {

@@ -21,13 +21,27 @@ pub fn bound(leases: Leases, ask: &Ask) -> Duration {
 pub(super) fn check(history: &History) -> Verdict {
     let slow = |call: &&Call| {
         let bound = bound(history.leases, &call.ask);
-        let waits_by_choice = call.end == NEVER || matches!(call.ask, Ask::Lock { .. });
-        !waits_by_choice && call.end - call.start > bound && longest_calm(history, call) > bound
+        is_bounded(call) && call.end - call.start > bound && longest_calm(history, call) > bound
     };
-    match history.calls.iter().find(slow) {
-        Some(call) => violation("a call took too long, with no fault to blame", [call]),
+    if let Some(call) = history.calls.iter().find(slow) {
+        return violation("a call took too long, with no fault to blame", [call]);
+    }
+    match history.calls.iter().find(|call| dawdled(history, call)) {
+        Some(call) => {
+            violation("a call waited for a timer or a lease, though all was well", [call])
+        }
         None => Ok(()),
     }
+}
+
+fn dawdled(history: &History, call: &Call) -> bool {
+    is_bounded(call)
+        && history.prompt.is_some_and(|prompt| call.end - call.start > prompt)
+        && history.troubles.iter().all(|trouble| trouble.during.start > call.end)
+}
+
+fn is_bounded(call: &Call) -> bool {
+    call.end != NEVER && !matches!(call.ask, Ask::Lock { .. })
 }
 
 fn longest_calm(history: &History, call: &Call) -> Duration {

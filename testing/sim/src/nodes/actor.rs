@@ -3,16 +3,18 @@
 use std::future::Future;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use baton_client::{Access, Client, Error, File, Options, RenameMode};
+use baton_client::{Access, Client, Error, File, Leased, Options, RenameMode};
 use baton_protocol::{AttrChange, Entry, Id, Kind, Lock, Name, NameHash, NewInode, Timestamp};
 use bytes::Bytes;
 
 use super::Cluster;
 use super::host::SimulatedHost;
+use super::kernel::Kernel;
 use crate::history::{Ask, Attr, CELL, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
-use crate::world::{Machine, Pid, Task, moment};
+use crate::world::{Machine, Pid, Task, moment, world};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -24,6 +26,7 @@ pub struct Actor {
     pub pid: Pid,
     pub client: Client,
     cluster: Cluster,
+    kernel: Option<Kernel>,
 }
 
 /// Closed when the last clone is dropped.
@@ -51,8 +54,11 @@ fn attr_of(inode: &baton_protocol::Inode) -> Attr {
 impl Actor {
     pub(super) fn start(cluster: &Cluster, number: usize, drift: u64, options: Options) -> Actor {
         let pid = Pid::start(Machine::Client(number), drift);
-        let client = Client::new(SimulatedHost::start(cluster, number, pid), options);
-        Actor { number, pid, client, cluster: cluster.clone() }
+        let kernel = world().dice.chance(cluster.settings.mounts).then(|| Kernel::new(pid));
+        let upper_cache = kernel.clone().map(|kernel| Arc::new(kernel) as _);
+        let host = SimulatedHost::start(cluster, number, pid);
+        let client = Client::new(host, Options { upper_cache, ..options });
+        Actor { number, pid, client, cluster: cluster.clone(), kernel }
     }
 
     pub fn machine(&self) -> Machine {
@@ -74,6 +80,7 @@ impl Actor {
         told: impl FnOnce(&T) -> Told,
     ) -> Result<T> {
         trace!(self.machine(), "CALL {ask:?}");
+        let _changing = self.kernel.as_ref().and_then(|kernel| kernel.begin(&ask));
         let index = {
             let calls = &mut self.cluster.history.borrow_mut().calls;
             calls.push(Call {
@@ -94,7 +101,14 @@ impl Actor {
     }
 
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Option<Entry>> {
-        let call = async { Ok(self.client.lookup(dir, name).await?.value) };
+        let call = async {
+            if let Some(entry) = self.kernel.as_ref().and_then(|kernel| kernel.name(dir, name)) {
+                return Ok(entry);
+            }
+            let entry = self.client.lookup(dir, name).await?;
+            self.kernel.iter().for_each(|kernel| kernel.keep_name(dir, name, &entry));
+            Ok(entry.value)
+        };
         self.record(Ask::Lookup { dir, name: name.clone() }, call, |entry| Told::Entry(*entry))
             .await
     }
@@ -116,7 +130,17 @@ impl Actor {
     }
 
     pub async fn stat(&self, file: Id) -> Result<Attr> {
-        let call = async { Ok(attr_of(&self.client.getattr(file).await?.value)) };
+        let call = async {
+            if let Some(attr) = self.kernel.as_ref().and_then(|kernel| kernel.attr(file)) {
+                return Ok(attr);
+            }
+            let Leased { value, valid_for } = self.client.getattr(file).await?;
+            let value = attr_of(&value);
+            self.kernel
+                .iter()
+                .for_each(|kernel| kernel.keep_attr(file, Leased { value, valid_for }));
+            Ok(value)
+        };
         self.record(Ask::Stat { file }, call, |attr| Told::Attr(*attr)).await
     }
 
@@ -256,7 +280,6 @@ impl Opened {
     }
 
     pub async fn stat(&self) -> Result<Attr> {
-        let call = async { Ok(attr_of(&self.file.attr().await?.value)) };
-        self.actor.record(Ask::Stat { file: self.id }, call, |attr| Told::Attr(*attr)).await
+        self.actor.stat(self.id).await
     }
 }

@@ -60,7 +60,10 @@ pub async fn dial(cluster: &Cluster, client: usize, pid: Pid, shard: ShardId) ->
     let me = Machine::Client(client);
     let answers = |host: &Rc<Running>| {
         let (net, server) = (&world().net, host.pid.machine());
-        net.reaches(me, server) && net.reaches(server, me) && !host.pid.is_paused()
+        net.reaches(me, server)
+            && net.reaches(server, me)
+            && !host.pid.is_paused()
+            && !host.is_shunned.get()
     };
     let find = async {
         loop {

@@ -2,6 +2,7 @@
 
 mod actor;
 mod host;
+mod kernel;
 mod link;
 mod rogue;
 mod server;
@@ -22,7 +23,7 @@ pub use server::Server;
 pub use shard::Running;
 
 use crate::history::{History, NEVER, Trouble, Victim};
-use crate::world::{DRIFT_MAX, Machine, Pid, ms, now, secs, sleep, world};
+use crate::world::{DRIFT_MAX, Machine, Pid, ms, now, sleep, world};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -33,6 +34,8 @@ pub struct Settings {
     pub busy: Duration,
     /// The longest that a client goes on talking to a deposed host once its successor serves.
     pub rumour: Duration,
+    /// The share of clients that have a kernel's cache above them.
+    pub mounts: f64,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -48,6 +51,7 @@ impl Default for Settings {
             limits: Limits::default(),
             busy: Duration::from_micros(50),
             rumour: ms(400),
+            mounts: 0.0,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -206,12 +210,24 @@ impl Cluster {
 
     fn break_links_to_predecessors(&self, successor: &Running, term: u64) {
         let (cluster, shard) = (self.clone(), successor.id);
+        let rumour = self.settings.rumour;
+        let is_deposed =
+            move |host: &Running| host.id == shard && (1..term).contains(&host.status().term);
+        if !self.running().iter().any(|host| is_deposed(host)) {
+            return;
+        }
+        // A client that takes this long to find the owner is as good as cut off.
+        let over = (rumour > ms(400)).then(|| self.trouble(Victim::AllClients));
+        self.break_links(rumour, |host, _| is_deposed(host));
         Pid::DIRECTOR.detach(async move {
-            let deposed = |host: &Running| host.id == shard && host.status().term < term;
-            while cluster.running().iter().any(|host| deposed(host)) {
-                cluster.break_links(cluster.settings.rumour, |host, _| deposed(host));
-                sleep(cluster.settings.rumour + secs(1)).await;
-            }
+            sleep(rumour).await;
+            cluster
+                .running()
+                .iter()
+                .filter(|it| is_deposed(it))
+                .for_each(|it| it.is_shunned.set(true));
+            cluster.break_links(Duration::ZERO, |host, _| host.is_shunned.get());
+            over.into_iter().for_each(|over| over());
         });
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 
 use super::Cluster;
-use crate::history::CELL;
+use crate::history::{CELL, Victim};
 use crate::world::{Machine, Pid, ms, now, sleep, within, world};
 
 pub struct Rogue {
@@ -28,6 +28,8 @@ pub struct Rogue {
 impl Rogue {
     pub fn new(cluster: &Cluster) -> Rogue {
         let number = cluster.clients.replace(cluster.clients.get() + 1);
+        // It answers nothing between its own requests.
+        drop(cluster.trouble(Victim::Client(number)));
         let (cluster, pid) = (cluster.clone(), Pid::start(Machine::Client(number), 0));
         Rogue {
             number,

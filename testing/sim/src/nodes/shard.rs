@@ -1,6 +1,6 @@
 //! Drives one start of one real shard core.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,7 +21,9 @@ pub struct Running {
     pub pid: Pid,
     pub(super) inbox: mpsc::UnboundedSender<Input>,
     pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
-    pub(super) core: RefCell<Shard>,
+    /// Every client has heard of its successor.
+    pub(super) is_shunned: Cell<bool>,
+    core: RefCell<Shard>,
 }
 
 /// However its task ends, the shard can no longer be found, and its links close.
@@ -52,6 +54,7 @@ impl Running {
             pid,
             inbox,
             links: RefCell::default(),
+            is_shunned: Cell::new(false),
             core: core.into(),
         });
         cluster.running.borrow_mut().push(running.clone());

@@ -44,6 +44,7 @@ pub(super) struct Executor {
     now: Cell<Duration>,
     serial: Cell<u64>,
     steps_at_once: Cell<u64>,
+    pub steps_left: Cell<Option<u64>>,
     tasks: RefCell<FxHashMap<u64, Task>>,
     ready: Ready,
     /// Woken while their process was paused.
@@ -86,6 +87,9 @@ impl Executor {
     pub fn step(&self) {
         let steps = self.steps_at_once.replace(self.steps_at_once.get() + 1);
         assert!(steps < STEPS_AT_ONCE_MAX, "something spins without waiting");
+        let left =
+            self.steps_left.replace(self.steps_left.get().map(|left| left.saturating_sub(1)));
+        assert!(left != Some(0), "the run is out of steps: something floods");
         let chosen = {
             let mut ready = self.ready.lock().expect("one thread");
             let len = ready.len() as u64;

@@ -36,6 +36,13 @@ pub struct World {
     processes: RefCell<Vec<process::Process>>,
 }
 
+impl World {
+    /// Makes a flood of messages a failure, where it would otherwise only make the run endless.
+    pub fn limit_steps(&self, steps: u64) {
+        self.executor.steps_left.set(Some(steps));
+    }
+}
+
 thread_local! {
     static WORLD: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
 }

@@ -28,6 +28,10 @@ impl Weather {
         Weather { delay, spiky: 0.0, spike: Duration::ZERO, lossy: 0.0 }
     }
 
+    pub fn longest(&self) -> Duration {
+        2 * self.delay + if self.spiky > 0.0 { self.spike } else { Duration::ZERO }
+    }
+
     pub fn draw(&self) -> Duration {
         let dice = &world().dice;
         let spike = dice.chance(self.spiky).then(|| dice.spread(self.delay, self.spike));

@@ -25,6 +25,14 @@ pub enum Machine {
     Client(usize),
 }
 
+impl Machine {
+    /// Kills whatever runs on it.
+    pub fn kill(self) {
+        let pids = (0..world().processes.borrow().len()).map(Pid);
+        pids.filter(|pid| pid.machine() == self).for_each(Pid::kill);
+    }
+}
+
 impl fmt::Debug for Machine {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

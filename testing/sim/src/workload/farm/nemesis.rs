@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_shard::{Effect, Event};
 use futures::future::join_all;
@@ -31,6 +31,10 @@ enum Kind {
     PauseClient,
     SlowClient,
     BreakLinks,
+    /// One direction of one link stands still from a chosen kind of message on, and a move follows.
+    StallLink,
+    /// One write to the store is long on its way, and its sender carries on or is replaced.
+    StallWrite,
     Evict,
     Replay,
     JumpClock,
@@ -66,6 +70,8 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (PauseClient, 4),
         (SlowClient, 3),
         (BreakLinks, 4),
+        (StallLink, 10),
+        (StallWrite, 4),
         (Evict, 1),
         (Replay, 4),
         (JumpClock, 2),
@@ -75,7 +81,8 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (UnsettleNetwork, 2),
     ];
     let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
-    let kinds: Vec<_> = all.into_iter().filter(|_| dice.chance(share)).collect();
+    let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
+    let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
@@ -220,6 +227,26 @@ impl Nemesis {
                 self.farm.actors.borrow_mut().retain(|other| other.number != actor.number);
                 self.farm.hire();
             }
+            Kind::StallLink => return Some(self.stall_link(actor)),
+            Kind::StallWrite => {
+                let prefix = dice
+                    .pick(&["log/", "log/", "shard/", "snap/", "dir/", "dir/", "leaf/", "data/"]);
+                let mut spent = false;
+                return Some(cluster.hold(
+                    "fault: one store write stalled",
+                    Victim::Store,
+                    move |traffic| {
+                        let Traffic::Store {
+                            op: StoreOp::Put { key, .. } | StoreOp::Delete { key },
+                            ..
+                        } = traffic
+                        else {
+                            return false;
+                        };
+                        key.starts_with(prefix) && !std::mem::replace(&mut spent, true)
+                    },
+                ));
+            }
             Kind::BreakLinks => cluster.break_client_links(actor, |_| dice.chance(0.7)),
             Kind::Evict => cluster.evict(actor),
             Kind::Replay => self.replay(),
@@ -236,6 +263,31 @@ impl Nemesis {
             Kind::Ambush => unreachable!("it waits for its moment"),
         }
         None
+    }
+
+    fn stall_link(&self, actor: &Actor) -> Fault {
+        let dice = &world().dice;
+        let (farm, number, kind) = (self.farm.clone(), actor.number, dice.below(6));
+        let mut spent = false;
+        self.cluster.hold("fault: one link stalled", Victim::Client(number), move |traffic| {
+            let its_kind = match traffic {
+                Traffic::Down { client, message, .. } if client == number => match message {
+                    ToClient::Reply(_) => 0,
+                    ToClient::Renewed { .. } => 1,
+                    ToClient::Revoke { .. } => 2,
+                    ToClient::Moved { .. } => 3,
+                    ToClient::Adopted { .. } => 4,
+                    _ => return false,
+                },
+                Traffic::Up { client, .. } if client == number => 5,
+                _ => return false,
+            };
+            let is_first = its_kind == kind && !std::mem::replace(&mut spent, true);
+            if is_first {
+                Pid::DIRECTOR.detach(farm.clone().move_a_hot_file());
+            }
+            is_first
+        })
     }
 
     async fn ambush(&self) -> Option<Fault> {

@@ -143,6 +143,33 @@ impl Program {
         }
     }
 
+    /// Looks at the same few things again and again, without waiting for earlier answers, so that
+    /// a cache that is stale for only a moment is seen to be.
+    pub async fn watch(self) {
+        let (dice, actor) = (&world().dice, &self.actor);
+        let (file, place) = (actor.open(dice.pick(&self.farm.hot).id, Access::Read), self.place());
+        let (period, waiting) = (dice.pick(&[ms(40), ms(150), ms(400)]), Rc::new(()));
+        let elsewhere: Vec<Id> = (0..dice.below(4)).map(|_| self.farm.any_dir()).collect();
+        while !self.farm.closing.get() {
+            let (actor, file, (dir, name)) = (actor.clone(), file.clone(), place.clone());
+            let (cells, waiting) = (self.cells(24), waiting.clone());
+            let choice = dice.below(3 + elsewhere.len() as u64) as usize;
+            let other = elsewhere.get(choice).copied();
+            if Rc::strong_count(&waiting) < 40 {
+                self.actor.pid.detach(async move {
+                    match (other, choice % 3) {
+                        (Some(dir), _) => drop(actor.stat(dir).await),
+                        (None, 0) => drop(file.read(cells).await),
+                        (None, 1) => drop(file.stat().await),
+                        (None, _) => drop(actor.lookup(dir, &name).await),
+                    }
+                    drop(waiting);
+                });
+            }
+            sleep(dice.up_to(2 * period)).await;
+        }
+    }
+
     fn place(&self) -> (Id, Name) {
         (self.farm.any_dir(), name(&format!("n{}", world().dice.below(self.farm.mix.names))))
     }

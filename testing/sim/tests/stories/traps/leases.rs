@@ -166,22 +166,21 @@ fn trap_18_the_write_of_an_expired_client_still_lands() {
 #[test]
 fn an_outage_longer_than_the_write_lease_expires_nobody() {
     for of_store in [true, false] {
-        tell(async move |stage| {
-            let ((_, file), outage) = (stage.writer(), 3 * WRITE_LEASE);
+        tell_once(0, Settings::default(), async move |stage| {
+            let ((_, file), outage) = (stage.writer(), secs(45 * 60));
             file.write(0..4).await.unwrap();
             stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
-            file.write(4..6).await.unwrap();
+            file.write(4..if of_store { 60 } else { 6 }).await.unwrap();
             let fault = match of_store {
                 true => stage.cluster.stall_store(outage),
                 false => baton_sim::faults::Fault::all(
                     (0..3).map(|server| stage.cluster.kill_server(server)),
                 ),
             };
-            fault.lasting(outage).await;
-            file.sync().await.unwrap();
+            futures::join!(fault.lasting(outage), file.sync()).1.unwrap();
             assert_eq!(
                 (
-                    file.read(0..8).await.unwrap().len(),
+                    file.read(0..6).await.unwrap().len(),
                     world().trace.counted("lease: holds expired")
                 ),
                 (6, 0)

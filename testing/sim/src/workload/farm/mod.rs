@@ -1,0 +1,153 @@
+//! Random programs on a few clients, with random moves and random faults.
+//!
+//! Each seed also draws which calls and which faults it uses at all, since many bugs show only
+//! when something else is absent (swarm testing).
+
+mod nemesis;
+mod program;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_protocol::{Entry, Id, Kind, ShardId};
+use futures::future::join_all;
+use program::{Mix, Program};
+
+use crate::nodes::{Actor, Cluster, Rogue, name};
+use crate::world::{Machine, Pid, Task, ms, now, sleep, world};
+use crate::{audit, trace};
+
+/// What the programs of one run share.
+pub struct Farm {
+    pub cluster: Cluster,
+    mix: Mix,
+    actors: RefCell<Vec<Actor>>,
+    /// Some have been removed since.
+    dirs: RefCell<Vec<Id>>,
+    /// Files that everybody uses, and that keep their first names.
+    hot: Vec<Entry>,
+    programs: RefCell<Vec<Task<()>>>,
+    closing: Cell<bool>,
+}
+
+pub async fn run(cluster: &Cluster) {
+    let dice = &world().dice;
+    let farm = Rc::new(Farm::lay_out(cluster).await);
+    (0..dice.among(2..6)).for_each(|_| farm.hire());
+    let until = now() + farm.mix.duration;
+    let chores = [
+        Pid::DIRECTOR.spawn(farm.clone().move_subtrees(until)),
+        Pid::DIRECTOR.spawn(farm.clone().sweep(until)),
+        Pid::DIRECTOR.spawn(farm.clone().misbehave(until)),
+    ];
+    nemesis::run(&farm, until).await;
+
+    trace!(Machine::Director, "ALL IS HEALED");
+    farm.closing.set(true);
+    join_all(farm.programs.take().into_iter().chain(chores)).await;
+}
+
+impl Farm {
+    async fn lay_out(cluster: &Cluster) -> Farm {
+        let (dice, founder) = (&world().dice, cluster.client());
+        let mut dirs = vec![Id::ROOT];
+        let mkdir = async |parent, text: &str| {
+            founder.create(parent, &name(text), Kind::Directory).await.expect("a new name").id
+        };
+        if dice.chance(0.1) {
+            // Deep enough that ids stop growing.
+            for _ in 0..21 {
+                dirs[0] = mkdir(dirs[0], "deep").await;
+            }
+        }
+        for number in 0..dice.among(1..6) {
+            dirs.push(mkdir(dice.pick(&dirs), &format!("n{number}")).await);
+        }
+        let mut hot = Vec::new();
+        for number in 0..dice.among(1..4) {
+            let name = name(&format!("hot{number}"));
+            hot.push(
+                founder.create(dice.pick(&dirs), &name, Kind::File).await.expect("a new name"),
+            );
+        }
+        founder.client.shutdown().await.expect("nothing to lose");
+        // If a move overtook its goodbye, it would be waited for like any dead reader.
+        sleep(ms(100)).await;
+        let (cluster, mix, dirs) = (cluster.clone(), Mix::draw(), dirs.into());
+        Farm {
+            cluster,
+            mix,
+            dirs,
+            hot,
+            actors: RefCell::default(),
+            programs: RefCell::default(),
+            closing: Cell::default(),
+        }
+    }
+
+    /// Starts one more client, with its programs.
+    fn hire(self: &Rc<Farm>) {
+        let dice = &world().dice;
+        let actor = match dice.chance(0.1) {
+            true => self.cluster.client_with(0, |options| options.write_through = true),
+            false => self.cluster.client(),
+        };
+        for _ in 0..dice.among(1..3) {
+            let program = actor.spawn(|actor| Program::new(self.clone(), actor).run());
+            self.programs.borrow_mut().push(program);
+        }
+        if dice.chance(0.4) {
+            drop(actor.spawn(|actor| Program::new(self.clone(), actor).watch()));
+        }
+        self.actors.borrow_mut().push(actor);
+    }
+
+    fn any_dir(&self) -> Id {
+        world().dice.pick(&self.dirs.borrow())
+    }
+
+    fn any_shard(&self) -> ShardId {
+        ShardId(world().dice.below(self.cluster.settings.servers as u64) as u16)
+    }
+
+    async fn move_subtrees(self: Rc<Farm>, until: Duration) {
+        let (dice, operator) = (&world().dice, self.cluster.client());
+        let gap = (self.mix.duration / dice.pick(&[1, 10, 10, 40, 100])).max(ms(1));
+        while now() < until {
+            sleep(dice.up_to(2 * gap)).await;
+            for _ in 0..dice.pick(&[1, 1, 3]) {
+                let (dir, to) = (self.any_dir(), self.any_shard());
+                match dice.chance(0.1) {
+                    true => drop(operator.client.move_dir(dir, to).await),
+                    false => self.cluster.wish(dir, to),
+                }
+            }
+        }
+    }
+
+    async fn move_a_hot_file(self: Rc<Farm>) {
+        let dice = &world().dice;
+        let home = dice.pick(&self.hot).id.home();
+        for _ in 0..dice.below(3) {
+            sleep(dice.spread(ms(1), self.cluster.settings.leases.read)).await;
+            self.cluster.wish(home, self.any_shard());
+        }
+    }
+
+    async fn sweep(self: Rc<Farm>, until: Duration) {
+        let (dice, sweeper) = (&world().dice, self.cluster.client());
+        while now() < until {
+            sleep(dice.up_to(self.mix.duration / 2)).await;
+            audit::sweep(&sweeper).await;
+        }
+    }
+
+    async fn misbehave(self: Rc<Farm>, until: Duration) {
+        let dice = &world().dice;
+        if dice.chance(0.2) {
+            sleep(dice.up_to(until.saturating_sub(now()))).await;
+            Rogue::new(&self.cluster).write_past_grant(dice.pick(&self.hot).id).await;
+        }
+    }
+}
