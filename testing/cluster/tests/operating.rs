@@ -79,11 +79,11 @@ fn caps_names_the_frozen_client_that_a_render_waits_for_and_evict_frees_it() {
     cluster.pause("mount-0");
     let mut render = Running(shell("echo final >$0", &theirs).spawn().unwrap());
     // Asked through the frozen mount, which the command must not touch.
-    let caps = || cluster.json(&["caps", ours.to_str().unwrap()]);
+    let mut caps = Value::Null;
     eventually("the render waits", || {
-        caps()["verdict"].as_str().unwrap().contains("Waiting: mount-1")
+        caps = cluster.json(&["caps", ours.to_str().unwrap()]);
+        caps["verdict"].as_str().unwrap().contains("Waiting: mount-1")
     });
-    let caps = caps();
     let holder =
         caps["holders"].as_array().unwrap().iter().find(|it| it["name"] == "mount-0").unwrap();
     assert_eq!((&caps["path"], &holder["buffers"]), (&"/frame".into(), &true.into()));
