@@ -12,7 +12,7 @@ use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
 use crate::security::{Credential, SessionSecret, explain};
@@ -78,12 +78,22 @@ impl Relay {
         Relay { server, secure, caller }
     }
 
-    /// Returns when either side hangs up.
-    pub async fn run(mut self, address: &str) -> Result<(), Error> {
+    /// Returns when the far server hangs up. We do not know the caller, and must not wait for it.
+    pub async fn run(self, address: &str) -> Result<(), Error> {
         let mut server = Socket::dialled(TcpStream::connect(address).await?)?;
         Preamble { secure: self.secure, beyond: None }.send(&mut server).await?;
-        copy_bidirectional(&mut self.caller, &mut server).await?;
-        Ok(())
+        let (mut from_caller, mut to_caller) = split(self.caller);
+        let (mut from_server, mut to_server) = split(server);
+        let forward = async {
+            copy(&mut from_caller, &mut to_server).await?;
+            to_server.shutdown().await?;
+            std::future::pending().await
+        };
+        let ended = tokio::select! {
+            failed = forward => failed,
+            ended = copy(&mut from_server, &mut to_caller) => ended,
+        };
+        Ok(ended.map(drop)?)
     }
 }
 

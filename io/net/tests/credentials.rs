@@ -6,18 +6,25 @@ use std::time::Duration;
 use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::security::{Authority, Credential, Gate, Role};
 use baton_net::{Cluster, Connection, Dialer, Error, Server, clock};
+use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId, Timestamp};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
 
 const HOUR: i64 = 3_600_000_000_000;
+
+type Task = JoinHandle<Result<(), Error>>;
 
 /// One server, which tells each caller its rights and then echoes.
 struct Studio {
     authority: Authority,
     gate: Arc<Gate>,
     server: Server,
+    /// The task of each connection, in order of arrival.
+    tasks: Arc<Mutex<Vec<Task>>>,
 }
 
 impl Studio {
@@ -32,10 +39,11 @@ impl Studio {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let server = Server { name: "s0".into(), shard: ShardId(0), address: address.clone() };
-        let studio = Studio { authority, gate: gate.clone(), server };
+        let tasks = Arc::new(Mutex::new(Vec::new()));
+        let studio = Studio { authority, gate: gate.clone(), server, tasks: tasks.clone() };
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(serve(gate.clone(), stream, address.clone()));
+                tasks.lock().push(tokio::spawn(serve(gate.clone(), stream, address.clone())));
             }
         });
         studio
@@ -183,6 +191,19 @@ async fn a_relayed_caller_is_judged_by_the_server_at_the_far_end() {
     let stranger = Dialer::knowing(cluster, &[], None);
     let dialled = stranger.dial(ShardId(0), stranger.new_session(), "stranger").await;
     assert!(matches!(dialled, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_keep_a_relay_open_once_the_far_server_has_hung_up() {
+    let studio = Studio::open().await;
+    let mut stranger = TcpStream::connect(&studio.server.address).await.unwrap();
+    let relay_to_server_0 = [&b"BATS"[..], &WIRE_VERSION.to_le_bytes(), &[0, 0]].concat();
+    stranger.write_all(&relay_to_server_0).await.unwrap();
+    stranger.read_exact(&mut [0; 8]).await.unwrap();
+    let [relay, far_end]: [Task; 2] = std::mem::take(&mut *studio.tasks.lock()).try_into().unwrap();
+    far_end.abort();
+    let ended = tokio::time::timeout(Duration::from_secs(30), relay).await;
+    assert!(ended.is_ok(), "the relay lives on");
 }
 
 /// TLS keeps bytes of its own, which somebody has to push out after the sender has gone on.
