@@ -61,7 +61,7 @@ impl Kernel {
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };
-        match self.send(code, 0, &out.0) {
+        match self.send(code, 0, &[&out.0]) {
             Ok(()) => true,
             Err(Errno::NOENT | Errno::NODEV) => false,
             Err(error) => {
@@ -71,11 +71,13 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn send(&self, code: i32, id: u64, body: &[u8]) -> Result<(), Errno> {
+    pub(crate) fn send(&self, code: i32, id: u64, body: &[impl AsRef<[u8]>]) -> Result<(), Errno> {
+        let len: usize = body.iter().map(|piece| piece.as_ref().len()).sum();
         let mut header = [0; 16];
-        header[..4].copy_from_slice(&(16 + body.len() as u32).to_ne_bytes());
+        header[..4].copy_from_slice(&(16 + len as u32).to_ne_bytes());
         header[4..8].copy_from_slice(&code.to_ne_bytes());
         header[8..].copy_from_slice(&id.to_ne_bytes());
-        rustix::io::writev(&self.device, &[IoSlice::new(&header), IoSlice::new(body)]).map(drop)
+        let pieces = [&header[..]].into_iter().chain(body.iter().map(AsRef::as_ref));
+        rustix::io::writev(&self.device, &pieces.map(IoSlice::new).collect::<Vec<_>>()).map(drop)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::wire::Record;
@@ -80,7 +81,7 @@ impl Reply {
         self.id
     }
 
-    fn send(&mut self, error: i32, body: &[u8]) {
+    fn send(&mut self, error: i32, body: &[impl AsRef<[u8]>]) {
         self.owed = false;
         match self.kernel.send(error, self.id.0, body) {
             // The connection has ended, and every request with it.
@@ -94,7 +95,7 @@ impl Reply {
     }
 
     pub fn error(mut self, error: Errno) {
-        self.send(-error.raw_os_error(), &[]);
+        self.send(-error.raw_os_error(), &[b""]);
     }
 
     pub fn done(self) {
@@ -102,7 +103,16 @@ impl Reply {
     }
 
     pub fn data(mut self, data: &[u8]) {
-        self.send(0, data);
+        self.send(0, &[data]);
+    }
+
+    /// Saves joining them first, if they are few enough for one `writev`.
+    pub fn pieces(mut self, pieces: &[Bytes]) {
+        if pieces.len() < libc::UIO_MAXIOV as usize {
+            self.send(0, pieces)
+        } else {
+            self.data(&pieces.concat())
+        }
     }
 
     pub fn entry(self, entry: &Entry) {
@@ -153,7 +163,7 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         if self.owed {
-            self.send(-libc::EIO, &[]);
+            self.send(-libc::EIO, &[b""]);
         }
     }
 }

@@ -146,6 +146,6 @@ fn shake_hands(kernel: &Kernel) -> Result<(u32, bool), MountError> {
     out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
     out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
     out.u32(second_word).zeros(28);
-    kernel.send(0, header.id.0, &out.0).map_err(MountError::Handshake)?;
+    kernel.send(0, header.id.0, &[&out.0]).map_err(MountError::Handshake)?;
     Ok((minor, second_word != 0))
 }

@@ -16,6 +16,7 @@ use crate::serve::FileSystem;
 pub enum Answer {
     Done,
     Data(Bytes),
+    Pieces(Vec<Bytes>),
     Count(usize),
     Offset(u64),
     Lock(fuse::Lock),
@@ -51,6 +52,7 @@ impl FileSystem {
         match answer {
             Answer::Done => reply.done(),
             Answer::Data(data) => reply.data(&data),
+            Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
             Answer::Offset(offset) => reply.offset(offset),
             Answer::Lock(lock) => reply.lock(&lock),
@@ -98,7 +100,7 @@ impl FileSystem {
         if file.uses_pages() {
             ledger.opened(file.node);
         }
-        let (direct, flush_on_close) = (self.is_direct(&file), file.is_writable());
+        let (direct, flush_on_close) = (file.is_direct, file.is_writable());
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
         Opened { handle: self.files.insert(file), direct, keep_pages: true, flush_on_close }
     }

@@ -1,5 +1,6 @@
 //! Requests about attributes, extended ones too.
 
+use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, SetAttr, Space};
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
@@ -45,22 +46,27 @@ impl FileSystem {
                 change.mode = Some(acl::without_setid(mode));
             }
         }
-        Ok(Answer::Changed(self.client.setattr(id, change).await?))
+        Ok(Answer::Changed(self.change(id, change).await?))
     }
 
-    /// For changes whose reply carries no attributes, so that the kernel's copy is left behind.
-    pub async fn change(&self, id: Id, change: AttrChange) -> Result<Answer> {
+    /// Nobody revokes our own change from us, and others may see it before we hear that it is
+    /// made. So the kernel forgets the old attributes first.
+    async fn change(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
+        let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
+        let recall = self.caches.ledger().attrs_changing(node);
+        self.caches.recall(recall).await;
         let changed = self.client.setattr(id, change).await;
-        let node = self.caches.ledger().node(id);
-        node.into_iter().for_each(|node| self.caches.forget_attrs(node));
-        done(changed)
+        self.caches.ledger().attrs_changed(node);
+        Ok(changed?)
     }
 
     pub async fn drop_setid(&self, id: Id) -> Result<Answer> {
         let mode = self.client.getattr(id).await?.value.mode;
         match acl::without_setid(mode) {
             same if same == mode => Ok(Answer::Done),
-            less => self.change(id, AttrChange { mode: Some(less), ..AttrChange::default() }).await,
+            less => done(
+                self.change(id, AttrChange { mode: Some(less), ..AttrChange::default() }).await,
+            ),
         }
     }
 
@@ -107,13 +113,16 @@ impl FileSystem {
             };
             change.xattr = Some((name, Some(value), mode));
         }
-        self.change(id, change).await
+        done(self.change(id, change).await)
     }
 
     pub async fn remove_xattr(&self, id: Id, name: Bytes) -> Result<Answer> {
         let is_acl = name == acl::ACCESS || name == acl::DEFAULT;
         let mode = if is_acl { XattrMode::Any } else { XattrMode::MustExist };
-        self.change(id, AttrChange { xattr: Some((name, None, mode)), ..Default::default() }).await
+        done(
+            self.change(id, AttrChange { xattr: Some((name, None, mode)), ..Default::default() })
+                .await,
+        )
     }
 
     pub async fn statfs(&self) -> Result<Answer> {

@@ -141,7 +141,7 @@ impl Caches {
     pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
-            let dropping = caches.pages(node, |pages| pages.start_drop());
+            let dropping = caches.pages(node, |pages| pages.start_notice());
             caches.kernel.notify(Notice::Pages(node, ALL_PAGES));
             caches.pages(node, |pages| pages.end_drop(dropping, version));
         })
@@ -157,11 +157,9 @@ impl Caches {
     pub async fn grow(self: &Arc<Self>, node: NodeId, size: u64, last_byte: u8) {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
+            let notice = caches.pages(node, |pages| pages.start_notice());
             caches.kernel.notify(Notice::LastByte(node, size - 1, last_byte));
-            caches.pages(node, |pages| {
-                pages.filled();
-                pages.grown_to(size);
-            });
+            caches.pages(node, |pages| pages.end_growth(notice, size));
         })
         .await;
     }

@@ -2,6 +2,7 @@
 
 use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
+use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use bytes::Bytes;
 
@@ -17,6 +18,7 @@ const COPY_MAX: u64 = 4 << 20;
 pub struct OpenFile {
     pub file: File,
     pub node: NodeId,
+    pub is_direct: bool,
     flags: i32,
 }
 
@@ -25,10 +27,6 @@ pub fn access(flags: i32) -> Access {
 }
 
 impl OpenFile {
-    pub fn new(file: File, node: NodeId, flags: i32) -> OpenFile {
-        OpenFile { file, node, flags }
-    }
-
     pub fn is_writable(&self) -> bool {
         access(self.flags) == Access::Write
     }
@@ -70,14 +68,20 @@ impl Drop for Transfer<'_> {
 impl FileSystem {
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
     /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
-    /// Before Linux 6.6 that rules out shared mappings, which most read-write files must allow.
-    pub fn is_direct(&self, open: &OpenFile) -> bool {
-        open.is_writable()
-            && (self.maps_direct_files || !open.uses_pages() || open.flags & libc::O_APPEND != 0)
+    /// So do readers of a file that keeps changing, since its pages would only be dropped again.
+    /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
+    pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
+        let mut open = OpenFile { file, node, flags, is_direct: false };
+        open.is_direct = if self.maps_direct_files {
+            open.is_writable() || self.caches.ledger().is_contended(node, now())
+        } else {
+            !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)
+        };
+        open
     }
 
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
-        let open = OpenFile::new(self.client.open(id, access(flags)), node, flags);
+        let open = self.opened(self.client.open(id, access(flags)), node, flags);
         if open.uses_pages() && self.caches.pages(node, |pages| !pages.is_empty()) {
             let inode = open.file.attr().await?.value;
             if self.caches.pages(node, |pages| pages.is_stale(&inode)) {
@@ -94,10 +98,13 @@ impl FileSystem {
     /// the kernel then drops the pages by itself.
     pub async fn prepare_to_read(&self, open: &OpenFile, inode: &Inode) {
         let (caches, node, size) = (&self.caches, open.node, inode.size);
-        if !open.uses_pages() || caches.pages(node, |pages| pages.may_seem_longer_than(size)) {
+        if open.is_direct {
             return;
         }
-        if caches.pages(node, |pages| pages.is_stale(inode)) {
+        let has_shrunk = caches.pages(node, |pages| {
+            pages.may_seem_longer_than(size) && !pages.may_seem_shorter_than(size)
+        });
+        if !has_shrunk && caches.pages(node, |pages| pages.is_stale(inode)) {
             caches.drop_pages(node, Some(inode.data_version)).await;
         }
         if caches.pages(node, |pages| pages.may_seem_shorter_than(size))
@@ -115,7 +122,12 @@ impl FileSystem {
         fills_pages: bool,
     ) -> Result<Answer> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
-        Ok(Answer::Data(open.file.read(offset, size as usize).await?))
+        let pieces = open.file.read_pieces(offset, size as usize).await?;
+        let len: usize = pieces.iter().map(Bytes::len).sum();
+        if fills_pages && len < size as usize {
+            self.caches.pages(open.node, |pages| pages.ends_at(offset + len as u64));
+        }
+        Ok(Answer::Pieces(pieces))
     }
 
     pub async fn write(
@@ -128,7 +140,7 @@ impl FileSystem {
     ) -> Result<Answer> {
         let (len, appends) = (data.len(), flags & libc::O_APPEND != 0);
         let is_write_back = access(flags) == Access::Read;
-        let holds_pages = is_write_back || !self.is_direct(open);
+        let holds_pages = is_write_back || !open.is_direct;
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
         if drop_setid {
             self.drop_setid(open.file.id()).await?;

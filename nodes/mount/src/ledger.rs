@@ -41,8 +41,9 @@ struct Node {
     attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
-    /// Changes that wait at this directory's permission check, which must therefore reach us.
-    clearings: u32,
+    is_unleased: bool,
+    /// Changes of our own during which the kernel must keep asking for the attributes.
+    attrs_withheld: u32,
     names: Dentries,
     pages: Pages,
 }
@@ -132,7 +133,8 @@ impl Ledger {
                 lookups: 0,
                 attrs_until: Tick(0),
                 acl: acl::xattr(inode, acl::ACCESS).cloned(),
-                clearings: 0,
+                is_unleased: false,
+                attrs_withheld: 0,
                 names: Dentries::default(),
                 pages: Pages::new(inode),
             }
@@ -150,6 +152,13 @@ impl Ledger {
             self.live.remove(&node);
             self.places.remove(node);
         }
+    }
+
+    /// Whether the file has just been revoked, or was last described without a lease.
+    pub fn is_contended(&self, node: NodeId, now: Tick) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|file| file.is_unleased || file.names.is_withheld(None, now))
     }
 
     pub fn opened(&mut self, node: NodeId) {
@@ -199,12 +208,17 @@ impl Ledger {
         let until = self.until(asking, &Stale::Inode(id), valid_for);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
+        known.is_unleased = valid_for.is_zero();
         if getattr {
             known.acl = acl.cloned();
         }
         let timeout = until - (now + MARGIN);
         let may_be_read = known.pages.told(inode, until);
-        if timeout.is_zero() || !may_be_read || known.clearings > 0 || known.acl.as_ref() != acl {
+        if timeout.is_zero()
+            || !may_be_read
+            || known.attrs_withheld > 0
+            || known.acl.as_ref() != acl
+        {
             return Duration::ZERO;
         }
         known.attrs_until = known.attrs_until.max(until);
@@ -248,14 +262,30 @@ impl Ledger {
         if recall.names.is_empty() {
             return None;
         }
-        self.each(dirs, |_, dir| dir.clearings += 1);
+        self.each(dirs, |_, dir| dir.attrs_withheld += 1);
         Some(self.with_threads(recall))
     }
 
     pub fn cleared(&mut self, dirs: [NodeId; 2]) {
         self.each(dirs, |_, dir| {
             dir.names.cleared();
-            dir.clearings = dir.clearings.saturating_sub(1);
+            dir.attrs_withheld = dir.attrs_withheld.saturating_sub(1);
+        });
+    }
+
+    /// Until [`Ledger::attrs_changed`], the kernel is promised nothing more of these attributes.
+    pub fn attrs_changing(&mut self, node: NodeId) -> Recall {
+        let mut recall = Recall::default();
+        self.each([node; 2], |_, known| {
+            known.attrs_withheld += 1;
+            recall.attrs.extend((known.attrs_until > Tick(0)).then_some(node));
+        });
+        self.with_threads(recall)
+    }
+
+    pub fn attrs_changed(&mut self, node: NodeId) {
+        self.each([node; 2], |_, known| {
+            known.attrs_withheld = known.attrs_withheld.saturating_sub(1)
         });
     }
 

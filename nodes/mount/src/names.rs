@@ -10,7 +10,7 @@ use crate::acl;
 use crate::answer::{Answer, Found, Listed};
 use crate::changes::Change;
 use crate::convert::{self, Failure, Result};
-use crate::files::{OpenFile, access};
+use crate::files::access;
 use crate::ledger::Asking;
 use crate::serve::FileSystem;
 
@@ -107,7 +107,7 @@ impl FileSystem {
                 outcome => {
                     let (created, file) = outcome.map_err(in_directory)?;
                     let found = found(name, created);
-                    let open = OpenFile::new(file, found.node(), flags);
+                    let open = self.opened(file, found.node(), flags);
                     return Ok(Answer::Created(found, open));
                 }
             }

@@ -22,12 +22,15 @@ pub struct Pages {
     /// The kernel's idea of the size is at least this, even if it has ignored some replies.
     certain_size: u64,
     told_size: u64,
+    /// Counts the replies that may have shortened the file.
+    ends_told: u64,
 }
 
-/// A drop under way.
+/// How things stood when a notice was begun.
 #[derive(Default)]
-pub struct Dropping {
+pub struct Notifying {
     fills: u64,
+    ends_told: u64,
 }
 
 impl Pages {
@@ -43,6 +46,7 @@ impl Pages {
             is_being_checked: false,
             certain_size: inode.size,
             told_size: inode.size,
+            ends_told: 0,
         }
     }
 
@@ -70,7 +74,7 @@ impl Pages {
     /// The kernel is about to be given these attributes. Returns whether it may trust them, and
     /// with them read its pages without asking.
     pub fn told(&mut self, inode: &Inode, until: Tick) -> bool {
-        self.certain_size = self.certain_size.min(inode.size);
+        self.ends_at(inode.size);
         self.told_size = inode.size;
         self.confirm(inode, until) || self.handles == 0
     }
@@ -93,8 +97,22 @@ impl Pages {
         self.fills += 1;
     }
 
+    /// The kernel is about to hear, by attributes or by a short read, that the file ends here.
+    pub fn ends_at(&mut self, size: u64) {
+        self.certain_size = self.certain_size.min(size);
+        self.ends_told += 1;
+    }
+
     pub fn grown_to(&mut self, size: u64) {
         self.certain_size = self.certain_size.max(size);
+    }
+
+    /// A notice has lengthened the file, unless some reply has overtaken it.
+    pub fn end_growth(&mut self, notice: Notifying, size: u64) {
+        self.filled();
+        if notice.ends_told == self.ends_told {
+            self.grown_to(size);
+        }
     }
 
     /// We have written to the file, and perhaps seen to it that the pages show that.
@@ -123,12 +141,12 @@ impl Pages {
         self.is_being_checked = false;
     }
 
-    pub fn start_drop(&self) -> Dropping {
-        Dropping { fills: self.fills }
+    pub fn start_notice(&self) -> Notifying {
+        Notifying { fills: self.fills, ends_told: self.ends_told }
     }
 
     /// `version` was current before the drop began, so whatever was read since is no older.
-    pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
+    pub fn end_drop(&mut self, dropping: Notifying, version: Option<u64>) {
         self.dropped_fills = self.dropped_fills.max(dropping.fills);
         self.written &= !self.is_empty();
         self.version = version.or(self.version);
@@ -161,10 +179,19 @@ mod tests {
     }
 
     #[test]
+    fn after_a_short_read_the_kernel_may_believe_the_file_short() {
+        let mut pages = Pages::new(&Inode { size: 512, ..Inode::default() });
+        let notice = pages.start_notice();
+        pages.ends_at(0);
+        pages.end_growth(notice, 512);
+        assert!(pages.may_seem_shorter_than(512));
+    }
+
+    #[test]
     fn a_page_read_during_a_drop_still_counts() {
         let mut pages = Pages::new(&version(1));
         pages.filled();
-        let dropping = pages.start_drop();
+        let dropping = pages.start_notice();
         pages.filled();
         pages.end_drop(dropping, Some(2));
         assert!(!pages.is_stale(&version(2)) && pages.is_stale(&version(3)));

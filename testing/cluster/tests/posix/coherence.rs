@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, FileTimes};
 use std::os::unix::fs::{FileExt, symlink};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -55,6 +56,30 @@ fn an_open_reader_sees_each_byte_of_a_growing_file_and_no_other() {
         assert!(seen.bytes().all(|byte| byte == b'x'), "read bytes that nobody wrote");
         seen.len() as u64 / 100
     });
+}
+
+#[test]
+fn an_open_reader_sees_a_file_come_back_after_each_truncation() {
+    let farm = Farm::start();
+    let files: Vec<_> = (0..20).map(|number| farm.both(&format!("f{number}"))).collect();
+    files.iter().for_each(|[here, _]| fs::write(here, "0").unwrap());
+    let open = |[here, there]: &[PathBuf; 2]| (read_write(here), File::open(there).unwrap());
+    for (writer, reader) in files.iter().map(open) {
+        // Odd while the file may be empty.
+        let phase = AtomicU64::new(0);
+        let rewrite = |_| {
+            phase.fetch_add(1, SeqCst);
+            writer.set_len(0).unwrap();
+            writer.write_all_at(b"back", 0).unwrap();
+            phase.fetch_add(1, SeqCst);
+        };
+        race(&farm, 5, rewrite, || {
+            let (before, seen) = (phase.load(SeqCst), text(&reader));
+            let is_settled = before > 0 && before % 2 == 0 && before == phase.load(SeqCst);
+            assert!(seen == "back" || !is_settled, "read {seen:?}");
+            u64::MAX
+        });
+    }
 }
 
 #[test]

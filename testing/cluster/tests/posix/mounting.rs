@@ -98,10 +98,10 @@ fn a_mistyped_option_or_mountpoint_is_refused_clearly() {
 fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
     let lease = Duration::from_secs(60);
     let farm = Farm::on(Cluster::builder().leases(lease, 10 * lease).start());
-    farm.bash("mkdir $THERE/frozen; touch $THERE/frozen/f");
+    farm.bash("mkdir $THERE/frozen");
     farm.cluster.move_to("/work/frozen", "server-1");
     let cached = |number: usize| format!("cached{number}");
-    farm.bash("mkdir $THERE/cached{0..99}; stat frozen/f cached{0..99}");
+    farm.bash("mkdir $THERE/cached{0..99}; stat cached{0..99}");
     farm.cluster.pause("server-1");
 
     let threads = format!("/proc/{}/task", farm.cluster.pid("mount-0"));
@@ -112,7 +112,7 @@ fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
     };
     std::thread::scope(|scope| {
         // This holds the kernel's lock on /work, which the invalidation of any name there needs.
-        let rename = scope.spawn(|| fs::rename(farm.here.join("frozen/f"), farm.here.join("f")));
+        let lookup = scope.spawn(|| fs::metadata(farm.here.join("frozen")));
         let mut names = (0..100).map(cached);
         let mut removal = scope.spawn(|| Ok(()));
         eventually("an invalidation is stuck", || {
@@ -123,7 +123,7 @@ fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
             fs::read_dir(&threads).unwrap().flatten().any(is_stuck)
         });
         farm.cluster.kill("mount-0");
-        assert!(rename.join().unwrap().is_err());
+        assert!(lookup.join().unwrap().is_err());
         farm.cluster.kill("mount-1");
     });
 }
