@@ -1,8 +1,10 @@
 //! One mount: the handshake, and the loop that reads requests.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::attach::{self, MountError, MountOptions, SyncDelivery};
@@ -16,6 +18,9 @@ const BUFFER: usize = MAX_TRANSFER as usize + 4096;
 const PROTOCOL: (u32, u32) = (7, 38);
 /// Read-ahead, write-back and `Release` requests that the kernel may have under way.
 const MAX_BACKGROUND: u16 = 256;
+/// There is work for two after this many requests without a pause, or with a read this long.
+const BACKLOG: u64 = 16;
+const LONG_READ: u32 = 256 << 10;
 
 mod feature {
     const ASYNC_READ: u32 = 1 << 0;
@@ -64,6 +69,9 @@ pub struct Session {
     kernel: Kernel,
     sync: SyncDelivery,
     maps_direct_files: bool,
+    /// Held by the one thread that waits for the next request.
+    watch: Mutex<()>,
+    linger: Duration,
 }
 
 impl Session {
@@ -77,7 +85,10 @@ impl Session {
             sync = SyncDelivery::Missing("this kernel is older than Linux 5.14".into());
         }
         attach::tune(mountpoint);
-        Ok(Session { kernel, sync, maps_direct_files })
+        rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
+        let linger =
+            Duration::from_micros(std::env::var("LINGER").map_or(100, |v| v.parse().unwrap()));
+        Ok(Session { kernel, sync, maps_direct_files, watch: Mutex::new(()), linger })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -95,11 +106,22 @@ impl Session {
 
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
     /// at once.
+    ///
+    /// Waking a thread on an idle core costs ten times as much as a cached answer. So one thread
+    /// at a time is on watch, takes every request, and stays awake for a moment after each. It
+    /// passes the watch on only when there is work for two.
     pub fn serve(&self, mut handler: impl FnMut(Request, Reply)) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
+        let (mut watch, mut idle_since, mut backlog) = (None, None, 0);
         loop {
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
+                Err(Errno::AGAIN) => {
+                    watch.get_or_insert_with(|| self.watch.lock());
+                    self.linger(*idle_since.get_or_insert_with(Instant::now));
+                    backlog = 0;
+                    continue;
+                }
                 // `ENOENT`: the request was withdrawn while we read it.
                 Err(Errno::INTR | Errno::NOENT) => continue,
                 Err(Errno::NODEV) => return Ok(()),
@@ -110,12 +132,28 @@ impl Session {
             let owed =
                 !matches!(header.opcode, opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT);
             let reply = Reply::new(self.kernel(), header.id, owed);
-            match Operation::decode(&header, &mut fields) {
+            let operation = Operation::decode(&header, &mut fields);
+
+            (idle_since, backlog) = (None, backlog + 1);
+            let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
+            if is_long || backlog > BACKLOG {
+                watch = None;
+            }
+            match operation {
                 Ok(operation) => {
                     handler(Request { node: header.node, caller: header.caller, operation }, reply)
                 }
                 Err(error) => reply.error(error),
             }
+        }
+    }
+
+    fn linger(&self, idle_since: Instant) {
+        if idle_since.elapsed() < self.linger {
+            // On a busy machine the thread that we have just answered may want this very core.
+            std::thread::yield_now();
+        } else {
+            let _ = poll(&mut [PollFd::new(&self.kernel.device, PollFlags::IN)], None);
         }
     }
 }
