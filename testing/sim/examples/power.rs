@@ -24,6 +24,7 @@ fn main() {
         SizeCheck,
         Fence,
         FencesAreKept,
+        ResignerWaits,
     ];
     std::panic::set_hook(Box::new(|_| {}));
     let fails = |seed: &u64| world::simulate(*seed, false, workload::run()).result.is_err();

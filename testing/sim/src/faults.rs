@@ -67,6 +67,13 @@ impl Cluster {
         self.lose_server("fault: server killed", move || cluster.revive(number))
     }
 
+    /// Asks it to leave, and kills it when its time is up, whether or not it has.
+    pub async fn stop_server(&self, number: usize, notice: Duration) -> Fault {
+        self.server(number).inspect(|server| server.leave());
+        self.fault("fault: server told to leave", Victim::Service, || {}).lasting(notice).await;
+        self.kill_server(number)
+    }
+
     pub fn pause_server(&self, number: usize) -> Fault {
         let pid = self.server(number).map(|server| server.pid).inspect(|pid| pid.pause());
         self.lose_server("fault: server paused", move || pid.into_iter().for_each(Pid::resume))

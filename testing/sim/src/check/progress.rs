@@ -35,8 +35,10 @@ pub(super) fn check(history: &History) -> Verdict {
 }
 
 fn dawdled(history: &History, call: &Call) -> bool {
+    // A name is kept this long for a rename that lost a race, and that may not come back.
+    let turn = history.leases.read / 2 * u32::from(matches!(call.ask, Ask::Rename { .. }));
     is_bounded(call)
-        && history.prompt.is_some_and(|prompt| call.end - call.start > prompt)
+        && history.prompt.is_some_and(|prompt| call.end - call.start > prompt + turn)
         && history.troubles.iter().all(|trouble| trouble.during.start > call.end)
 }
 

@@ -42,6 +42,11 @@ impl Server {
         me
     }
 
+    /// Resigns its shards, as it does when it is told to stop.
+    pub fn leave(&self) {
+        self.tell(Input::Leave);
+    }
+
     fn tell(&self, input: Input) {
         drop(self.inbox.unbounded_send(input));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_client::{Access, RenameMode};
 use baton_protocol::{Id, Kind, ShardId};
-use baton_shard::{Effect, Event};
+use baton_shard::{Effect, Event, Input};
 use futures::future::{join_all, join5};
 
 use crate::history::Victim;
@@ -171,10 +171,16 @@ impl Chase {
             sleep(dice.up_to(3 * self.lease)).await;
             let server = dice.below(self.anchors.len() as u64) as usize;
             let duration = dice.up_to(2 * self.lease);
-            match dice.below(5) {
+            match dice.below(8) {
                 0 => cluster.kill_server(server).lasting(duration).await,
                 1 => cluster.pause_server(server).lasting(duration).await,
                 2 => cluster.break_client_links(&dice.pick(actors), |_| dice.chance(0.5)),
+                3 => cluster.stop_server(server, duration).await.heal(),
+                4 | 5 => cluster
+                    .running()
+                    .iter()
+                    .filter(|_| dice.chance(0.5))
+                    .for_each(|it| it.tell(Input::Resign)),
                 _ => self.kill_the_next_exporter(),
             }
         }

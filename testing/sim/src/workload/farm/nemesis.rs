@@ -19,6 +19,7 @@ use crate::world::{Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sl
 enum Kind {
     KillServer,
     PauseServer,
+    StopServer,
     /// Kills or pauses a server between two effects, soon after something delicate.
     Ambush,
     KillAllServers,
@@ -59,6 +60,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     let all = [
         (KillServer, 4),
         (PauseServer, 4),
+        (StopServer, 4),
         (Ambush, 6),
         (KillAllServers, 1),
         (CutPeers, 3),
@@ -150,6 +152,11 @@ impl Nemesis {
         let actor = dice.pick(&self.farm.actors.borrow());
         let fault = match kind {
             Kind::Ambush => self.ambush().await,
+            Kind::StopServer => {
+                let (number, notice) =
+                    (self.farm.any_shard().0.into(), self.how_long().min(secs(3)));
+                Some(self.cluster.stop_server(number, notice).await)
+            }
             _ => self.begin(kind, &actor, duration),
         };
         if let Some(fault) = fault {
@@ -260,7 +267,7 @@ impl Nemesis {
                 );
                 world.trace.count("fault: wall clock jumped");
             }
-            Kind::Ambush => unreachable!("it waits for its moment"),
+            Kind::Ambush | Kind::StopServer => unreachable!("these take time to begin"),
         }
         None
     }
