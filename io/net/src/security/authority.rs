@@ -45,7 +45,7 @@ pub enum AuthorityError {
 
 impl Authority {
     pub fn new(cluster: u64) -> Result<Authority, AuthorityError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = own_parameters(cluster).self_signed(&key)?.pem();
         Ok(Authority { cluster, key: key.serialize_pem(), certificate, issued: Vec::new() })
     }
@@ -100,10 +100,15 @@ impl Authority {
             parameters.subject_alt_names.push(rcgen::SanType::DnsName(ANY_SERVER.try_into()?));
         }
         let issuer = Issuer::new(own_parameters(self.cluster), KeyPair::from_pem(&self.key)?);
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         Ok([certificate.pem(), self.certificate.clone(), key.serialize_pem()].concat())
     }
+}
+
+/// The cheapest to shake hands with, and after a takeover a whole farm does that at once.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ED25519)
 }
 
 fn own_parameters(cluster: u64) -> CertificateParams {
