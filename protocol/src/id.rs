@@ -73,7 +73,7 @@ const DEEP_DIRECTORY: u64 = 2;
 /// Each step is a LEB128 number, so one id lies under another exactly when its bytes start with
 /// the other's, and everything under an id follows it in order. Depth is capped: once an id is too
 /// long to extend, all that is created below it is born directly in it, and moves with it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Id {
     bytes: [u8; CAPACITY],
     len: u8,
@@ -179,6 +179,23 @@ impl Id {
 
 fn decode_step(step: &[u8]) -> u64 {
     step.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f))
+}
+
+/// The order of the bytes, taken as two numbers, since ids are the keys of most maps.
+impl Ord for Id {
+    #[inline]
+    fn cmp(&self, other: &Id) -> std::cmp::Ordering {
+        let head = |id: &Id| id.bytes.first_chunk().copied().map(u128::from_be_bytes);
+        let tail = |id: &Id| (id.bytes.last_chunk().copied().map(u128::from_be_bytes), id.len);
+        head(self).cmp(&head(other)).then_with(|| tail(self).cmp(&tail(other)))
+    }
+}
+
+impl PartialOrd for Id {
+    #[inline]
+    fn partial_cmp(&self, other: &Id) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl std::hash::Hash for Id {

@@ -96,14 +96,17 @@ impl Shard {
 
     pub(crate) fn write_back_some(&mut self) {
         let (dirty, limits) = (&self.state.own.dirty, &self.config.limits);
-        let age =
-            if dirty.bytes() > limits.dirty_bytes / 4 { Duration::ZERO } else { limits.dirty_age };
+        // Writing a directory costs about the same however little of it has changed. So in a hurry,
+        // those with less than their share wait for more.
+        let is_hurried = dirty.bytes() > limits.dirty_bytes / 2;
+        let share = if is_hurried { dirty.bytes() / dirty.homes.len() } else { usize::MAX };
         let mut room =
             Chore::WriteBack(Id::ROOT).limit().saturating_sub(self.write_back.in_flight());
         let mut round = dirty.homes.range(self.chores.next_dirty.unwrap_or(Id::ROOT)..);
         let mut due = Vec::new();
         for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {
-            if self.served.since(dirty.since) >= age && !self.write_back.is_writing(*home) {
+            let is_due = dirty.bytes >= share || self.served.since(dirty.since) >= limits.dirty_age;
+            if is_due && !self.write_back.is_writing(*home) {
                 due.push(Chore::WriteBack(*home));
                 room -= 1;
                 if room == 0 {

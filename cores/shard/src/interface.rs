@@ -39,7 +39,7 @@ pub struct Limits {
     pub cache_bytes: usize,
     /// A directory page splits above this.
     pub page_bytes: usize,
-    /// Changes not yet in pages. Write-back hurries at a quarter of it, and changes wait at all of it.
+    /// Changes not yet in pages. Write-back hurries at half of it, and changes wait at all of it.
     pub dirty_bytes: usize,
     /// How long a directory stays dirty when there is no hurry.
     pub dirty_age: Duration,
@@ -56,10 +56,10 @@ impl Default for Limits {
         Limits {
             cache_bytes: 1 << 30,
             page_bytes: 128 << 10,
-            dirty_bytes: 32 << 20,
+            dirty_bytes: 48 << 20,
             dirty_age: Duration::from_secs(10),
             log_records: 1000,
-            capabilities: 8 << 20,
+            capabilities: 4 << 20,
             fragments: 128,
         }
     }

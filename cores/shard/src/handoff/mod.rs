@@ -124,7 +124,7 @@ impl Shard {
             Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
             Message::Offer { dir } => {
                 let has_room = self.resignation == Resignation::None
-                    && self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 2;
+                    && self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 4 * 3;
                 if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
                     self.handoff.expected.insert(from, (dir, now + lease / 2));
                     self.io.tell(from, Message::Accept { dir });

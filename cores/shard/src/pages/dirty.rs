@@ -27,7 +27,7 @@ impl Entry {
 pub struct DirtyHome {
     pub entries: BTreeMap<Key, Entry>,
     #[serde(skip)]
-    bytes: usize,
+    pub bytes: usize,
     #[serde(skip)]
     pub latest: Stamp,
     #[serde(skip)]

@@ -9,7 +9,7 @@ use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick, stretch_for_d
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::watch::Watch;
+use super::watch::{Holders, Watch};
 use super::{Link, ReaderId, Readers};
 use crate::io::Io;
 use crate::state::{Served, ids_in};
@@ -126,7 +126,7 @@ impl Readers {
                 holders.sort_unstable();
                 !holders.is_empty()
             });
-            watch.capabilities = watch.slots.values().map(Vec::len).sum();
+            watch.capabilities = watch.slots.values().map(Holders::len).sum();
             watch.changed = changed.map(|ago| Tick(now.0.saturating_sub(ago.as_nanos() as u64)));
             watch.granted = now;
             self.capabilities += watch.capabilities;

@@ -1,13 +1,14 @@
-//! Who may cache what of one home. A capability costs four bytes, and a listing, which covers a
-//! whole directory, costs the same.
+//! Who may cache what of one home. Each further holder of a capability costs four bytes, and a
+//! listing, which covers a whole directory, is one capability.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, NameHash, SessionId, Tick};
+use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{ReaderId, Readers};
 
@@ -19,30 +20,36 @@ const HOLES_MAX: usize = 256;
 const BUSY_CHANGES: u32 = 8;
 const WATCHES_SWEPT: usize = 256;
 
-/// A capability, less its home.
+/// A capability, less its home. A name's hash leaves room below and above it for the other kinds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Slot {
-    Name(NameHash),
-    File(u64),
-    Directory,
-    Times,
-    Listing,
-}
+pub struct Slot(u64);
 
 impl Slot {
+    const DIRECTORY: Slot = Slot(0);
+    const TIMES: Slot = Slot(1);
+    const LISTING: Slot = Slot(2);
+
+    fn file(serial: u64) -> Slot {
+        Slot(1 << 63 | serial)
+    }
+
+    fn is_name(self) -> bool {
+        Slot::LISTING < self && self < Slot::file(0)
+    }
+
     fn of(cap: Cap) -> Slot {
         match cap {
-            Cap::Name(_, hash) => Slot::Name(hash),
-            Cap::Inode(id) if id.is_directory() => Slot::Directory,
-            Cap::Inode(id) => Slot::File(id.serial()),
-            Cap::Times(_) => Slot::Times,
-            Cap::Home(_) => Slot::Listing,
+            Cap::Name(_, hash) => Slot(hash.0),
+            Cap::Inode(id) if id.is_directory() => Slot::DIRECTORY,
+            Cap::Inode(id) => Slot::file(id.serial()),
+            Cap::Times(_) => Slot::TIMES,
+            Cap::Home(_) => Slot::LISTING,
         }
     }
 }
 
 /// Sorted. It may name readers that are long gone.
-pub type Holders = Vec<ReaderId>;
+pub type Holders = SmallVec<[ReaderId; 4]>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Watch {
@@ -62,7 +69,7 @@ pub struct Watch {
 
 impl Watch {
     fn add(&mut self, slot: Slot, reader: ReaderId) -> usize {
-        let holders = self.slots.entry(slot).or_insert_with(|| Vec::with_capacity(1));
+        let holders = self.slots.entry(slot).or_default();
         let Err(at) = holders.binary_search(&reader) else { return 0 };
         holders.insert(at, reader);
         self.capabilities += 1;
@@ -77,14 +84,13 @@ impl Watch {
 
     /// Those who have the slot by way of the listing.
     fn listed(&self, slot: Slot) -> &[ReaderId] {
-        let is_listed =
-            matches!(slot, Slot::Name(_) | Slot::File(_)) && !self.holes.contains(&slot);
-        self.slots.get(&Slot::Listing).filter(|_| is_listed).map_or(&[], Vec::as_slice)
+        let is_listed = slot > Slot::LISTING && !self.holes.contains(&slot);
+        self.slots.get(&Slot::LISTING).filter(|_| is_listed).map_or(&[], Holders::as_slice)
     }
 
     fn has_room_for_hole(&self, slot: Slot) -> bool {
-        let names = self.holes.iter().take_while(|hole| matches!(hole, Slot::Name(_))).count();
-        self.holes.len() < HOLES_MAX && (names < NAME_HOLES_MAX || !matches!(slot, Slot::Name(_)))
+        let names = self.holes.iter().take_while(|hole| hole.is_name()).count();
+        self.holes.len() < HOLES_MAX && (names < NAME_HOLES_MAX || !slot.is_name())
     }
 
     fn changed_within(&self, now: Tick, span: Duration) -> bool {
@@ -101,14 +107,14 @@ impl Readers {
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
     pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ReaderId, now: Tick) {
-        let listers = self.watches.get(&dir).and_then(|watch| watch.slots.get(&Slot::Listing));
-        let is_first = listers.is_none_or(Vec::is_empty);
+        let listers = self.watches.get(&dir).and_then(|watch| watch.slots.get(&Slot::LISTING));
+        let is_first = listers.is_none_or(Holders::is_empty);
         self.grant(Cap::Home(dir), reader, now);
         let watch = self.watches.get_mut(&dir).expect("just granted");
         if is_first {
-            watch.holes.extend(left_out.iter().map(|serial| Slot::File(*serial)));
+            watch.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
         }
-        watch.holes.retain(|hole| matches!(hole, Slot::File(serial) if left_out.contains(serial)));
+        watch.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
     }
 
     /// No listing can hold a file that did not exist, so its first flush need revoke from none.
@@ -128,7 +134,7 @@ impl Readers {
         let (mut of_cap, mut of_home) = (Holders::new(), Holders::new());
         if let Some(watch) = self.watches.get_mut(&home) {
             let before = watch.capabilities;
-            if slot == Slot::Listing {
+            if slot == Slot::LISTING {
                 of_home = watch.slots.drain().flat_map(|(_, holders)| holders).collect();
                 watch.capabilities = 0;
             } else {
@@ -136,15 +142,16 @@ impl Readers {
             }
             if watch.listed(slot).iter().any(|reader| Some(*reader) != spared) {
                 if watch.has_room_for_hole(slot) {
-                    of_cap.extend(watch.listed(slot));
+                    of_cap.extend_from_slice(watch.listed(slot));
                     watch.holes.insert(slot);
                 } else {
-                    of_home = watch.take(Slot::Listing);
+                    of_home = watch.take(Slot::LISTING);
                 }
             }
             if let Some(spared) = spared {
-                for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::Listing)] {
-                    if holders.extract_if(.., |reader| *reader == spared).count() > 0 {
+                for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::LISTING)] {
+                    if holders.contains(&spared) {
+                        holders.retain(|reader| *reader != spared);
                         watch.add(slot, spared);
                     }
                 }
@@ -201,7 +208,7 @@ impl Readers {
                     !holders.is_empty()
                 });
                 self.capabilities -= watch.capabilities;
-                watch.capabilities = watch.slots.values().map(Vec::len).sum();
+                watch.capabilities = watch.slots.values().map(Holders::len).sum();
                 self.capabilities += watch.capabilities;
             }
             if watch.capabilities > 0 {
