@@ -7,7 +7,7 @@ use baton_protocol::store::StoreOp;
 use baton_protocol::{BlockId, Id, Kind};
 
 use crate::check;
-use crate::history::{Ask, CELL, NEVER, Told, Victim};
+use crate::history::{Ask, NEVER, Told, Victim};
 use crate::nodes::{Actor, Cluster};
 use crate::world::{Machine, Store, ms, now, secs, sleep, within, world};
 
@@ -141,7 +141,7 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
     for call in &cluster.history.borrow().calls {
         let cells = match (&call.ask, &call.told) {
             (Ask::Write { cells, .. }, _) => cells.clone(),
-            (Ask::Append { len, .. }, Told::Landed(at)) => at / CELL..at / CELL + len,
+            (Ask::Append { len, .. }, Told::Landed(at)) => *at..at + len,
             _ => continue,
         };
         let chunks = cells.start / CHUNK..cells.end.div_ceil(CHUNK);
@@ -154,7 +154,7 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
         }
         let (file, mut chunks) =
             (auditor.open(id, Access::Read), written.remove(&id).unwrap_or_default());
-        chunks.insert((attr.size / CELL).saturating_sub(1) / CHUNK);
+        chunks.insert(attr.size.saturating_sub(1) / CHUNK);
         for chunk in chunks {
             file.read(chunk * CHUNK..(chunk + 1) * CHUNK).await.map_err(failed)?;
         }

@@ -1,4 +1,6 @@
 //! What clients asked and were told, and what was done to them. The checkers see nothing else.
+//!
+//! Files are written and read in whole [`Cell`]s, and every offset and size here counts those.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -8,8 +10,6 @@ use std::time::Duration;
 use baton_client::{Error, RenameMode};
 use baton_protocol::{Entry, Id, Leases, Lock, Name, Timestamp};
 
-/// Files are written and read in cells of this many bytes, and offsets here count cells.
-pub const CELL: u64 = 8;
 /// The end of a call that never returned, or of a fault that never healed.
 pub const NEVER: Duration = Duration::MAX;
 
@@ -64,7 +64,6 @@ pub enum Told {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attr {
-    /// In bytes.
     pub size: u64,
     pub mtime: Timestamp,
     pub gid: Stamp,

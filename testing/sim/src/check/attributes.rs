@@ -7,7 +7,7 @@ use baton_protocol::Timestamp;
 
 use super::file::{Change, File};
 use super::{Verdict, violation};
-use crate::history::{Ask, CELL, Call, Told};
+use crate::history::{Ask, Call, Told};
 
 /// Each sight is compared with this many before it, which keeps long histories from costing the
 /// square of their length.
@@ -36,8 +36,8 @@ pub(super) fn check(file: &File) -> Verdict {
 fn sight<'a>(file: &File, call: &'a Call) -> Option<Sight<'a>> {
     let (size, mtime) = match (&call.ask, &call.told) {
         (Ask::Stat { file }, _) if file.is_directory() => return None,
-        (_, Told::Attr(attr)) => (attr.size / CELL..=attr.size / CELL, Some(attr.mtime)),
-        (_, Told::Landed(at)) => (at / CELL..=at / CELL, None),
+        (_, Told::Attr(attr)) => (attr.size..=attr.size, Some(attr.mtime)),
+        (_, Told::Landed(at)) => (*at..=*at, None),
         (Ask::Read { cells, .. }, Told::Cells(got)) => {
             let end = cells.start + got.len() as u64;
             let at_least = if got.is_empty() { 0 } else { end };

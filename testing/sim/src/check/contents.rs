@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::file::{Change, File, seen};
 use super::{Verdict, violation};
-use crate::history::{Ask, Call, Cell, NEVER, Stamp};
+use crate::history::{Ask, Call, Cell, NEVER, Stamp, Told};
 
 /// For each cell and write, the last read to show that the write was then the committed one.
 type Current<'a> = BTreeMap<(u64, Stamp), &'a Call>;
@@ -21,6 +21,9 @@ pub(super) fn check(file: &File) -> Verdict {
         if source.cells.start + u64::from(cell.index) != at {
             let what = "a write was applied twice, or in the wrong place";
             return violation(what, [source.call, read]);
+        }
+        if matches!(source.call.told, Told::Failed(_)) {
+            return violation("a write that was refused has appeared", [source.call, read]);
         }
         if source.call.client != read.client {
             current.insert((at, cell.stamp), read);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Id;
 
-use crate::history::{Ask, CELL, Call, Cell, History, NEVER, Stamp, Told};
+use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told};
 
 /// A file's group is checked as one more cell, beyond the reach of any truncate.
 pub const GROUP: u64 = u64::MAX - 1;
@@ -63,9 +63,7 @@ impl<'a> Change<'a> {
     fn of(call: &'a Call) -> Option<Change<'a>> {
         let (cells, stamp, reach) = match (&call.ask, &call.told) {
             (Ask::Write { cells, stamp, .. }, _) => (cells.clone(), *stamp, cells.end),
-            (Ask::Append { len, stamp, .. }, Told::Landed(at)) => {
-                (at / CELL..at / CELL + len, *stamp, at / CELL + len)
-            }
+            (Ask::Append { len, stamp, .. }, Told::Landed(at)) => (*at..at + len, *stamp, at + len),
             (Ask::Append { stamp, .. }, _) => (0..0, *stamp, 0),
             (Ask::Punch { cells, .. }, _) => (cells.clone(), 0, 0),
             (Ask::Allocate { size, .. }, _) => (0..0, 0, *size),

@@ -1,5 +1,6 @@
 //! A call on a file fails only for a reason that the promises allow.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_client::Error;
@@ -9,6 +10,7 @@ use super::{Verdict, violation};
 use crate::history::{Ask, History, Told, Victim};
 
 pub(super) fn check(history: &History) -> Verdict {
+    a_lost_handle_stays_lost(history)?;
     for call in &history.calls {
         let Told::Failed(error) = &call.told else { continue };
         let expired = || history.may_have_expired(call.client, call.end);
@@ -41,6 +43,22 @@ pub(super) fn check(history: &History) -> Verdict {
         };
         if !allowed {
             return violation(what, [call]);
+        }
+    }
+    Ok(())
+}
+
+/// Otherwise its later writes would land on top of the gap.
+fn a_lost_handle_stays_lost(history: &History) -> Verdict {
+    let mut losses = BTreeMap::new();
+    for call in &history.calls {
+        let (Ask::Write { handle, .. } | Ask::Append { handle, .. }) = call.ask else { continue };
+        match (&call.told, losses.get(&handle)) {
+            (Told::Failed(Error::Lost), None) => _ = losses.insert(handle, call),
+            (_, Some(loss)) if call.succeeded() && loss.end < call.start => {
+                return violation("a handle wrote on after it had lost its lease", [*loss, call]);
+            }
+            _ => {}
         }
     }
     Ok(())

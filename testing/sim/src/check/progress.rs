@@ -26,12 +26,31 @@ pub(super) fn check(history: &History) -> Verdict {
     if let Some(call) = history.calls.iter().find(slow) {
         return violation("a call took too long, with no fault to blame", [call]);
     }
+    if let Some(call) = history.calls.iter().find(|call| passes_the_documented_bound(history, call))
+    {
+        return violation("a call took too long by the formula in docs/semantics.md", [call]);
+    }
     match history.calls.iter().find(|call| dawdled(history, call)) {
         Some(call) => {
             violation("a call waited for a timer or a lease, though all was well", [call])
         }
         None => Ok(()),
     }
+}
+
+fn passes_the_documented_bound(history: &History, call: &Call) -> bool {
+    let per_fault = history.leases.read + Duration::from_secs(2);
+    if !is_bounded(call) || call.end - call.start <= per_fault {
+        return false;
+    }
+    let outages = [Victim::Service, Victim::Store, Victim::Room, Victim::Client(call.client)];
+    let unserved: Duration =
+        outages.map(|it| history.troubled(it, call.start..call.end)).iter().sum();
+    let lately = call.start.saturating_sub(per_fault);
+    let faults =
+        history.troubles.iter().filter(|it| it.during.start < call.end && it.during.end >= lately);
+    let other_writer = if call.ask.is_sync() { Duration::ZERO } else { history.leases.write };
+    call.end - call.start > unserved + (per_fault + other_writer) * faults.count().max(1) as u32
 }
 
 fn dawdled(history: &History, call: &Call) -> bool {

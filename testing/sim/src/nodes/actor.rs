@@ -6,13 +6,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_client::{Access, Client, Error, File, Leased, Options, RenameMode};
-use baton_protocol::{AttrChange, Entry, Id, Kind, Lock, Name, NameHash, NewInode, Timestamp};
+use baton_protocol::{
+    AttrChange, Entry, Id, Inode, Kind, Lock, Name, NameHash, NewInode, Timestamp,
+};
 use bytes::Bytes;
 
 use super::Cluster;
 use super::host::SimulatedHost;
 use super::kernel::Kernel;
-use crate::history::{Ask, Attr, CELL, Call, Cell, Handle, NEVER, Stamp, Told};
+use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
 use crate::world::{Machine, Pid, Task, moment, world};
 
@@ -44,11 +46,6 @@ pub fn name(text: &str) -> Name {
 
 fn done<T>(_: &T) -> Told {
     Told::Done
-}
-
-fn attr_of(inode: &baton_protocol::Inode) -> Attr {
-    let baton_protocol::Inode { size, mtime, gid, nlink, parent, .. } = *inode;
-    Attr { size, mtime, gid, nlink, parent }
 }
 
 impl Actor {
@@ -135,7 +132,8 @@ impl Actor {
                 return Ok(attr);
             }
             let Leased { value, valid_for } = self.client.getattr(file).await?;
-            let value = attr_of(&value);
+            let Inode { size, mtime, gid, nlink, parent, .. } = *value;
+            let value = Attr { size: self.cells_in(size), mtime, gid, nlink, parent };
             self.kernel
                 .iter()
                 .for_each(|kernel| kernel.keep_attr(file, Leased { value, valid_for }));
@@ -185,7 +183,7 @@ impl Actor {
     }
 
     pub async fn truncate(&self, file: Id, size: u64) -> Result<()> {
-        let change = AttrChange { size: Some(size * CELL), ..AttrChange::default() };
+        let change = AttrChange { size: Some(self.bytes_in(size)), ..AttrChange::default() };
         self.set(file, Ask::Truncate { file, size }, change).await
     }
 
@@ -208,6 +206,15 @@ impl Actor {
         self.record(Ask::SyncAll, self.client.sync_all(), done).await
     }
 
+    fn bytes_in(&self, cells: u64) -> u64 {
+        cells * self.cluster.settings.cell
+    }
+
+    fn cells_in(&self, bytes: u64) -> u64 {
+        assert!(bytes.is_multiple_of(self.bytes_in(1)), "nobody wrote up to byte {bytes}");
+        bytes / self.bytes_in(1)
+    }
+
     pub fn open(&self, file: Id, access: Access) -> Opened {
         self.opened(self.client.open(file, access))
     }
@@ -219,50 +226,71 @@ impl Actor {
     }
 }
 
-fn bytes_of(stamp: Stamp, len: u64) -> Bytes {
-    (0..len as u32).flat_map(|index| [stamp, index]).flat_map(u32::to_le_bytes).collect()
+/// Each word differs, so that bytes which have shifted within a cell are noticed too.
+fn fill(bytes: &mut [u8], Cell { stamp, index }: Cell) {
+    for (place, word) in (0u64..).zip(bytes.chunks_exact_mut(8)) {
+        let value = (u64::from(index) << 32 | u64::from(stamp)).wrapping_mul(2 * place + 1);
+        word.copy_from_slice(&value.to_le_bytes());
+    }
 }
 
-fn cells_of(bytes: &[u8]) -> Vec<Cell> {
-    let word =
-        |bytes: &[u8]| u32::from_le_bytes(bytes.try_into().expect("a read ends between cells"));
-    let cell = |bytes: &[u8]| Cell { stamp: word(&bytes[..4]), index: word(&bytes[4..]) };
-    bytes.chunks(CELL as usize).map(cell).collect()
+fn cell_of(bytes: &[u8]) -> Cell {
+    let first = u64::from_le_bytes(*bytes.first_chunk().expect("a cell has eight bytes or more"));
+    let (cell, mut whole) =
+        (Cell { stamp: first as u32, index: (first >> 32) as u32 }, bytes.to_vec());
+    fill(&mut whole, cell);
+    assert!(whole == bytes, "a read returned a torn cell, which begins as {cell:?}");
+    cell
 }
 
 impl Opened {
+    fn bytes(&self, cells: &Range<u64>) -> (u64, u64) {
+        (self.actor.bytes_in(cells.start), self.actor.bytes_in(cells.end - cells.start))
+    }
+
+    fn data(&self, stamp: Stamp, len: u64) -> Bytes {
+        let mut data = vec![0; self.actor.bytes_in(len) as usize];
+        let cells = (0..).zip(data.chunks_mut(self.actor.bytes_in(1) as usize));
+        cells.for_each(|(index, bytes)| fill(bytes, Cell { stamp, index }));
+        data.into()
+    }
+
     pub async fn write(&self, cells: Range<u64>) -> Result<Stamp> {
         let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
-        let call = self.file.write(cells.start * CELL, bytes_of(stamp, cells.end - cells.start));
-        self.actor
-            .record(Ask::Write { file, handle, cells, stamp }, call, done)
-            .await
-            .map(|()| stamp)
+        let call = self.file.write(self.bytes(&cells).0, self.data(stamp, cells.end - cells.start));
+        let ask = Ask::Write { file, handle, cells, stamp };
+        self.actor.record(ask, call, done).await.map(|()| stamp)
     }
 
     pub async fn append(&self, len: u64) -> Result<Stamp> {
         let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
         let (ask, call) =
-            (Ask::Append { file, handle, len, stamp }, self.file.append(bytes_of(stamp, len)));
-        self.actor.record(ask, call, |at| Told::Landed(*at)).await.map(|_| stamp)
+            (Ask::Append { file, handle, len, stamp }, self.file.append(self.data(stamp, len)));
+        self.actor
+            .record(ask, call, |at| Told::Landed(self.actor.cells_in(*at)))
+            .await
+            .map(|_| stamp)
     }
 
     pub async fn punch(&self, cells: Range<u64>) -> Result<()> {
-        let call = self.file.punch_hole(cells.start * CELL, (cells.end - cells.start) * CELL);
-        self.actor
-            .record(Ask::Punch { file: self.id, handle: self.handle, cells }, call, done)
-            .await
+        let (offset, len) = self.bytes(&cells);
+        let ask = Ask::Punch { file: self.id, handle: self.handle, cells };
+        self.actor.record(ask, self.file.punch_hole(offset, len), done).await
     }
 
     pub async fn allocate(&self, size: u64) -> Result<()> {
         let ask = Ask::Allocate { file: self.id, handle: self.handle, size };
-        self.actor.record(ask, self.file.allocate(size * CELL), done).await
+        self.actor.record(ask, self.file.allocate(self.actor.bytes_in(size)), done).await
     }
 
     /// The stamp in each cell, up to the end of the file.
     pub async fn read(&self, cells: Range<u64>) -> Result<Vec<Stamp>> {
-        let (offset, len) = (cells.start * CELL, (cells.end - cells.start) * CELL);
-        let call = async { Ok(cells_of(&self.file.read(offset, len as usize).await?)) };
+        let (offset, len) = self.bytes(&cells);
+        let call = async {
+            let bytes = self.file.read(offset, len as usize).await?;
+            let cells = bytes.chunks(self.actor.bytes_in(1) as usize).map(cell_of);
+            Ok(cells.take(self.actor.cells_in(bytes.len() as u64) as usize).collect::<Vec<_>>())
+        };
         let ask = Ask::Read { file: self.id, handle: self.handle, cells };
         let cells = self.actor.record(ask, call, |cells| Told::Cells(cells.clone())).await?;
         Ok(cells.iter().map(|cell| cell.stamp).collect())

@@ -36,6 +36,8 @@ pub struct Settings {
     pub rumour: Duration,
     /// The share of clients that have a kernel's cache above them.
     pub mounts: f64,
+    /// The bytes in a cell of a file: a multiple of eight.
+    pub cell: u64,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -52,6 +54,7 @@ impl Default for Settings {
             busy: Duration::from_micros(50),
             rumour: ms(400),
             mounts: 0.0,
+            cell: 8,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 
 use super::Cluster;
-use crate::history::{CELL, Victim};
+use crate::history::Victim;
 use crate::world::{Machine, Pid, ms, now, sleep, within, world};
 
 pub struct Rogue {
@@ -96,20 +96,15 @@ impl Rogue {
 
     /// Takes a grant, and tries one of the three ways to pass it.
     pub async fn write_past_grant(&mut self, file: Id) {
-        let held = self.ask(Op::Acquire { id: file, token: None, write_to: Some(CELL) }).await;
+        let held = self.ask(Op::Acquire { id: file, token: None, write_to: Some(1) }).await;
         let Ok(Outcome::Held { token, grant: Some(grant) }) = held else { return };
-        let junk = |offset| {
-            Rogue::flush(
-                file,
-                token,
-                Extent::inline(offset, Bytes::from(vec![0xff; CELL as usize])),
-            )
-        };
+        let junk =
+            |offset| Rogue::flush(file, token, Extent::inline(offset, Bytes::from_static(b"junk")));
         // Beyond all that honest clients write, since a write inside the file extends nothing.
-        let far = grant.size.max(1 << 50).next_multiple_of(CELL);
+        let far = grant.size.max(1 << 50);
         let flush = world().dice.pick(&[
             junk(far),
-            Flush { size_at_least: far + CELL, ..junk(0) },
+            Flush { size_at_least: far + 1, ..junk(0) },
             Flush { append: true, ..junk(far) },
         ]);
         let outcome = self.ask(Op::Flush(flush)).await;

@@ -31,6 +31,8 @@ fn tiny_limits() -> Limits {
 
 fn settings() -> Settings {
     let dice = &world().dice;
+    // The larger cells cross stripes, and outgrow a layout's or a listing's budget.
+    let cell = dice.weighted(&[(8, 40), (3000, 4), (25_000, 1)]);
     Settings {
         servers: dice.weighted(&[(1, 1), (2, 4), (3, 10), (4, 2), (5, 1)]),
         leases: dice.pick(&[
@@ -42,8 +44,9 @@ fn settings() -> Settings {
         busy: dice.spread(Duration::from_micros(5), ms(3)),
         rumour: dice.pick(&[ms(10), ms(400), ms(400), secs(4)]),
         mounts: dice.pick(&[0.0, 0.5]),
+        cell,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
-        dirty_bytes: dice.pick(&[128, 1 << 20]),
+        dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),
         block_cache_bytes: dice.pick(&[0, 1 << 20]),
     }

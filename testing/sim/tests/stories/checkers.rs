@@ -3,7 +3,7 @@
 use baton_client::{Error, RenameMode};
 use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_sim::check;
-use baton_sim::history::{Ask, Attr, CELL, Call, Cell, History, NEVER, Told, Trouble, Victim};
+use baton_sim::history::{Ask, Attr, Call, Cell, History, NEVER, Told, Trouble, Victim};
 use baton_sim::nodes::name;
 use baton_sim::world::secs;
 
@@ -34,7 +34,7 @@ fn read(client: usize, stamp: u32) -> (usize, Ask, Told) {
 }
 
 fn stat(cells: u64, mtime: i64) -> (usize, Ask, Told) {
-    let attr = Attr { size: cells * CELL, mtime: Timestamp(mtime), gid: 0, nlink: 1, parent: None };
+    let attr = Attr { size: cells, mtime: Timestamp(mtime), gid: 0, nlink: 1, parent: None };
     (3, Ask::Stat { file: file() }, Told::Attr(attr))
 }
 

@@ -8,7 +8,6 @@ use baton_client::{Access, RenameMode};
 use baton_protocol::{Entry, Id, Kind, Lock, LockKind, LockMode, Name, Timestamp, WINDOW};
 
 use super::Farm;
-use crate::history::CELL;
 use crate::nodes::{Actor, Opened, name};
 use crate::world::{ms, secs, sleep, within, world};
 
@@ -56,7 +55,7 @@ pub struct Mix {
 }
 
 impl Mix {
-    pub fn draw() -> Mix {
+    pub fn draw(cell: u64) -> Mix {
         use Verb::*;
         let dice = &world().dice;
         let mut verbs = vec![(Read, 6), (Stat, 3), (Open, 2), (Lookup, 2)];
@@ -91,7 +90,7 @@ impl Mix {
         let (data, names) = dice.pick(&[(0.7, 0.0), (0.15, 0.85), (0.6, 0.6)]);
         verbs.extend(on_data.into_iter().filter(|_| dice.chance(data)));
         verbs.extend(on_names.into_iter().filter(|_| dice.chance(names)));
-        let regions = [0, WINDOW / CELL - 4, (1 << 33) / CELL][..dice.pick(&[1, 1, 2, 3])].to_vec();
+        let regions = [0, WINDOW / cell - 4, (1 << 33) / cell][..dice.pick(&[1, 1, 2, 3])].to_vec();
         let think = dice.pick(&[ms(5), ms(100), ms(500), ms(500), secs(2)]);
         let (names, impatience) = (dice.pick(&[2, 3, 5, 12]), dice.pick(&[0.0, 0.0, 0.0, 0.02]));
         Mix { verbs, regions, names, think, impatience, duration: (think * 40).min(secs(30)) }

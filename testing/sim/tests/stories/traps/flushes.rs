@@ -2,7 +2,6 @@ use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Error, Kind, Op, Seq, Timestamp, WINDOW};
 use baton_shard::Event;
-use baton_sim::history::CELL;
 use baton_sim::nodes::{Rogue, name};
 use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, within};
 use futures::future::join_all;
@@ -99,7 +98,7 @@ fn trap_03_a_retry_is_applied_twice_or_over_a_newer_change() {
         stage.operator.truncate(stage.file, 2).await.unwrap();
         retry.open();
         writer.sync_all().await.unwrap();
-        assert_eq!(stage.operator.stat(stage.file).await.unwrap().size, 2 * CELL);
+        assert_eq!(stage.operator.stat(stage.file).await.unwrap().size, 2);
     });
 }
 
@@ -130,7 +129,7 @@ fn trap_16_a_granted_size_is_lost_or_only_the_client_enforces_it() {
         file.write(0..1).await.unwrap();
         let for_more = |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Acquire { .. }));
         let _late = Rule::hold(&request, sent_by(&writer, Some(A), for_more));
-        let far = 1000 * WINDOW / CELL;
+        let far = 1000 * WINDOW / stage.cluster.settings.cell;
         let (took, ()) =
             futures::join!(timed(async { file.write(far..far + 1).await.unwrap() }), async {
                 request.reached().await;
@@ -174,7 +173,7 @@ fn trap_17_a_late_flush_undoes_a_truncate_or_utimensat() {
             file.sync().await.unwrap();
             let attr = stage.cluster.client().stat(stage.file).await.unwrap();
             assert!(
-                if truncates { attr.size == CELL } else { attr.mtime == Timestamp(7) },
+                if truncates { attr.size == 1 } else { attr.mtime == Timestamp(7) },
                 "{attr:?}"
             );
         });
