@@ -224,7 +224,9 @@ impl Shard {
             Purpose::WriteHead(home) => {
                 self.head_written(home, answer);
                 self.waiting.wake(Wait::Log);
-                self.write_back_some();
+                if !self.lighten_offers() {
+                    self.write_back_some();
+                }
             }
             Purpose::Fetch(window, block) => self.fetched(window, block, answer),
             Purpose::Rewrite(window) => self.rewritten(window),

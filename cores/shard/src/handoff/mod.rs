@@ -20,17 +20,21 @@ use crate::chores::Chore;
 use crate::peer::Message;
 use crate::readers::Roll;
 use crate::resignation::Resignation;
-use crate::state::{Consignment, Edit, Stamp, ids_in};
-use crate::waiting::{Halt, Wait};
+use crate::state::{Consignment, Edit, Stamp};
+use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
 
 /// How many read leases an operator's move may wait for an importer that is not ready.
 const MOVE_PATIENCE: u32 = 8;
+/// Write-backs in flight while a move waits for them.
+const PAGES_BEFORE_A_MOVE: usize = 64;
 
 struct Offer {
     dir: Id,
     made: Tick,
     is_accepted: bool,
+    /// What is left of this pass over the region's dirty homes. The heaviest is last.
+    unwritten: Vec<Id>,
 }
 
 /// The part of an undelivered export that is not logged.
@@ -102,7 +106,9 @@ impl Shard {
             && !self.handoff.offers.contains_key(&to)
             && self.handoff.offers.values().all(|offer| offer.dir != dir)
         {
-            self.handoff.offers.insert(to, Offer { dir, made: self.now.tick, is_accepted: false });
+            let offer =
+                Offer { dir, made: self.now.tick, is_accepted: false, unwritten: Vec::new() };
+            self.handoff.offers.insert(to, offer);
             self.io.tell(to, Message::Offer { dir });
         }
     }
@@ -180,7 +186,7 @@ impl Shard {
 
     pub(crate) fn advance_offers(&mut self) {
         let lease = self.config.leases.read;
-        for (to, offer) in std::mem::take(&mut self.handoff.offers) {
+        for (to, mut offer) in std::mem::take(&mut self.handoff.offers) {
             let (dir, waited) = (offer.dir, self.now.tick - offer.made);
             if waited > lease / 2 || !self.may_export(dir, to) {
                 self.io.report(Event::MoveDropped { dir, to });
@@ -194,14 +200,27 @@ impl Shard {
                 self.export(dir, to);
                 continue;
             }
-            if !is_light {
-                self.start_chores(ids_in(&dirty.homes, &region).into_iter().map(Chore::WriteBack));
+            if !is_light && offer.unwritten.is_empty() {
+                offer.unwritten = dirty.by_weight(&region);
             }
             if !offer.is_accepted {
                 self.io.tell(to, Message::Offer { dir });
             }
             self.handoff.offers.insert(to, offer);
         }
+        self.lighten_offers();
+    }
+
+    /// Keeps the store busy with the pages of what is about to move. Returns whether there are any.
+    pub(crate) fn lighten_offers(&mut self) -> bool {
+        let room = PAGES_BEFORE_A_MOVE.saturating_sub(self.write_back.in_flight());
+        let mut offers = self.handoff.offers.values_mut();
+        let Some(offer) = offers.find(|it| !it.unwritten.is_empty()) else { return false };
+        let homes: Vec<_> = std::iter::from_fn(|| offer.unwritten.pop()).take(room).collect();
+        self.waiting
+            .ready
+            .extend(homes.into_iter().map(|home| Work::Chore(Chore::WriteBack(home))));
+        true
     }
 
     fn export(&mut self, dir: Id, to: ShardId) {

@@ -61,6 +61,13 @@ impl Dirty {
         ids_in(&self.homes, region).iter().map(|home| self.homes[home].bytes).sum()
     }
 
+    /// The region's dirty homes, lightest first.
+    pub fn by_weight(&self, region: &Region) -> Vec<Id> {
+        let mut homes = ids_in(&self.homes, region);
+        homes.sort_by_cached_key(|home| self.homes[home].bytes);
+        homes
+    }
+
     pub fn get(&self, home: Id, key: Key) -> Option<&Entry> {
         self.homes.get(&home)?.entries.get(&key)
     }
