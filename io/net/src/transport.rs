@@ -2,6 +2,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,7 +22,10 @@ pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
 }
 
 /// A TCP stream that can change runtimes from under whatever wraps it.
-pub struct Socket(Option<TcpStream>);
+pub struct Socket {
+    stream: Option<TcpStream>,
+    ended: Option<Arc<AtomicBool>>,
+}
 
 impl Socket {
     pub fn dialled(stream: TcpStream) -> io::Result<Socket> {
@@ -36,18 +41,26 @@ impl Socket {
     fn tuned(stream: TcpStream, patience: Duration) -> io::Result<Socket> {
         stream.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&stream, patience.as_millis() as u32)?;
-        Ok(Socket(Some(stream)))
+        Ok(Socket { stream: Some(stream), ended: None })
     }
 
     /// From now on the calling thread's runtime watches it.
     pub fn adopt(&mut self) -> io::Result<()> {
-        let stream = self.0.take().ok_or(io::ErrorKind::NotConnected)?;
-        self.0 = Some(TcpStream::from_std(stream.into_std()?)?);
+        let stream = self.stream.take().ok_or(io::ErrorKind::NotConnected)?;
+        self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         Ok(())
     }
 
+    /// Every read and write fails once the flag is set.
+    pub fn end_when(&mut self, flag: Arc<AtomicBool>) {
+        self.ended = Some(flag);
+    }
+
     fn stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut TcpStream>> {
-        Ok(Pin::new(self.get_mut().0.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+        if self.ended.as_ref().is_some_and(|ended| ended.load(Relaxed)) {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        Ok(Pin::new(self.get_mut().stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
 }
 

@@ -1,16 +1,13 @@
 //! A server's side of every new connection.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll};
 
 use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -36,13 +33,13 @@ pub struct Gate {
 struct Known {
     revoked: BTreeSet<u64>,
     /// By serial, for as long as a connection uses them.
-    passes: BTreeMap<u64, Arc<Pass>>,
+    passes: BTreeMap<u64, Pass>,
 }
 
-/// Shared by all connections with one credential, so that one store ends them all.
+/// Shared by all connections with one credential, so that one flag ends them all.
 struct Pass {
-    holder: Holder,
-    withdrawn: AtomicBool,
+    expires: Timestamp,
+    withdrawn: Arc<AtomicBool>,
 }
 
 impl Gate {
@@ -56,9 +53,9 @@ impl Gate {
         let known = &mut *self.known.lock();
         known.revoked.extend(revoked);
         known.passes.retain(|serial, pass| {
-            let ended = known.revoked.contains(serial) || pass.holder.expires < now;
+            let ended = known.revoked.contains(serial) || pass.expires < now;
             pass.withdrawn.store(ended, Relaxed);
-            !ended && Arc::strong_count(pass) > 1
+            !ended && Arc::strong_count(&pass.withdrawn) > 1
         });
     }
 
@@ -96,7 +93,7 @@ impl Gate {
         &self,
         socket: Socket,
     ) -> Result<(Box<dyn Transport>, Result<Option<Role>, Error>), Error> {
-        let stream = match self.acceptor.accept(socket).into_fallible().await {
+        let mut stream = match self.acceptor.accept(socket).into_fallible().await {
             Ok(stream) => stream,
             Err((error, socket)) => {
                 // Closing with bytes unread would reset the connection, and our alert with it.
@@ -106,14 +103,14 @@ impl Gate {
         };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let holder = certificate.and_then(Holder::of).ok_or(Error::Junk)?;
-        let (pass, role) = match self.pass_for(holder) {
-            Ok(pass) => (Some(pass), Ok(Some(holder.role))),
-            Err(refusal) => (None, Err(refusal)),
-        };
-        Ok((Box::new(Checked { stream, pass }), role))
+        let role = self.pass_for(holder).map(|withdrawn| {
+            stream.socket().end_when(withdrawn);
+            Some(holder.role)
+        });
+        Ok((Box::new(stream), role))
     }
 
-    fn pass_for(&self, holder: Holder) -> Result<Arc<Pass>, Error> {
+    fn pass_for(&self, holder: Holder) -> Result<Arc<AtomicBool>, Error> {
         let mut known = self.known.lock();
         if known.revoked.contains(&holder.serial) {
             return Err(Error::Revoked);
@@ -121,8 +118,8 @@ impl Gate {
         if holder.expires < clock::wall() {
             return Err(Error::Refused(EXPIRED.into()));
         }
-        let new = || Arc::new(Pass { holder, withdrawn: AtomicBool::new(false) });
-        Ok(known.passes.entry(holder.serial).or_insert_with(new).clone())
+        let new = || Pass { expires: holder.expires, withdrawn: Arc::default() };
+        Ok(known.passes.entry(holder.serial).or_insert_with(new).withdrawn.clone())
     }
 }
 
@@ -144,45 +141,8 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
     }
 }
 
-/// A TLS stream that ends with its pass. One without a pass lives only to carry its refusal.
-struct Checked {
-    stream: TlsStream<Socket>,
-    pass: Option<Arc<Pass>>,
-}
-
-impl Checked {
-    fn stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut TlsStream<Socket>>> {
-        if self.pass.as_ref().is_some_and(|pass| pass.withdrawn.load(Relaxed)) {
-            return Err(io::Error::other("the credential has been revoked, or has expired"));
-        }
-        Ok(Pin::new(&mut self.get_mut().stream))
-    }
-}
-
-impl Transport for Checked {
+impl Transport for TlsStream<Socket> {
     fn socket(&mut self) -> &mut Socket {
-        self.stream.get_mut().0
-    }
-}
-
-type Ready<T> = Poll<io::Result<T>>;
-
-impl AsyncRead for Checked {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Ready<()> {
-        self.stream()?.poll_read(cx, into)
-    }
-}
-
-impl AsyncWrite for Checked {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Ready<usize> {
-        self.stream()?.poll_write(cx, bytes)
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Ready<()> {
-        self.stream()?.poll_flush(cx)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Ready<()> {
-        self.stream()?.poll_shutdown(cx)
+        self.get_mut().0
     }
 }
