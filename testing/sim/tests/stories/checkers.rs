@@ -99,7 +99,7 @@ fn a_loss_or_a_wait_that_no_fault_explains_is_caught() {
     let mut slow = history([sync(1, Told::Done)]);
     slow.calls[1].end = secs(60);
     is_caught(&slow, "too long");
-    slow.troubles.push(Trouble { victim: Victim::Service, during: secs(3)..secs(55) });
+    slow.troubles.push(Trouble { victim: Victim::Service, during: secs(3)..secs(58) });
     check::all(&slow).unwrap();
 }
 

@@ -2,6 +2,7 @@ use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Error, Kind, Op, Seq, Timestamp, WINDOW};
 use baton_shard::Event;
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, name};
 use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, within};
 use futures::future::join_all;
@@ -51,11 +52,13 @@ fn trap_02_a_dirty_file_has_no_owner_to_flush_to() {
         });
         stage.cluster.wish(stage.shot, B);
         limbo.reached().await;
+        let partition = stage.cluster.trouble(Victim::Service);
         let sent = Tally::of(sent_by(&writer, None, anything));
         let syncs = join_all((0..20).map(async |_| writer.sync_all().await.unwrap()));
         let (took, ()) = futures::join!(timed(syncs), async {
             sleep(secs(5)).await;
             limbo.open();
+            partition();
         });
         assert!(took > secs(5) && took < secs(6), "{took:?}");
         assert!(sent.get() < 60, "{} messages", sent.get());
