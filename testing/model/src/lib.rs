@@ -8,7 +8,8 @@
 //!
 //! Where one timing is the worst for safety, the model has only that one:
 //! - A request reaches its shard at once. Delay would only shorten the lease that the client counts.
-//! - An append lands as it begins, and its writer hears of that at any later time.
+//! - An append lands as it begins, and its writer hears of that at any later time. One that
+//!   the fence refuses is never heard of again.
 //! - The leases in a bundle run down on the way, as if it had been sent again at the last moment.
 //! - A flush, once sent, can arrive at any server at any time, any number of times.
 
@@ -46,6 +47,9 @@ pub struct Scope {
     /// Broken links
     #[arg(long, default_value_t = 0)]
     pub breaks: u8,
+    /// A server may resign
+    #[arg(long)]
+    pub resignation: bool,
     /// The writer's hold may expire
     #[arg(long)]
     pub expiry: bool,

@@ -45,6 +45,16 @@ pub enum Rule {
     SuccessorWaitsToExport,
     /// A successor adopts nobody from an import that it replays.
     ReplayAdoptsNobody,
+    /// A server that resigns, so that its successor need not wait, first lets its leases run out.
+    ResignerWaitsOutItsLeases,
+    /// And those that came with a move.
+    ResignerWaitsOutImportedLeases,
+    /// And its own wait as a successor.
+    ResignerWaitsOutItsPredecessor,
+    /// From then on it answers nothing.
+    ResignerFallsSilent,
+    /// A resignation spares only the next successor its wait.
+    ResignationCountsOnce,
     /// The store refuses a deposed server's appends.
     Fence,
     /// Completion records travel in the bundle.

@@ -27,6 +27,7 @@ pub struct Log {
     pub export: Option<Export>,
     /// The last move imported.
     pub imported: u8,
+    pub resigned: bool,
 }
 
 /// Who may cache the file. In memory only; it travels in the bundle.
@@ -43,6 +44,8 @@ enum Record {
     Change,
     Export,
     Import,
+    /// The fence has refused it.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -52,6 +55,7 @@ pub struct Server {
     /// An append whose outcome has not been heard, and the log lease that it will bring.
     appending: Option<(Record, Ticks)>,
     log_lease: Ticks,
+    has_resigned: bool,
     /// What is left of a successor's wait.
     fresh: Ticks,
     /// The read lease promised on the present link.
@@ -78,6 +82,10 @@ impl Server {
 
     pub fn successor(scope: &Scope, shard: u8, log: Log, link: &mut Vec<Message>) -> Server {
         let mut server = Server { log, fresh: scope.lease, ..Server::first(scope, shard) };
+        if log.resigned {
+            server.fresh = 0;
+            server.log.resigned = !scope.keeps(Rule::ResignationCountsOnce);
+        }
         if log.export.is_some() && scope.keeps(Rule::SuccessorResendsTheBundle) {
             server.outgoing = Some(Readers::default());
         }
@@ -97,6 +105,10 @@ impl Server {
         self.appending.is_some()
     }
 
+    pub fn is_silent(&self, scope: &Scope) -> bool {
+        self.has_resigned && scope.keeps(Rule::ResignerFallsSilent)
+    }
+
     /// Every reply renews the read lease, whoever owns the file.
     pub fn renew(&mut self, scope: &Scope) -> Ticks {
         let honest = scope.keeps(Rule::PromisesEndWithTheLogLease);
@@ -107,7 +119,9 @@ impl Server {
 
     /// Returns the version that it answers with.
     pub fn read(&mut self, scope: &Scope, link: &mut Vec<Message>) -> Option<u8> {
-        let file = self.file()?;
+        // What it has imported is durable already, in the exporter's log.
+        let is_imported = matches!(self.appending, Some((Record::Import | Record::Lost, _)));
+        let file = if is_imported { self.log.file } else { self.file() }?;
         if self.log_lease == 0 && scope.keeps(Rule::AnswersEndWithTheLogLease) {
             return None;
         }
@@ -238,7 +252,13 @@ impl Server {
         matches!(self.appending, Some((Record::Export, _)))
     }
 
-    pub fn import(&mut self, scope: &Scope, export: Export, mut readers: Readers) -> Option<()> {
+    /// `Adopted` leaves at once, before the import is durable.
+    pub fn import(
+        &mut self,
+        scope: &Scope,
+        (export, mut readers): (Export, Readers),
+        link: &mut Vec<Message>,
+    ) -> Option<()> {
         let known = export.id <= self.log.imported && scope.keeps(Rule::BundlesAreImportedOnce);
         if export.to != self.shard || known || self.is_appending() || self.log.file.is_some() {
             return None;
@@ -249,26 +269,43 @@ impl Server {
         self.log = Log { file: Some(export.file), imported: export.id, ..self.log };
         self.readers = readers;
         self.appending = Some((Record::Import, scope.lease));
+        link.extend(readers.holder.map(|_| Message::Adopted { id: export.id }));
+        Some(())
+    }
+
+    pub fn lose_append(&mut self) {
+        self.appending = Some((Record::Lost, 0));
+    }
+
+    pub fn resign(&mut self, scope: &Scope) -> Option<()> {
+        let left = |readers: Readers| readers.holder.unwrap_or(0).max(readers.deadline);
+        let imported = left(self.readers).max(self.outgoing.map_or(0, left));
+        let waits = [
+            (self.promised, Rule::ResignerWaitsOutItsLeases),
+            (
+                imported.max(self.revoking.map_or(0, |it| it.1)),
+                Rule::ResignerWaitsOutImportedLeases,
+            ),
+            (self.fresh, Rule::ResignerWaitsOutItsPredecessor),
+        ];
+        if waits.iter().any(|(ticks, rule)| *ticks > 0 && scope.keeps(*rule)) {
+            return None;
+        }
+        (self.log.resigned, self.has_resigned) = (true, true);
         Some(())
     }
 
     /// The store says that the append is durable.
     pub fn appended(&mut self, scope: &Scope, link: &mut Vec<Message>) {
-        let Some((record, lease)) = self.appending.take() else { return };
+        let Some((record, lease)) = self.appending.take_if(|it| it.0 != Record::Lost) else {
+            return;
+        };
         let from_start = scope.keeps(Rule::LogLeaseCountsFromTheStart);
         self.log_lease = if from_start { lease } else { scope.lease };
-        match (record, self.log.export) {
-            (Record::Export, Some(Export { id, to, .. })) => {
-                let readers = self.outgoing.unwrap_or_else(|| self.pack(scope));
-                self.outgoing = Some(readers);
-                if readers.holder.is_some() {
-                    link.push(Message::Moved { id, to });
-                }
-            }
-            (Record::Import, _) if self.readers.holder.is_some() => {
-                link.push(Message::Adopted { id: self.log.imported });
-            }
-            _ => {}
+        if let (Record::Export, Some(Export { id, to, .. })) = (record, self.log.export) {
+            let readers = self.outgoing.unwrap_or_else(|| self.pack(scope));
+            self.outgoing = Some(readers);
+            link.extend(readers.holder.map(|_| Message::Moved { id, to }));
         }
     }
 

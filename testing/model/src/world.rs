@@ -55,6 +55,9 @@ pub enum Step {
     Heartbeat {
         server: usize,
     },
+    Resign {
+        server: usize,
+    },
     TakeOver {
         shard: u8,
     },
@@ -105,24 +108,28 @@ impl World {
         }
         for (server, state) in self.servers.iter().enumerate() {
             let link = &self.client.links[server];
-            let renewing =
-                |message: &Message| matches!(message, Message::Reply { grant: None, .. });
-            allow(!link.is_broken() && !link.queue.iter().any(renewing), Step::Renew { server });
             allow(!link.is_broken() && history.breaks < scope.breaks, Step::Break { server });
             allow(link.is_broken(), Step::NoticeBreak { server });
             allow(!link.queue.is_empty(), Step::Receive { server });
             let revoked = matches!(link.queue.first(), Some(Message::Revoke { .. }));
             allow(revoked, Step::ReceiveUnheard { server });
+            if state.is_silent(scope) {
+                continue;
+            }
+            let renewing =
+                |message: &Message| matches!(message, Message::Reply { grant: None, .. });
+            allow(!link.is_broken() && !link.queue.iter().any(renewing), Step::Renew { server });
+            allow(!link.is_broken() && history.reads < scope.reads, Step::Read { server });
             if state.is_appending() {
                 allow(true, Step::Appended { server });
                 continue;
             }
             allow(true, Step::Heartbeat { server });
+            allow(scope.resignation && takeovers < scope.takeovers, Step::Resign { server });
             if state.log.file.is_none() {
                 (0..self.servers.len()).for_each(|from| allow(true, Step::Import { server, from }));
                 continue;
             }
-            allow(!link.is_broken() && history.reads < scope.reads, Step::Read { server });
             for seq in 1..=history.flushes_sent {
                 allow(true, Step::FlushArrives { server, seq });
             }
@@ -190,9 +197,16 @@ impl World {
                 }
             }
             Step::Import { server, from } => {
-                if let Some((export, readers)) = self.servers[from].bundle(scope) {
-                    self.append(scope, server, |server| server.import(scope, export, readers));
+                let Some(bundle) = self.servers[from].bundle(scope) else { return };
+                let link = &mut self.client.links[server].queue;
+                if self.servers[server].import(scope, bundle, link).is_some()
+                    && self.append(scope, server, |_| Some(())).is_none()
+                {
+                    self.servers[server].lose_append();
                 }
+            }
+            Step::Resign { server } => {
+                _ = self.append(scope, server, |server| server.resign(scope))
             }
             Step::Appended { server } => {
                 self.servers[server].appended(scope, &mut self.client.links[server].queue);
@@ -208,12 +222,14 @@ impl World {
                 *appender = self.servers.len();
                 let mut link = Link::default();
                 self.servers.push(Server::successor(scope, shard, *log, &mut link.queue));
+                *log = self.servers[*appender].log;
                 self.client.links.push(link);
             }
         }
     }
 
-    /// An append that the fence refuses has no effect that anyone sees, so it is not begun.
+    /// But for an import, an append that the fence refuses has no effect that anyone sees, so it
+    /// is not begun.
     fn append<T>(
         &mut self,
         scope: &Scope,
@@ -284,12 +300,18 @@ impl World {
         }
         let scope = &Scope { own_flush: false, ..*scope };
         let mut world = self.clone();
+        for (shard, &(_, server)) in (0..).zip(&self.store) {
+            if self.servers[server].is_silent(scope) {
+                world.take(scope, Step::TakeOver { shard });
+            }
+        }
+        let serving = world.store.clone();
         for _ in 0..=scope.lease {
-            for &(_, server) in &self.store {
+            for &(_, server) in &serving {
                 world.take(scope, Step::Appended { server });
             }
-            for &(_, server) in &self.store {
-                for &(_, from) in &self.store {
+            for &(_, server) in &serving {
+                for &(_, from) in &serving {
                     world.take(scope, Step::Import { server, from });
                 }
                 let (appended, flush) =

@@ -12,11 +12,14 @@ const ONE_MOVE: Scope = Scope {
     moves: 1,
     takeovers: 0,
     breaks: 0,
+    resignation: false,
     expiry: false,
     own_flush: false,
     without: None,
 };
 const TAKEOVER: Scope = Scope { takeovers: 1, ..ONE_MOVE };
+const RESIGNATION: Scope = Scope { resignation: true, ..TAKEOVER };
+const SUCCESSION: Scope = Scope { moves: 0, takeovers: 2, ..RESIGNATION };
 const BROKEN_LINK: Scope = Scope { reads: 2, breaks: 1, ..ONE_MOVE };
 const THERE_AND_BACK: Scope = Scope { reads: 2, moves: 2, ..ONE_MOVE };
 const ONWARD: Scope = Scope { shards: 3, moves: 2, ..ONE_MOVE };
@@ -28,14 +31,24 @@ const THREADS: usize = 4;
 
 #[test]
 fn with_every_rule_nothing_goes_wrong() {
-    for scope in [TAKEOVER, BROKEN_LINK, THERE_AND_BACK, ONWARD, OWN_FLUSH, EXPIRY, LONG_LEASE] {
+    for scope in [
+        RESIGNATION,
+        SUCCESSION,
+        BROKEN_LINK,
+        THERE_AND_BACK,
+        ONWARD,
+        OWN_FLUSH,
+        EXPIRY,
+        LONG_LEASE,
+    ] {
         let verdict = scope.check(THREADS);
         assert_eq!(verdict.counterexample, None, "in {scope:?}");
         println!("{} states in {scope:?}", verdict.states);
     }
 }
 
-/// A scope that passes with the rule, and what breaks in it without.
+/// A scope that passes with the rule (`TAKEOVER` and `ONE_MOVE` are parts of `RESIGNATION`),
+/// and what breaks in it without.
 fn needed_for(rule: Rule) -> (Scope, &'static [&'static str]) {
     use Rule::*;
     match rule {
@@ -59,6 +72,10 @@ fn needed_for(rule: Rule) -> (Scope, &'static [&'static str]) {
         | SuccessorWaitsToCommit
         | SuccessorWaitsToExport
         | ReplayAdoptsNobody => (TAKEOVER, &[FRESH]),
+        ResignerWaitsOutItsLeases | ResignerWaitsOutImportedLeases | ResignerFallsSilent => {
+            (RESIGNATION, &[FRESH])
+        }
+        ResignerWaitsOutItsPredecessor | ResignationCountsOnce => (SUCCESSION, &[FRESH]),
         Fence => (TAKEOVER, &[FRESH, ONCE, ONE_OWNER, PROGRESS]),
         CompletionRecordsMove => (ONE_MOVE, &[ONCE]),
         CompletionRecordsOutliveExpiry | ExpiredHoldIsRefused => (EXPIRY, &[ONCE]),
