@@ -50,9 +50,15 @@ before the change was answered.
 
 With those, both departures from the first design are sound in every scope below.
 
+## Keeping up with the code
+
+Read against the finished shard, the model was wrong in two places, and we changed the model. The importer sends `Adopted`, and may
+answer, before its import is durable, and perhaps after it has been fenced; the model had it wait. And a server can resign, which
+spares its successor the wait. Both are safe. Resignation needs five rules of its own, all of which the shard already kept.
+
 ## Every rule is needed
 
-`testing/model/src/rule.rs` names 28 rules. The test drops each in turn and demands a counterexample; the shortest have 5 to 20 steps.
+`testing/model/src/rule.rs` names 33 rules. The test drops each in turn and demands a counterexample; the shortest have 5 to 19 steps.
 Two of our guesses about where to look were wrong: "only `Adopted` changes the sponsor" is idle until there is a takeover, and
 "`Adopted` names its move" is idle until there are two grants, however many shards there are. To read one:
 
@@ -60,23 +66,23 @@ Two of our guesses about where to look were wrong: "only `Adopted` changes the s
 
 ## Scopes
 
-`make test` covers seven scopes of 47,000 to 683,000 states, 1.4 million in all. `scripts/model` covers these, with no counterexample.
-Unless stated there are two shards, one read, one flush and a lease of one tick. Times are with 6 threads on a shared machine.
+`make test` covers eight scopes of 51,000 to 786,000 states, 2.2 million in all. `scripts/model` covers these, with no counterexample.
+Unless stated there are two shards, one read, one flush and a lease of one tick. Times are with 7 threads on a shared machine.
 
 | Scope | States | Seconds |
 |---|---:|---:|
-| 3 moves, 2 reads, 1 broken link | 4,531,206 | 26 |
-| 2 moves, 1 takeover, 1 broken link | 5,758,560 | 26 |
-| 2 moves, 1 takeover, 2 reads | 6,057,542 | 28 |
-| 3 shards, 2 moves, 2 reads, 1 broken link | 26,390,397 | 85 |
-| 1 move, 1 takeover, 2 reads, 2 flushes, the hold expires | 8,490,905 | 32 |
-| 1 move, 2 takeovers | 2,299,937 | 9 |
-| 2 moves, 1 takeover, the reader is the writer | 2,339,902 | 9 |
-| Lease of 2 ticks, 1 move, 1 takeover | 2,175,443 | 6 |
-| Lease of 2 ticks, 2 moves, 2 reads | 1,773,091 | 6 |
+| 3 moves, 2 reads, 1 broken link | 4,977,269 | 32 |
+| 2 moves, 1 takeover, 1 broken link | 9,862,680 | 64 |
+| 2 moves, 1 takeover, 2 reads | 10,421,779 | 54 |
+| 3 shards, 2 moves, 2 reads, 1 broken link | 30,716,959 | 181 |
+| 1 move, 1 takeover, 2 reads, 2 flushes, the hold expires | 11,555,025 | 56 |
+| 1 move, 2 takeovers, resignations | 9,535,094 | 72 |
+| 2 moves, 1 takeover, resignations, the reader is the writer | 5,416,816 | 38 |
+| Lease of 2 ticks, 1 move, 1 takeover, resignations | 4,577,323 | 20 |
+| Lease of 2 ticks, 2 moves, 2 reads | 2,241,713 | 9 |
 
 ## What it leaves out
 
 One file stands for a region, so nested prefixes, listings and transactions between shards are absent. So are locks, buffering
-writers and their prods, size grants, the length of the write lease, pages, log trimming, and clock drift. It checks the protocol and
+writers and their prods, size grants, the length of the write lease, pages, log trimming, overlapping appends, and clock drift. It checks the protocol and
 not our code: the simulator does that.

@@ -40,5 +40,6 @@ The first 6,000 seeded mutations of each found:
   slip in accounting into an outage; they are now counted again on loading, and not stored.
 
 After the fixes, libFuzzer found nothing in a minute on three cores for each target: 859,000 inputs for `requests`, 677,000 for
-`log` and 198,000 for `page`. It did break `wire`, where we had asserted that no input has a valid checksum: it reads the expected
+`log` and 198,000 for `page`. Nor in five more minutes on one core for the first two: 1,644,000 and 649,000.
+It did break `wire`, where we had asserted that no input has a valid checksum: it reads the expected
 value out of the comparison. The assertion was wrong, and is gone. The checksums are against accidents, not forgers.
