@@ -68,6 +68,29 @@ pub struct NewInode {
     pub xattrs: Vec<(Bytes, Bytes)>,
 }
 
+impl NewInode {
+    pub fn born(&self, ino: Ino, dir: Id, at: Timestamp) -> Inode {
+        let is_directory = self.kind == Kind::Directory;
+        Inode {
+            ino,
+            kind: self.kind,
+            mode: self.mode & 0o7777,
+            uid: self.uid,
+            gid: self.gid,
+            nlink: if is_directory { 2 } else { 1 },
+            rdev: self.rdev,
+            size: self.target.len() as u64,
+            atime: at,
+            mtime: at,
+            ctime: at,
+            parent: is_directory.then_some(dir),
+            target: self.target.clone(),
+            xattrs: self.xattrs.clone(),
+            ..Inode::default()
+        }
+    }
+}
+
 /// `chmod`, `chown`, `truncate` and `utimensat`. A truncate that names no mtime raises it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttrChange {
@@ -79,6 +102,22 @@ pub struct AttrChange {
     pub mtime: Option<Timestamp>,
     /// Set, or with `None` removed, in the same step: an ACL must change together with the mode.
     pub xattr: Option<(Bytes, Option<Bytes>, XattrMode)>,
+}
+
+impl AttrChange {
+    /// The other changes can fail, or touch the data.
+    pub fn may_ride_in_a_flush(&self) -> bool {
+        self.size.is_none() && self.xattr.is_none()
+    }
+
+    /// Sets the mode, the owner and the times.
+    pub fn apply_to(&self, inode: &mut Inode) {
+        inode.mode = self.mode.map_or(inode.mode, |mode| mode & 0o7777);
+        inode.uid = self.uid.unwrap_or(inode.uid);
+        inode.gid = self.gid.unwrap_or(inode.gid);
+        inode.atime = self.atime.unwrap_or(inode.atime);
+        inode.mtime = self.mtime.unwrap_or(inode.mtime);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

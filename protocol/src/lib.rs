@@ -24,7 +24,8 @@ pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Op, Outcome, Release, Rename,
+    Birth, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Licence, Op, Outcome,
+    Release, Rename,
 };
 pub use region::Region;
 pub use time::{Leases, Now, Tick, Timestamp, shorten_for_drift, stretch_for_drift};

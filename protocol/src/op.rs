@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttrChange, BlockId, Entry, Extent, Id, Lock, Name, NameHash, NewInode, SessionId, ShardId,
-    Timestamp, Token,
+    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, Name, NameHash, NewInode, SessionId,
+    ShardId, Timestamp, Token,
 };
 
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
@@ -80,13 +80,15 @@ pub enum Op {
     },
 
     /// `Outcome::Created`. Facts: the `Name` and both `Inode`s, and a new directory's `Listing`.
-    /// With `write`, it also takes a hold that may buffer.
+    /// With `write`, it also takes a hold that may buffer; a directory's has a [`Licence`].
     Create {
         dir: Id,
         name: Name,
         new: NewInode,
         write: bool,
     },
+    /// A `Create` that has already returned to its caller. Answered in the same way.
+    Register(Box<Birth>),
     Link {
         dir: Id,
         name: Name,
@@ -108,6 +110,9 @@ pub enum Op {
     /// Takes a hold, or with `token` adds to one. With `write_to` it asks for a grant at least
     /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
+    ///
+    /// Of a directory, `write_to` asks for a [`Licence`]. That is `Error::Raced` unless nobody else
+    /// caches any of its names.
     Acquire {
         id: Id,
         token: Option<Token>,
@@ -145,6 +150,20 @@ pub struct Rename {
     pub ancestry: Vec<(Id, Id)>,
 }
 
+/// A file or symlink that a client has created by itself, under its hold on `dir`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub dir: Id,
+    pub token: Token,
+    pub name: Name,
+    pub new: NewInode,
+    /// One of the licence's.
+    pub ino: Ino,
+    pub at: Timestamp,
+    /// Also takes a hold on the file, with a licence to buffer its attributes.
+    pub write: bool,
+}
+
 /// The only way that bytes become visible. A client has one change in flight per inode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flush {
@@ -158,6 +177,8 @@ pub struct Flush {
     pub size_at_least: u64,
     /// The file's mtime becomes `old.raised_to(mtime)`.
     pub mtime: Timestamp,
+    /// Applied after the extents. It needs a [`Licence`].
+    pub attrs: Option<Box<AttrChange>>,
     pub then: Option<Release>,
 }
 
@@ -178,6 +199,38 @@ pub struct Grant {
     /// Writes may return before they are flushed, while the client also has a usable `Cap::Inode`.
     /// Whenever it loses that, `Op::Keep` gets it back, or tells it that the hold has expired.
     pub buffer: bool,
+    /// Only ever with `buffer`.
+    pub licence: Option<Licence>,
+}
+
+/// The right to buffer changes of mode, owner and times; and in a directory, [`Birth`]s.
+///
+/// They are kept coherent as buffered writes are. Whoever reads the directory prods its holder and
+/// is granted none of its names. Whoever changes it, or the file's attributes, recalls the licence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Licence {
+    pub first_ino: Ino,
+    /// The holder's [`Rights::root`](crate::message::Rights), so that it can foresee a refusal.
+    pub root: bool,
+}
+
+impl Licence {
+    /// How many inode numbers come with it.
+    pub const INOS: u64 = 1024;
+
+    pub fn ino(&self, index: u64) -> Ino {
+        Ino(self.first_ino.0 + index * u64::from(ShardId::LIMIT))
+    }
+
+    pub fn has(&self, ino: Ino) -> bool {
+        let index = ino.0.wrapping_sub(self.first_ino.0) / u64::from(ShardId::LIMIT);
+        index < Licence::INOS && self.ino(index) == ino
+    }
+
+    /// Whether a change that concerns these owners is sure to be allowed.
+    pub fn covers(&self, uids: [u32; 2]) -> bool {
+        self.root || !uids.contains(&0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -252,6 +305,7 @@ impl Op {
             | Op::Acquire { id, .. }
             | Op::Release { id, .. }
             | Op::Lock { id, .. } => *id,
+            Op::Register(birth) => birth.dir,
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,
         }
@@ -262,6 +316,7 @@ impl Op {
         matches!(
             self,
             Op::Create { .. }
+                | Op::Register(_)
                 | Op::Link { .. }
                 | Op::Unlink { .. }
                 | Op::Rename(_)
@@ -281,6 +336,7 @@ impl Op {
             }
             Op::Acquire { token, .. } => *token,
             Op::Flush(flush) => Some(flush.token),
+            Op::Register(birth) => Some(birth.token),
             _ => None,
         }
     }

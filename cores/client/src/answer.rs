@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_protocol::message::{Fact, Listing};
+use baton_protocol::message::{Cap, Fact, Listing};
 use baton_protocol::{Entry, Id, Layout, Name, NameHash, Outcome, codec};
 
 use crate::extents::KnownLayout;
@@ -26,6 +26,17 @@ pub(crate) enum Learned {
 }
 
 impl Learned {
+    /// By itself, and not as a part of a listing.
+    pub fn grants(&self, cap: Cap) -> bool {
+        match self {
+            Learned::Name { dir, name, granted: true, .. } => cap == Cap::Name(*dir, name.hashed()),
+            Learned::Inode { id, granted: true, .. } => {
+                [Cap::Inode(*id), Cap::Times(*id)].contains(&cap)
+            }
+            _ => false,
+        }
+    }
+
     /// An undecodable listing teaches nothing, so the call that needed it fails.
     pub fn decode(fact: Fact) -> Option<Learned> {
         Some(match fact {

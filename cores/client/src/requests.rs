@@ -25,6 +25,13 @@ pub(crate) enum Purpose {
     /// The one change that a file has in flight.
     FileChange(Id),
     FileRefresh(Id),
+    Birth(Id),
+}
+
+impl Purpose {
+    pub fn handle(self) -> Option<Handle> {
+        if let Purpose::CreateOpen(_, handle) = self { Some(handle) } else { None }
+    }
 }
 
 pub(crate) struct Pending {

@@ -1,11 +1,12 @@
 //! The core itself: calls and messages come in here, and go to the part that they concern.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Tick};
+use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
@@ -31,6 +32,8 @@ pub(crate) struct Session {
     pub turn: Turn,
     pub links: Links,
     pub cache: Cache,
+    /// Requests that were kept behind something buffered, and may now be tried again.
+    pub held_back: VecDeque<(Op, Purpose)>,
     requests: Requests,
     upper: Upper,
 }
@@ -42,6 +45,7 @@ impl Core {
             links: Links::new(&config),
             cache: Cache::new(&config),
             requests: Requests::new(config.leases.read),
+            held_back: VecDeque::new(),
             upper: Upper::default(),
             config,
         };
@@ -56,6 +60,9 @@ impl Core {
 
     /// What the driver must now do, in order.
     pub fn effects(&mut self) -> Vec<Effect> {
+        while let Some((op, purpose)) = self.session.held_back.pop_front() {
+            self.ask_in_order(op, purpose);
+        }
         self.session.cache.shrink();
         self.session.pass_on_stale();
         std::mem::take(&mut self.session.turn.effects)
@@ -123,17 +130,23 @@ impl Core {
     /// Asks a shard. Requests that name a hold are the core's own business.
     pub fn call(&mut self, ticket: Ticket, op: Op) {
         match op {
-            Op::SetAttr { id, change } if !id.is_directory() => {
+            Op::SetAttr { id, change } => {
                 self.files.set_attr(&mut self.session, ticket, id, change);
             }
-            op => self.session.ask(op, Purpose::Call(ticket)),
+            op => self.ask_in_order(op, Purpose::Call(ticket)),
+        }
+    }
+
+    fn ask_in_order(&mut self, op: Op, purpose: Purpose) {
+        if let Some((op, purpose)) = self.files.hold_back(&mut self.session, op, purpose) {
+            self.session.ask(op, purpose);
         }
     }
 
     /// Asks for a `Create` with `write`. If that succeeds, the handle has the file open.
     pub fn create_open(&mut self, ticket: Ticket, op: Op) -> Handle {
         let handle = self.files.reserve_handle();
-        self.session.ask(op, Purpose::CreateOpen(ticket, handle));
+        self.ask_in_order(op, Purpose::CreateOpen(ticket, handle));
         handle
     }
 
@@ -200,13 +213,14 @@ impl Core {
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let answer = answer.map_err(Error::Refused);
         match pending.purpose {
-            Purpose::Call(ticket) => session.turn.done(ticket, answer),
-            Purpose::CreateOpen(ticket, handle) => {
+            Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
                 if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
+                    let handle = pending.purpose.handle();
                     self.files.created(session, handle, entry.id, (reply.seq, asked), *grant);
                 }
                 session.turn.done(ticket, answer);
             }
+            Purpose::Birth(id) => self.files.registered(session, id, answer),
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
@@ -231,7 +245,8 @@ impl Core {
     pub fn wind_down(&mut self) -> bool {
         let session = &mut self.session;
         self.files.close_all(session);
-        if !self.files.is_empty() || session.requests.has_changes() {
+        if !self.files.is_empty() || session.requests.has_changes() || !session.held_back.is_empty()
+        {
             return false;
         }
         session.cache.clear();
@@ -265,10 +280,17 @@ impl Session {
         self.requests.dispatch(&mut self.turn, &mut self.links, seq);
     }
 
-    /// Sends the flush of a buffering writer, which goes on using its own copy of the inode.
-    pub fn ask_keeping_inode(&mut self, op: Op, id: Id) {
-        let seq = self.requests.add(op, vec![Cap::Inode(id)], Vec::new(), Purpose::FileChange(id));
+    /// Sends a buffered change. We go on using our own copy of what it changes.
+    pub fn ask_keeping(&mut self, op: Op, purpose: Purpose) -> Seq {
+        let handled = ended_by(&op);
+        let seq = self.requests.add(op, handled, Vec::new(), purpose);
         self.requests.dispatch(&mut self.turn, &mut self.links, seq);
+        seq
+    }
+
+    pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
+        let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
+        cached.is_some_and(|name| name.value.is_none())
     }
 
     fn learn(
@@ -279,17 +301,16 @@ impl Session {
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
-        if let Op::Flush(flush) = &pending.op {
-            let regranted = pending.trusted
-                && facts.iter().any(
-                    |fact| matches!(fact, Learned::Inode { id, granted: true, .. } if *id == flush.id),
-                );
-            match outcome {
-                Some(Outcome::Flushed { data_version, .. }) if regranted => {
-                    self.cache.apply_flush(flush.id, &flush.extents, *data_version);
-                }
-                _ => self.cache.revoke(Cap::Inode(flush.id)),
-            }
+        if let Op::Flush(_) | Op::Register(_) = &pending.op {
+            // Our own copy stands only if the shard grants it again.
+            let is_regranted = |cap| pending.trusted && facts.iter().any(|fact| fact.grants(cap));
+            let ended = pending.handled.iter().filter(|cap| !is_regranted(**cap));
+            ended.for_each(|cap| self.cache.revoke(*cap));
+        }
+        if let (Op::Flush(flush), Some(Outcome::Flushed { data_version, .. })) =
+            (&pending.op, outcome)
+        {
+            self.cache.apply_flush(flush.id, &flush.extents, *data_version);
         }
         if pending.trusted {
             let source = Source { link, asked, refused: self.requests.handled() };
@@ -319,6 +340,10 @@ fn ended_by(op: &Op) -> Vec<Cap> {
     let mut caps = Vec::new();
     match op {
         Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
+        Op::Register(birth) => {
+            caps.extend(naming(birth.dir, &birth.name));
+            caps.push(Cap::Inode(birth.dir.file(birth.ino)));
+        }
         Op::Link { dir, name, entry } | Op::Unlink { dir, name, entry } => {
             caps.extend(naming(*dir, name));
             caps.push(Cap::Inode(entry.id));

@@ -160,7 +160,7 @@ impl Shard {
             let mut draft = self.draft();
             if self.state.own.holds[&(id, session)].buffers() {
                 // Should it wake, this is what stops it buffering and makes it ask.
-                draft.end(Cap::Inode(id));
+                draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
             }
             draft.set_hold(id, session, None);
             self.commit(draft.change, session, |_| None)?;

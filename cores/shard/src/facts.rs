@@ -85,6 +85,7 @@ impl Facts<'_> {
 
     pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
         let granted = worth_it
+            && !self.is_buffered_elsewhere(dir)
             && (entry.is_some() || !self.readers.is_busy(dir, self.now))
             && self.readers.may_grant(Cap::Name(dir, name.hashed()), self.now);
         self.told.push(Fact::Name { dir, name, entry, granted });
@@ -124,6 +125,7 @@ impl Facts<'_> {
     fn may_list(&self, dir: Id) -> Result<bool, Halt> {
         Ok(dir.is_directory()
             && self.readers.is_quiet(dir, self.now)
+            && !self.is_buffered_elsewhere(dir)
             && self.view.own.intents_on(dir).next().is_none()
             && self.view.cache.leaf_count(dir)? <= LISTING_LEAVES)
     }

@@ -40,12 +40,15 @@ impl Hold {
 
     pub fn allow(&mut self, write_to: u64, buffer: bool) {
         let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
-        self.grant = Some(Grant { size: size.max(self.grant.map_or(0, |old| old.size)), buffer });
+        let size = size.max(self.grant.map_or(0, |old| old.size));
+        self.grant = Some(Grant { size, buffer, licence: self.licence().filter(|_| buffer) });
     }
 
     pub fn released(mut self, release: Release) -> Option<Hold> {
         self.grant = match release {
-            Release::Buffer => self.grant.map(|grant| Grant { buffer: false, ..grant }),
+            Release::Buffer => {
+                self.grant.map(|grant| Grant { buffer: false, licence: None, ..grant })
+            }
             Release::Write => None,
             Release::Hold => return None,
         };
@@ -95,7 +98,6 @@ impl Draft<'_> {
             match kind {
                 Kind::File if write_to > FILE_SIZE_MAX => return Err(Error::TooLarge.into()),
                 Kind::File => {}
-                Kind::Directory => return Err(Error::IsDirectory.into()),
                 _ => return Err(Error::Invalid.into()),
             }
             let is_alone =
@@ -185,7 +187,7 @@ impl Shard {
             && !self.nudges.recalls.contains_key(&id)
         {
             // A recall that overtook the grant would mean nothing to its writer.
-            if reader.awaits_a_hold() {
+            if reader.awaits_a_hold(id) {
                 return Err(Wait::Log);
             }
             self.nudges.recalls.insert(id, self.served);

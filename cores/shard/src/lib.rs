@@ -15,6 +15,7 @@ mod handoff;
 mod holds;
 pub mod interface;
 mod io;
+mod licences;
 mod log;
 mod namespace;
 mod pages;

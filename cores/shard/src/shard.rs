@@ -344,6 +344,7 @@ impl Shard {
                 return Err(Wait::File(id));
             }
         }
+        self.recall_directories(&change.ends, session)?;
         self.clear_and_apply(change, session, spare)
     }
 

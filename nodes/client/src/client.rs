@@ -29,6 +29,10 @@ pub struct Options {
     pub blocks: Option<BlockCache>,
     /// No write returns before it is durable.
     pub write_through: bool,
+    /// In a directory that nobody else is using, creates of files, and changes to the attributes of
+    /// those and of the directory, are buffered as writes are. Others still see them at once, but
+    /// they are durable only after a sync, or about a second.
+    pub buffer_names: bool,
     pub upper_cache: Option<Arc<dyn UpperCache>>,
 }
 
@@ -43,6 +47,7 @@ impl Default for Options {
             inline_bytes: 16 << 10,
             blocks: None,
             write_through: false,
+            buffer_names: false,
             upper_cache: None,
         }
     }
@@ -138,6 +143,10 @@ impl Client {
 
     /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
+        let at = self.driver().host.wall();
+        if self.driver().with(|core| core.set_attr_buffered(id, &change, at)) {
+            return self.getattr(id).await;
+        }
         let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
         match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
             Some(attr) => Ok(attr),

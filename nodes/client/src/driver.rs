@@ -64,7 +64,8 @@ impl Drop for LinkEnd {
 }
 
 impl Driver {
-    pub fn start(host: Arc<dyn Host>, options: Options) -> Arc<Driver> {
+    pub fn start(host: Arc<dyn Host>, mut options: Options) -> Arc<Driver> {
+        options.buffer_names &= !options.write_through;
         let session = host.new_session();
         let core = Core::new(Config {
             session,
@@ -73,6 +74,7 @@ impl Driver {
             dirty_bytes: options.dirty_bytes,
             inline_bytes: options.inline_bytes,
             write_through: options.write_through,
+            buffer_names: options.buffer_names,
             has_upper_cache: options.upper_cache.is_some(),
         });
         let state = State {

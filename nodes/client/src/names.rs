@@ -33,9 +33,14 @@ pub enum RenameMode {
 impl Client {
     /// `mkdir`, `symlink` and `mknod`. Fails if the name exists.
     pub async fn create(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        let op = Op::Create { dir, name: name.clone(), new, write: false };
-        let answer = self.driver().ask(op).await?;
-        Ok(self.named(dir, name, created_entry(&answer)?, &answer).await)
+        let at = self.driver().host.wall();
+        let born = self.driver().with(|core| core.create_buffered((dir, name), &new, false, at));
+        if let Some((entry, _)) = born {
+            return Ok(self.named(dir, name, entry, None).await);
+        }
+        let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
+        let answer = self.driver().ask(Op::Create { dir, name: name.clone(), new, write }).await?;
+        Ok(self.named(dir, name, created_entry(&answer)?, Some(&answer)).await)
     }
 
     /// Creates a file, opens it, and gets the right to buffer writes, all in one request.
@@ -45,6 +50,12 @@ impl Client {
         name: &Name,
         new: NewInode,
     ) -> Result<(Created, File)> {
+        let at = self.driver().host.wall();
+        let born = self.driver().with(|core| core.create_buffered((dir, name), &new, true, at));
+        if let Some((entry, Some(handle))) = born {
+            let file = File::new(self.clone(), entry.id, handle);
+            return Ok((self.named(dir, name, entry, None).await, file));
+        }
         let op = Op::Create { dir, name: name.clone(), new, write: true };
         let (handle, answer) = self.driver().begin(|core, ticket| core.create_open(ticket, op));
         // Made before its id is known, so that the handle is closed even if this future is dropped.
@@ -52,7 +63,7 @@ impl Client {
         let answer = answer.await?;
         let entry = created_entry(&answer)?;
         file.id = entry.id;
-        Ok((self.named(dir, name, entry, &answer).await, file))
+        Ok((self.named(dir, name, entry, Some(&answer)).await, file))
     }
 
     pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<Created> {
@@ -61,13 +72,13 @@ impl Client {
         }
         self.driver().settle(entry.id).await?;
         let answer = self.driver().ask(Op::Link { dir, name: name.clone(), entry }).await?;
-        Ok(self.named(dir, name, entry, &answer).await)
+        Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.
-    async fn named(&self, dir: Id, name: &Name, entry: Entry, answer: &Answer) -> Created {
-        let attr = match self.cached_attr(entry.id).or(answer.attr(entry.id).map(Leased::uncached))
-        {
+    async fn named(&self, dir: Id, name: &Name, entry: Entry, answer: Option<&Answer>) -> Created {
+        let answered = answer.and_then(|answer| answer.attr(entry.id));
+        let attr = match self.cached_attr(entry.id).or(answered.map(Leased::uncached)) {
             Some(attr) => attr,
             None => self.getattr(entry.id).await.unwrap_or_else(|_| {
                 let gone = Inode { ino: entry.ino, kind: entry.kind, ..Inode::default() };

@@ -148,8 +148,7 @@ impl FileSystem {
                     .await
             }
             ReleaseDir { handle } => done(self.directories.remove(handle)),
-            // Changes to names are durable before they return.
-            FsyncDir => Ok(Answer::Done),
+            FsyncDir => done(self.client.sync_file(id).await),
 
             GetAttr { handle } => self.getattr(&asking, handle).await,
             SetAttr(change) => self.setattr(id, change).await,

@@ -27,7 +27,7 @@ fn main() {
         ResignerWaits,
     ];
     std::panic::set_hook(Box::new(|_| {}));
-    let fails = |seed: &u64| world::simulate(*seed, false, workload::run()).result.is_err();
+    let fails = |seed: &u64| world::simulate(*seed, false, workload::run(false)).result.is_err();
     let caught = move |defence| {
         baton_protocol::sabotage::without(defence, || (0..seeds).filter(fails).count())
     };

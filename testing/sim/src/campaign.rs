@@ -21,13 +21,14 @@ impl Campaign {
     pub fn run(
         seeds: Range<u64>,
         threads: usize,
+        buffer_names: bool,
         progress: impl Fn(u64, &Campaign) + Sync,
     ) -> Campaign {
         let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Campaign::default()));
         let next = || seeds.lock().expect("no panic escapes a run").next();
         let work = || {
             while let Some(seed) = next() {
-                let ending = simulate(seed, false, workload::run());
+                let ending = simulate(seed, false, workload::run(buffer_names));
                 let mut campaign = campaign.lock().expect("no panic escapes a run");
                 campaign.seeds += 1;
                 campaign.simulated += ending.took;

@@ -22,39 +22,46 @@ struct Arguments {
     /// Run this one seed instead, and print all that happens.
     #[arg(long, value_name = "SEED")]
     trace: Option<u64>,
+    /// Let clients buffer creates and attributes, and silence none of them.
+    #[arg(long)]
+    buffer_names: bool,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.trace {
-        Some(seed) => trace(seed),
+        Some(seed) => trace(seed, arguments.buffer_names),
         None => campaign(&arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn trace(seed: u64) -> bool {
-    let ending = simulate(seed, true, workload::run());
+fn trace(seed: u64, buffer_names: bool) -> bool {
+    let ending = simulate(seed, true, workload::run(buffer_names));
     let verdict = ending.result.as_ref().err().map_or("passed", String::as_str);
     // Whoever closed the pipe has seen enough.
     drop(writeln!(std::io::stdout(), "{}\nseed {seed}: {verdict}", ending.trace.join("\n")));
     ending.result.is_ok()
 }
 
-fn campaign(&Arguments { seeds, from, threads, .. }: &Arguments) -> bool {
+fn campaign(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> bool {
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     // Each failure is printed below, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
-    let campaign =
-        Campaign::run(from..from + seeds, threads.unwrap_or_else(cores), |seed, so_far| {
+    let campaign = Campaign::run(
+        from..from + seeds,
+        threads.unwrap_or_else(cores),
+        buffer_names,
+        |seed, so_far| {
             if let Some(why) = so_far.failures.get(&seed) {
                 println!("seed {seed}: {why}");
             }
             if so_far.seeds % 10_000 == 0 {
                 eprintln!("{} of {seeds} seeds, {} failed", so_far.seeds, so_far.failures.len());
             }
-        });
+        },
+    );
     campaign.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     let (hours, failed) = (campaign.simulated.as_secs_f64() / 3600.0, campaign.failures.len());
     println!(

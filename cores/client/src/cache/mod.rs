@@ -16,7 +16,7 @@ use self::home::Home;
 use crate::answer::Learned;
 use crate::interface::{NEVER, Turn};
 use crate::links::Links;
-use crate::{Config, DirPage, Leased, LinkId, Stale, extents};
+use crate::{Attr, Config, DirPage, Leased, LinkId, Stale, extents};
 
 /// Forgetting a move too soon only costs the cache of its region.
 const MOVES_REMEMBERED: usize = 64;
@@ -150,6 +150,10 @@ impl Cache {
             Learned::Inode { id, attr, layout, granted: true, times_granted }
                 if takes(Cap::Inode(*id)) =>
             {
+                if !takes(Cap::Times(*id)) && self.is_sponsored(source.link, *id) {
+                    // Only its times can differ from ours, and those are about to change again.
+                    return;
+                }
                 let times = match () {
                     () if !takes(Cap::Times(*id)) => Tick(0),
                     () if *times_granted || !id.is_directory() => NEVER,
@@ -167,6 +171,23 @@ impl Cache {
             }
             _ => {}
         }
+    }
+
+    fn is_sponsored(&mut self, link: LinkId, id: Id) -> bool {
+        let home = self.homes.get_mut(&id.home());
+        home.is_some_and(|home| home.sponsor == Sponsor::Link(link) && home.inode(id).is_some())
+    }
+
+    /// Enters a file that we have created under a licence, before the shard has heard of it.
+    pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
+        let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
+        home.learn_name(name, Some(entry));
+        home.learn_inode(entry.id, &attr, None, NEVER);
+        if let Some(parent) = home.inode(dir).map(|it| std::sync::Arc::make_mut(&mut it.attr)) {
+            parent.mtime = parent.mtime.raised_to(attr.mtime);
+            parent.ctime = parent.ctime.raised_to(attr.mtime);
+        }
+        self.weight += 2;
     }
 
     /// The home, emptied first if another link sponsored it.

@@ -1,10 +1,13 @@
 //! Writes on their way to a shard: first in a [`Buffer`], then sealed into a [`Batch`] whose
 //! blocks are uploaded while the writer goes on. Batches commit in order, each whole or not at all.
 
-use baton_protocol::{BlockId, Extent, FLUSH_INLINE_MAX, Source, Tick, Timestamp, WINDOW};
+use baton_protocol::{
+    AttrChange, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick, Timestamp, WINDOW,
+};
 use bytes::Bytes;
 
 use crate::extents::Extents;
+use crate::requests::Purpose;
 use crate::{LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
@@ -21,7 +24,30 @@ pub(super) struct Buffer {
     pub cost: usize,
     /// When the oldest write in it was made.
     pub since: Option<Tick>,
-    pub mtime: Timestamp,
+    pub marks: Marks,
+}
+
+/// What some changes do to an inode, beside its data and size.
+#[derive(Clone, Default)]
+pub(super) struct Marks {
+    /// Of the last write.
+    pub mtime: Option<Timestamp>,
+    pub ctime: Timestamp,
+    /// Applied after the writes.
+    pub attrs: Option<Box<AttrChange>>,
+}
+
+impl Marks {
+    pub fn wrote(&mut self, mtime: Timestamp) {
+        self.mtime = self.mtime.max(Some(mtime));
+        // It comes after that `utimensat`, so the `utimensat` must not undo it.
+        self.attrs.iter_mut().flat_map(|attrs| &mut attrs.mtime).for_each(|set| *set = mtime);
+    }
+
+    pub fn mtime_over(&self, older: Timestamp) -> Timestamp {
+        let set = self.attrs.as_ref().and_then(|attrs| attrs.mtime);
+        set.unwrap_or(self.mtime.map_or(older, |written| written.max(older)))
+    }
 }
 
 pub(super) struct Batch {
@@ -30,13 +56,12 @@ pub(super) struct Batch {
     pub extents: Vec<Extent>,
     pub append: bool,
     pub size_at_least: u64,
-    pub mtime: Timestamp,
+    pub marks: Marks,
     pub uploading: Vec<BlockId>,
     pub waiters: Vec<Waiter>,
     pub cost: usize,
 }
 
-#[derive(Clone, Copy)]
 pub(super) enum Waiter {
     /// Fails with the batch. For an append, `offset` counts from where the batch lands.
     Write {
@@ -49,14 +74,27 @@ pub(super) enum Waiter {
         link: LinkId,
         nonce: u64,
     },
+    /// Must not overtake it.
+    Request(Box<(Op, Purpose)>),
 }
 
 impl Buffer {
     pub fn write(&mut self, now: Tick, offset: u64, data: Bytes, mtime: Timestamp) {
         self.since.get_or_insert(now);
         self.cost += PIECE_COST + data.len();
-        self.mtime = self.mtime.max(mtime);
+        self.marks.wrote(mtime);
         self.data.write(Extent::inline(offset, data));
+    }
+
+    pub fn set_attr(&mut self, now: Tick, change: &AttrChange, at: Timestamp) {
+        self.since.get_or_insert(now);
+        self.marks.ctime = self.marks.ctime.max(at);
+        let attrs = self.marks.attrs.get_or_insert_default();
+        attrs.mode = change.mode.or(attrs.mode);
+        attrs.uid = change.uid.or(attrs.uid);
+        attrs.gid = change.gid.or(attrs.gid);
+        attrs.atime = change.atime.or(attrs.atime);
+        attrs.mtime = change.mtime.or(attrs.mtime);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,7 +110,7 @@ impl Buffer {
 
     /// `upload` starts the upload of a block's pieces, and names it.
     pub fn seal(self, inline_bytes: usize, mut upload: impl FnMut(Vec<Bytes>) -> BlockId) -> Batch {
-        let mut batch = Batch::of(Vec::new(), self.mtime);
+        let mut batch = Batch::marked(self.marks);
         batch.cost += self.cost;
         let pieces: Vec<Extent> = self.data.iter().flat_map(split_at_windows).collect();
         let mut inline_left = INLINE_PER_BATCH;
@@ -100,13 +138,13 @@ impl Buffer {
 }
 
 impl Batch {
-    pub fn of(extents: Vec<Extent>, mtime: Timestamp) -> Batch {
+    pub fn marked(marks: Marks) -> Batch {
         Batch {
             visible: None,
-            extents,
+            extents: Vec::new(),
             append: false,
             size_at_least: 0,
-            mtime,
+            marks,
             uploading: Vec::new(),
             waiters: Vec::new(),
             cost: BATCH_COST,

@@ -6,7 +6,7 @@ use baton_protocol::{
     AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Tick, Timestamp,
 };
 
-use super::buffer::{Batch, Buffer};
+use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, Watch};
 use super::locks::Locks;
 use super::{Answered, Write};
@@ -44,6 +44,9 @@ pub(super) struct File {
     last_lock: Option<(Ticket, Vec<Lock>)>,
     pub buffer: Buffer,
     pub batches: VecDeque<Batch>,
+    /// Births on their way to the shard: a file's own, or those in a directory.
+    pub unborn: usize,
+    pub after_births: Vec<Waiter>,
     /// Writes that had returned have just been dropped, or the right to make more.
     pub loss: Option<Error>,
 }
@@ -69,6 +72,8 @@ impl File {
             last_lock: None,
             buffer: Buffer::default(),
             batches: VecDeque::new(),
+            unborn: 0,
+            after_births: Vec::new(),
             loss: None,
         }
     }
@@ -85,7 +90,7 @@ impl File {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.handles == 0 && self.hold.is_none() && self.change.is_none() && self.jobs.is_empty()
+        self.handles == 0 && self.hold.is_none() && self.is_quiet() && self.jobs.is_empty()
     }
 
     /// Nothing is on its way to the shard.
@@ -114,7 +119,7 @@ impl File {
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }
-        if self.change.is_none() {
+        if self.change.is_none() && self.unborn == 0 {
             if !self.batches.is_empty() {
                 self.commit(session, release);
             } else if let Some(release) = release {

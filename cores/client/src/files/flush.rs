@@ -6,11 +6,12 @@ use baton_protocol::{
     Op, Outcome, Release, Source, Timestamp, WINDOW,
 };
 
-use super::buffer::{Batch, Buffer, Waiter};
+use super::buffer::{Batch, Buffer, Marks, Waiter};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::{Answered, Write};
 use crate::extents::Extents;
+use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, Error};
 
@@ -23,6 +24,10 @@ impl File {
     }
 
     pub fn has_unflushed(&self) -> bool {
+        self.has_buffered() || self.unborn > 0
+    }
+
+    pub fn has_buffered(&self) -> bool {
         !self.buffer.is_empty() || !self.batches.is_empty()
     }
 
@@ -44,12 +49,13 @@ impl File {
         self.buffered_layers().map(Extents::end).fold(committed, u64::max)
     }
 
-    pub fn buffered_mtime(&self) -> Timestamp {
-        self.buffer.mtime.max(self.batches.back().map_or(Timestamp(0), |batch| batch.mtime))
+    fn mtime_over(&self, committed: Timestamp) -> Timestamp {
+        let marks = self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]);
+        marks.fold(committed, |older, marks| marks.mtime_over(older))
     }
 
     /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
-    fn may_buffer(&self, session: &Session) -> bool {
+    pub fn may_buffer(&self, session: &Session) -> bool {
         self.grant().is_some_and(|grant| grant.buffer)
             && !session.config.write_through
             && !self.is_recalled()
@@ -73,10 +79,14 @@ impl File {
         if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
             if self.cost() >= room {
                 return Progress::OutOfRoom;
+            } else if self.buffer.is_full(0..0) {
+                // It cannot be sealed before the file is born.
+                return Progress::Waiting;
             }
             let (now, offset) = (session.turn.now, end - data.len() as u64);
             // Raised as the shard will raise it, so that it never seems to go back.
-            let mtime = old_mtime.max(self.buffered_mtime()).raised_to(*mtime);
+            let (ctime, mtime) = (*mtime, self.mtime_over(old_mtime).raised_to(*mtime));
+            self.buffer.marks.ctime = self.buffer.marks.ctime.max(ctime);
             self.buffer.write(now, offset, data.clone(), mtime);
             session.turn.wake_by(flush_time(session, now));
             session.turn.done(*ticket, Ok(Answer::at(offset)));
@@ -118,7 +128,7 @@ impl File {
     fn write_through(&mut self, session: &mut Session) {
         let granted = self.grant().map_or(0, |grant| grant.size);
         let (mut data, mut appended) = (Buffer::default(), Vec::new());
-        let mut batch = Batch::of(Vec::new(), Timestamp(0));
+        let mut batch = Batch::marked(Marks::default());
         while let Some(Job::Write(ticket, write, mtime)) = self.jobs.front()
             && batch.waiters.len() < GROUP_MAX
         {
@@ -145,7 +155,7 @@ impl File {
                 Write::ExtendTo(size) if alone => batch.size_at_least = *size,
                 _ => break,
             }
-            batch.mtime = batch.mtime.max(*mtime);
+            batch.marks.wrote(*mtime);
             batch.waiters.push(Waiter::Write { ticket: *ticket, offset });
             self.wrote(session);
         }
@@ -157,8 +167,9 @@ impl File {
         self.batches.push_back(batch);
     }
 
+    /// Not before the file is born: a block whose hold the shard does not know is garbage.
     pub fn seal(&mut self, session: &mut Session) {
-        if !self.buffer.is_empty() {
+        if !self.buffer.is_empty() && self.unborn == 0 {
             let buffer = std::mem::take(&mut self.buffer);
             let batch = self.upload(session, buffer);
             self.batches.push_back(batch);
@@ -180,7 +191,11 @@ impl File {
     /// Tells `waiter` when all that has been written so far is committed or lost.
     pub fn settle(&mut self, session: &mut Session, waiter: Waiter) {
         self.seal(session);
-        self.batches.back_mut().expect("the caller saw something unflushed").waiters.push(waiter);
+        match self.batches.back_mut() {
+            _ if self.unborn > 0 => self.after_births.push(waiter),
+            Some(last) => last.waiters.push(waiter),
+            None => self.tell(session, waiter, Ok(0)),
+        }
     }
 
     pub fn uploaded(&mut self, session: &mut Session, block: BlockId, result: Result<(), Error>) {
@@ -196,6 +211,7 @@ impl File {
     /// Sends as many of the first batches as are ready and fit in one flush.
     pub fn commit(&mut self, session: &mut Session, release: Option<Release>) {
         let (mut extents, mut inline, mut batches) = (Vec::new(), 0, 0usize);
+        let mut mtime = None;
         for batch in self.batches.iter().take_while(|batch| batch.uploading.is_empty()) {
             inline += batch.inline_bytes();
             if inline > FLUSH_INLINE_MAX || extents.len() + batch.extents.len() > FLUSH_EXTENTS_MAX
@@ -203,18 +219,23 @@ impl File {
                 break;
             }
             extents.extend_from_slice(&batch.extents);
+            mtime = mtime.max(batch.marks.mtime);
             batches += 1;
+            if batch.marks.attrs.is_some() {
+                break;
+            }
         }
         let Some(last) = batches.checked_sub(1).map(|last| &self.batches[last]) else { return };
         let hold = self.hold.as_ref().expect("nothing is written without a hold");
-        let (id, token, append, mtime) = (self.id, hold.token, last.append, last.mtime);
+        let (id, token, append, mtime) =
+            (self.id, hold.token, last.append, mtime.unwrap_or_default());
         let then = release.filter(|_| batches == self.batches.len());
-        let size_at_least = last.size_at_least;
+        let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
         let keeps_inode = self.is_dirty() && then.is_none() && session.cache.has_inode(id);
-        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, then });
+        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, attrs, then });
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
-            session.ask_keeping_inode(op, id);
+            session.ask_keeping(op, Purpose::FileChange(id));
         } else {
             self.send(session, Change::Flush { batches, then }, op);
         }
@@ -252,10 +273,19 @@ impl File {
             self.loss = Some(error.clone());
             self.fail_waiting_writes(session, &error);
         }
-        self.buffer = Buffer::default();
-        for waiter in self.batches.split_off(from).into_iter().flat_map(|batch| batch.waiters) {
+        let (buffer, dropped) = (std::mem::take(&mut self.buffer), self.batches.split_off(from));
+        // A `chmod` needs no room in the store, and must not be lost for the data's want of it.
+        let data_failed = dropped.iter().any(|batch| !batch.extents.is_empty());
+        if data_failed && error != Error::Lost {
+            for marks in dropped.iter().map(|batch| &batch.marks).chain([&buffer.marks]) {
+                let attrs = marks.attrs.iter();
+                attrs.for_each(|it| self.buffer.set_attr(session.turn.now, it, marks.ctime));
+            }
+            self.seal(session);
+        }
+        for waiter in dropped.into_iter().flat_map(|batch| batch.waiters) {
             match self.batches.back_mut() {
-                Some(earlier) => earlier.waiters.push(waiter),
+                Some(last) => last.waiters.push(waiter),
                 None => self.tell(session, waiter, Err(error.clone())),
             }
         }
@@ -267,6 +297,7 @@ impl File {
                 session.turn.done(ticket, landed.map(|base| Answer::at(base + offset)));
             }
             Waiter::Settle(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
+            Waiter::Request(request) => session.held_back.push_back(*request),
             Waiter::Prod { link, nonce } => {
                 session.turn.send(link, ToShard::Prodded { id: self.id, nonce });
             }

@@ -27,6 +27,8 @@ pub(super) struct Hold {
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
     pub blocks: u64,
+    /// How many of the licence's inode numbers are used.
+    pub births: u64,
 }
 
 /// Makes sure that an open file outlives its last name.
@@ -95,6 +97,7 @@ impl File {
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
+            births: 0,
             blocks: self.hold.as_ref().map_or(0, |hold| hold.blocks),
         });
         session.turn.wake_by(asked + leases.write / 4);
@@ -102,6 +105,8 @@ impl File {
 
     pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
         match self.jobs.front() {
+            // Whatever is left of an earlier licence is no use without more numbers.
+            _ if self.id.is_directory() && to_write => self.recall(session),
             _ if !self.batches.is_empty() => self.drop_batches(session, 0, error),
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
             Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
@@ -120,7 +125,9 @@ impl File {
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
         let hold = self.hold.as_ref()?;
-        if self.jobs.is_empty() && self.handles == 0 {
+        if self.id.is_directory() && self.is_licensed() && !hold.recalled {
+            None
+        } else if self.jobs.is_empty() && self.handles == 0 {
             Some(Release::Hold)
         } else if self.jobs.is_empty() && self.writers.is_empty() && hold.grant.is_some() {
             Some(Release::Write)
@@ -138,7 +145,9 @@ impl File {
         let Some(hold) = &mut self.hold else { return };
         hold.recalled = false;
         match release {
-            Release::Buffer => hold.grant.iter_mut().for_each(|grant| grant.buffer = false),
+            Release::Buffer => {
+                hold.grant = hold.grant.map(|old| Grant { buffer: false, licence: None, ..old });
+            }
             Release::Write => hold.grant = None,
             Release::Hold => (self.hold, self.locks) = (None, Locks::default()),
         }
@@ -157,7 +166,7 @@ impl File {
 
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
-        if std::mem::replace(&mut self.watch.refreshing, true) {
+        if self.unborn > 0 || std::mem::replace(&mut self.watch.refreshing, true) {
             return;
         }
         self.watch.overtaken = self.change.is_some();
@@ -178,7 +187,9 @@ impl File {
         };
         match answer.map(|answer| answer.outcome) {
             // A change in flight may have been made before the expiry. Its own answer will tell.
-            Err(Error::Refused(Refusal::Expired | Refusal::Stale)) if self.change.is_none() => {
+            Err(Error::Refused(Refusal::Expired | Refusal::Stale))
+                if self.change.is_none() && self.unborn == 0 =>
+            {
                 self.expire(session);
             }
             Ok(Outcome::Held { grant, .. }) if !self.watch.overtaken => hold.grant = grant,
@@ -222,7 +233,7 @@ impl File {
                 return;
             }
         }
-        if self.hold.is_some() || self.watch.hopeless || self.change.is_some() {
+        if self.hold.is_some() || self.watch.hopeless || !self.is_quiet() {
             return;
         }
         // A new capability is cheaper than a hold, which is logged, so try for one first.

@@ -3,6 +3,7 @@
 //! Each [`File`] takes its jobs in order and has one change in flight. Opening costs nothing: a
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
+mod births;
 mod buffer;
 mod file;
 mod flush;
@@ -71,6 +72,8 @@ pub(crate) struct Files {
     unreported: BTreeMap<Id, Error>,
     /// A loss that the next `syncfs` reports.
     unreported_anywhere: Option<Error>,
+    /// Where the last creates were that had to wait, and how many in a row.
+    creating_in: Option<(Id, u64)>,
 }
 
 struct Opening {
@@ -107,6 +110,7 @@ impl Core {
     pub fn write(&mut self, ticket: Ticket, handle: Handle, write: Write, mtime: Timestamp) {
         let checked = self.files.opening(handle).and_then(|opening| match opening.access {
             Access::Read => Err(Error::BadHandle),
+            _ if opening.id.is_directory() => Err(Refusal::IsDirectory.into()),
             _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
             Access::Write => opening.fail_next_write.take().map_or(Ok(opening.id), Err),
         });
@@ -220,6 +224,9 @@ impl Files {
         while let Some((&handle, _)) = self.handles.first_key_value() {
             self.close(session, handle);
         }
+        for dir in self.files.keys().copied().filter(Id::is_directory).collect::<Vec<_>>() {
+            self.recalled(session, dir);
+        }
     }
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {
@@ -235,13 +242,13 @@ impl Files {
     pub fn created(
         &mut self,
         session: &mut Session,
-        handle: Handle,
+        handle: Option<Handle>,
         id: Id,
         (seq, asked): (Seq, Tick),
         grant: Option<Grant>,
     ) {
         self.entry(session, id);
-        self.bind(session, handle, id, Access::Write);
+        handle.into_iter().for_each(|handle| self.bind(session, handle, id, Access::Write));
         self.update(session, id, |file, session| file.created(session, Token(seq.0), asked, grant));
     }
 
@@ -254,6 +261,10 @@ impl Files {
     }
 
     pub fn prodded(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
+        if id.is_directory() {
+            // It is no longer ours alone, and the reader would like to cache it.
+            self.recalled(session, id);
+        }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
             let waiter = Waiter::Prod { link, nonce };
             self.update(session, id, |file, session| file.settle(session, waiter));
@@ -285,8 +296,7 @@ impl Files {
             let size = file.size_over(inode.size);
             inode.stored = (inode.stored + (size - inode.size).min(file.cost() as u64)).min(size);
             inode.size = size;
-            inode.mtime = inode.mtime.max(file.buffered_mtime());
-            inode.ctime = inode.ctime.max(file.buffered_mtime());
+            file.lay_attributes_over(inode);
         }
         attr
     }

@@ -75,13 +75,13 @@ fn after_a_recall_an_append_lands_where_the_shard_puts_it() {
 #[test]
 fn an_append_past_the_grant_asks_for_more_and_goes_again() {
     let mut story = Story::new();
-    story.start_writing(Grant { size: 10, buffer: false });
+    story.start_writing(Grant { size: 10, buffer: false, licence: None });
     let refused = story.request(A);
     story.refuse(&refused, Refusal::PastGrant);
     let more = story.request(A);
     assert!(matches!(more.op, Op::Acquire { write_to: Some(11..), token: Some(_), .. }));
 
-    let grant = Some(Grant { size: 1000, buffer: false });
+    let grant = Some(Grant { size: 1000, buffer: false, licence: None });
     story.reply(A, &more, Outcome::Held { token: Token(1), grant }, Vec::new());
     assert_eq!(story.request(A).op, refused.op);
 }

@@ -257,7 +257,9 @@ fn check_flush(flush: &Flush, session: SessionId) -> Result<(), Error> {
         }
     };
     let inline = flush.extents.iter().filter(|extent| matches!(extent.source, Source::Inline(_)));
+    let has_data = !flush.extents.is_empty() || flush.size_at_least > 0;
     let is_valid = flush.extents.len() <= FLUSH_EXTENTS_MAX
+        && !(has_data && flush.id.is_directory())
         && flush.extents.iter().all(&mut is_sound)
         && inline.map(|extent| extent.len).sum::<u64>() <= FLUSH_INLINE_MAX;
     if is_valid { Ok(()) } else { Err(Error::Invalid) }

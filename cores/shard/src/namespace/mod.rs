@@ -7,7 +7,7 @@ mod steps;
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
+    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Kind, Name, NewInode, XATTR_BYTES_MAX,
     XattrMode,
 };
 use bytes::Bytes;
@@ -48,24 +48,7 @@ impl Draft<'_> {
         let step =
             Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
         self.step(dir, &step)?;
-        let inode = Inode {
-            ino,
-            kind: new.kind,
-            mode: new.mode & 0o7777,
-            uid: new.uid,
-            gid: new.gid,
-            nlink: if is_directory { 2 } else { 1 },
-            rdev: new.rdev,
-            size: new.target.len() as u64,
-            atime: self.wall,
-            mtime: self.wall,
-            ctime: self.wall,
-            parent: is_directory.then_some(dir),
-            target: new.target.clone(),
-            xattrs: new.xattrs.clone(),
-            ..Inode::default()
-        };
-        self.put(id.home(), Key::inode(id), Some(&inode));
+        self.put(id.home(), Key::inode(id), Some(&new.born(ino, dir, self.wall)));
         Ok(entry)
     }
 
@@ -97,11 +80,7 @@ impl Draft<'_> {
         if let Some((name, value, mode)) = &change.xattr {
             set_xattr(&mut inode.xattrs, name, value.as_ref(), *mode)?;
         }
-        inode.mode = change.mode.map_or(inode.mode, |mode| mode & 0o7777);
-        inode.uid = change.uid.unwrap_or(inode.uid);
-        inode.gid = change.gid.unwrap_or(inode.gid);
-        inode.atime = change.atime.unwrap_or(inode.atime);
-        inode.mtime = change.mtime.unwrap_or(inode.mtime);
+        change.apply_to(&mut inode);
         inode.ctime = inode.ctime.raised_to(self.wall);
         self.set_inode(id, &inode);
         Ok(written)

@@ -1,7 +1,7 @@
 //! What a client that may not be root is refused, so that it can plant nothing that would act as
 //! root on another machine. All other permissions are its mount's to check.
 
-use baton_protocol::{AttrChange, Error, Inode, Kind, Op};
+use baton_protocol::{AttrChange, Error, Flush, Inode, Kind, NewInode, Op};
 
 use crate::draft::Draft;
 use crate::waiting::Halt;
@@ -20,18 +20,24 @@ impl Draft<'_> {
             Err(Halt::Refuse(Error::Stale)) => Ok(false),
             inode => inode.map(|inode| is(&inode)),
         };
-        let is_denied = match op {
-            Op::Create { new, .. } => {
-                let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
-                new.uid == 0 || is_device || target_is(only_root_may_write)?
-            }
-            Op::SetAttr { change, .. } => match change {
+        let denies = |new: &NewInode| {
+            let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
+            Ok::<_, Halt>(new.uid == 0 || is_device || target_is(only_root_may_write)?)
+        };
+        let forbids = |change: &AttrChange| {
+            Ok::<_, Halt>(match change {
                 AttrChange { uid: Some(0), .. } => true,
                 AttrChange { mode: None, uid: None, gid: None, xattr: None, .. } => {
                     target_is(only_root_may_write)?
                 }
                 _ => target_is(|inode| inode.uid == 0)?,
-            },
+            })
+        };
+        let is_denied = match op {
+            Op::Create { new, .. } => denies(new)?,
+            Op::Register(birth) => denies(&birth.new)?,
+            Op::SetAttr { change, .. } => forbids(change)?,
+            Op::Flush(Flush { attrs: Some(change), .. }) => forbids(change)?,
             Op::Acquire { write_to: Some(_), .. }
             | Op::Link { .. }
             | Op::Unlink { .. }

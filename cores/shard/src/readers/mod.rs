@@ -85,10 +85,13 @@ impl Reader {
         matches!(self.link, Link::Up(_))
     }
 
-    /// Whether a reply that may give it a hold is waiting for the log.
-    pub fn awaits_a_hold(&self) -> bool {
-        let mut outcomes = self.held.iter().map(|(_, reply)| &reply.outcome);
-        outcomes.any(|it| matches!(it, Ok(Outcome::Held { .. } | Outcome::Created { .. })))
+    /// Whether a reply that may give it a hold on `id` is waiting for the log.
+    pub fn awaits_a_hold(&self, id: Id) -> bool {
+        self.held.iter().any(|(_, reply)| match reply.outcome {
+            Ok(Outcome::Created { entry, .. }) => entry.id == id,
+            Ok(Outcome::Held { .. }) => true,
+            _ => false,
+        })
     }
 
     /// Answers a request, one way or another.

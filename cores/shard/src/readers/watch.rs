@@ -183,6 +183,15 @@ impl Readers {
         watch.changed = Some(now);
     }
 
+    /// Whether nobody but `reader` can be caching a name in the directory.
+    pub fn is_alone_in(&self, dir: Id, reader: ReaderId) -> bool {
+        let slots = self.watches.get(&dir).into_iter().flat_map(|watch| &watch.slots);
+        let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
+        let mut holders = names.flat_map(|(_, holders)| holders);
+        holders.all(|holder| *holder == reader || !self.all.contains_key(holder))
+            && !self.revocations.keys().any(|cap| cap.home() == dir)
+    }
+
     /// Worth a listing.
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
         self.watches.get(&dir).is_none_or(|watch| !watch.changed_within(now, self.lease / 2))

@@ -2,7 +2,7 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request};
-use baton_protocol::{Error, Flush, Id, Ino, Kind, Op, Outcome, Source, Token};
+use baton_protocol::{Error, Flush, Ino, Kind, Licence, Op, Outcome, Source, Token};
 
 use super::{Admitted, Answer};
 use crate::Shard;
@@ -51,8 +51,8 @@ impl Shard {
         let record = Completion { id, outcome: outcome.clone() };
         self.log_edit(Edit::Completed { call, part: None, answered_below, record });
         self.compaction.note(id, written, self.served);
-        if let Ok(Outcome::Created { entry, .. }) = outcome {
-            self.born(entry.id, admitted.reader);
+        if let Ok(outcome) = &outcome {
+            self.born(op, outcome, admitted.reader);
         }
         let mut answer = self.plainly(outcome);
         match &answer.outcome {
@@ -73,8 +73,18 @@ impl Shard {
             self.draft().check_without_root(op)?;
         }
         match *op {
-            Op::SetAttr { id, ref change } if change.size.is_some() || change.mtime.is_some() => {
-                self.recall_buffer(id, session)?;
+            Op::SetAttr { id, ref change } => {
+                let buffer = self.state.own.buffering(id);
+                let is_licensed = buffer.is_some_and(|(_, hold)| hold.licence().is_some());
+                if change.size.is_some() || change.mtime.is_some() || is_licensed {
+                    self.recall_buffer(id, session)?;
+                }
+            }
+            Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
+                let is_taken = self.state.own.buffering(id).is_some_and(|(of, _)| of != session);
+                if is_taken || !id.is_subtree() || !self.readers.is_alone_in(id, admitted.reader) {
+                    return Err(Error::Raced.into());
+                }
             }
             Op::Acquire { id, write_to: Some(_), token } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
@@ -82,6 +92,7 @@ impl Shard {
             }
             _ => {}
         }
+        let licence = self.next_licence(admitted.rights.root);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
@@ -94,9 +105,17 @@ impl Shard {
                 let mut hold = Hold::new(new_token);
                 if write && new.kind == Kind::File {
                     hold.allow(0, true);
+                } else if write && entry.id.is_subtree() {
+                    hold.allow_births(licence);
+                }
+                if hold.grant.is_some() {
                     draft.set_hold(entry.id, session, Some(hold.clone()));
                 }
                 outcome = Outcome::Created { entry, grant: hold.grant };
+            }
+            Op::Register(ref birth) => {
+                let (entry, grant) = draft.register(birth, session, new_token)?;
+                outcome = Outcome::Created { entry, grant };
             }
             Op::SetAttr { id, ref change } => {
                 written = draft.set_attr(id, change)?;
@@ -105,8 +124,11 @@ impl Shard {
                 let hold =
                     token.map_or(Ok(Hold::new(new_token)), |it| draft.hold(id, session, it))?;
                 let token = hold.token;
-                outcome =
-                    Outcome::Held { token, grant: draft.acquire((id, session), hold, write_to)? };
+                let grant = match write_to {
+                    Some(_) if id.is_directory() => draft.license((id, session), hold, licence)?,
+                    _ => draft.acquire((id, session), hold, write_to)?,
+                };
+                outcome = Outcome::Held { token, grant };
             }
             Op::Release { id, token, release } => {
                 draft.set_hold(id, session, draft.hold(id, session, token)?.released(release));
@@ -114,7 +136,14 @@ impl Shard {
             Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
                 let hold = draft.hold(id, session, token)?;
                 let granted = hold.grant.ok_or(Error::PastGrant)?.size;
-                let (inode, offset, wear) = draft.flush(flush, session, granted)?;
+                let (mut inode, offset, wear) = draft.flush(flush, session, granted)?;
+                if let Some(change) = &flush.attrs {
+                    if hold.licence().is_none() || !change.may_ride_in_a_flush() {
+                        return Err(Error::Invalid.into());
+                    }
+                    draft.set_attr(id, change)?;
+                    change.apply_to(&mut inode);
+                }
                 if let Some(release) = then {
                     draft.set_hold(id, session, hold.released(release));
                 }
@@ -147,10 +176,23 @@ impl Shard {
         Ok((draft.change, outcome, written))
     }
 
-    fn born(&mut self, id: Id, creator: ReaderId) {
+    fn born(&mut self, op: &Op, outcome: &Outcome, creator: ReaderId) {
+        let (id, grant) = match *outcome {
+            Outcome::Created { entry, grant } => (entry.id, grant),
+            Outcome::Held { grant, .. } => (op.target(), grant),
+            _ => return,
+        };
         // The count needs no edit of its own, because every log record carries it.
-        self.state.inos_drawn += 1;
-        if id.is_directory() { self.cache.born(id) } else { self.readers.file_born(id, creator) }
+        if id.is_directory() && grant.is_some() {
+            self.state.inos_drawn += 1 + Licence::INOS;
+        } else if let Op::Create { .. } = op {
+            self.state.inos_drawn += 1;
+        }
+        match outcome {
+            Outcome::Created { .. } if id.is_directory() => self.cache.born(id),
+            Outcome::Created { .. } => self.readers.file_born(id, creator),
+            _ => {}
+        }
     }
 
     /// Saves the client from asking for what it is likely to want next.
@@ -162,6 +204,9 @@ impl Shard {
                     facts.empty_listing(entry.id);
                 }
                 (vec![(*dir, name)], vec![*dir, entry.id])
+            }
+            (Op::Register(birth), Outcome::Created { entry, .. }) => {
+                (vec![(birth.dir, &birth.name)], vec![birth.dir, entry.id])
             }
             (Op::Link { dir, name, entry }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
             (Op::Unlink { dir, name, .. }, _) => (vec![(*dir, name)], vec![*dir]),
@@ -195,7 +240,7 @@ impl Shard {
 /// Blocks do not count: they have found their room already.
 fn takes_room(op: &Op) -> bool {
     match op {
-        Op::Create { .. } | Op::Link { .. } => true,
+        Op::Create { .. } | Op::Register(_) | Op::Link { .. } => true,
         Op::SetAttr { change, .. } => matches!(change.xattr, Some((_, Some(_), _))),
         Op::Flush(flush) => flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_))),
         _ => false,

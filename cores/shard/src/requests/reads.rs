@@ -38,7 +38,10 @@ impl Shard {
     fn read_namespace(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         match *op {
-            Op::GetAttr { id, .. } | Op::Layout { id, .. } => {
+            Op::GetAttr { id, .. }
+            | Op::Layout { id, .. }
+            | Op::Lookup { dir: id, .. }
+            | Op::ReadDir { dir: id, .. } => {
                 self.see_buffered_writes(id, (session, admitted.arrived))?;
             }
             // A buffering writer is asking for its capability back, and should not have to poll.

@@ -58,6 +58,18 @@ fn with_sync_close_a_closed_file_survives_its_mount() {
 }
 
 #[test]
+fn with_buffer_names_an_unpacked_tree_is_seen_at_once_and_survives_its_mount_once_synced() {
+    let farm = Farm::start();
+    farm.with_fstab(
+        "buffer_names",
+        "tar -cf $LOCAL/tree.tar -C /usr/include linux
+         tar -xf $LOCAL/tree.tar -C $EXTRA/work && tar -df $LOCAL/tree.tar
+         cp -a $EXTRA/work/linux $EXTRA/work/copy; sync -f $EXTRA/work; kill -9 $daemon",
+    );
+    farm.bash("tar -df $LOCAL/tree.tar && diff -r linux copy");
+}
+
+#[test]
 fn without_a_loop_device_the_mount_says_so_and_writes_through() {
     let farm = Farm::start();
     farm.with_fstab("no_loop", "exec 3> $EXTRA/work/f; echo kept >&3; kill -9 $daemon");

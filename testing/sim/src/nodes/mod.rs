@@ -38,6 +38,7 @@ pub struct Settings {
     pub mounts: f64,
     /// The bytes in a cell of a file: a multiple of eight.
     pub cell: u64,
+    pub buffer_names: bool,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -55,6 +56,7 @@ impl Default for Settings {
             rumour: ms(400),
             mounts: 0.0,
             cell: 8,
+            buffer_names: false,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -136,6 +138,7 @@ impl Cluster {
         let (name, blocks) = (format!("c{number}"), Some(BlockCache::new(block_cache_bytes as _)));
         let mut options =
             Options { name, cached_facts, dirty_bytes, inline_bytes, blocks, ..Options::default() };
+        options.buffer_names = self.settings.buffer_names;
         adjust(&mut options);
         Actor::start(self, number, drift, options)
     }

@@ -29,7 +29,7 @@ fn tiny_limits() -> Limits {
     }
 }
 
-fn settings() -> Settings {
+fn settings(buffer_names: bool) -> Settings {
     let dice = &world().dice;
     // The larger cells cross stripes, and outgrow a layout's or a listing's budget.
     let cell = dice.weighted(&[(8, 40), (3000, 4), (25_000, 1)]);
@@ -45,6 +45,7 @@ fn settings() -> Settings {
         rumour: dice.pick(&[ms(10), ms(400), ms(400), secs(4)]),
         mounts: dice.pick(&[0.0, 0.5]),
         cell,
+        buffer_names,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),
@@ -59,15 +60,18 @@ fn fair_weather() -> Weather {
     Weather { delay, spiky: dice.pick(&[0.0, 0.0, 0.02, 0.2]), spike: ms(40), lossy: 0.0 }
 }
 
-pub async fn run() {
+/// With `buffer_names`, clients buffer creates and attributes. The checkers hold each such call to
+/// be in force when it returns, which is promised only of a client that answers, so those runs
+/// leave out the faults that silence a client.
+pub async fn run(buffer_names: bool) {
     let world = world();
     world.limit_steps(STEPS_MAX);
-    let (dice, settings) = (&world.dice, settings());
+    let (dice, settings) = (&world.dice, settings(buffer_names));
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
 
-    let is_chase = dice.chance(0.3);
+    let is_chase = dice.chance(0.3) && !buffer_names;
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);

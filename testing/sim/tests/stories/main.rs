@@ -5,6 +5,7 @@
 mod checkers;
 mod crashes;
 mod defences;
+mod licences;
 mod scale;
 mod seeds;
 mod stage;

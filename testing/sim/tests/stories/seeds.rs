@@ -5,7 +5,7 @@ use baton_sim::world::simulate;
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(0..600, threads, |_, _| {});
+    let campaign = Campaign::run(0..600, threads, false, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!("seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trace {seed}");
     }
@@ -31,9 +31,21 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
 #[test]
 fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
     for seed in 0..12 {
-        let run = move |traced| std::thread::spawn(move || simulate(seed, traced, workload::run()));
+        let run =
+            move |traced| std::thread::spawn(move || simulate(seed, traced, workload::run(false)));
         let [first, second, untraced] = [true, true, false].map(run).map(|run| run.join().unwrap());
         assert!(first.trace.len() > 100 && first.trace == second.trace, "seed {seed}");
         assert_eq!((first.took, first.counts), (untraced.took, untraced.counts), "seed {seed}");
+    }
+}
+
+#[test]
+fn random_runs_with_buffered_names_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    if let Some((seed, why)) = Campaign::run(0..200, threads, true, |_, _| {}).failures.pop_first()
+    {
+        panic!(
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --buffer-names --trace {seed}"
+        );
     }
 }

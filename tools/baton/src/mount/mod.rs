@@ -53,6 +53,10 @@ pub struct Args {
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
+    /// Buffer creates and attributes in directories that nobody else uses: for tar, cp -r and git.
+    /// Like writes, they are then seen at once, and durable only after a sync or about a second
+    #[arg(long)]
+    buffer_names: bool,
     /// Refuse all changes [-o ro]
     #[arg(long)]
     read_only: bool,
@@ -156,7 +160,12 @@ impl Args {
                 plain: self.no_loop,
                 ..Default::default()
             },
-            client: baton_client::Options { name, blocks: Some(blocks), ..Default::default() },
+            client: baton_client::Options {
+                name,
+                blocks: Some(blocks),
+                buffer_names: self.buffer_names,
+                ..Default::default()
+            },
             sync_close: self.sync_close,
             squash_root: !rights.root,
         })

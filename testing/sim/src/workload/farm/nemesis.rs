@@ -45,6 +45,14 @@ enum Kind {
     UnsettleNetwork,
 }
 
+impl Kind {
+    fn can_silence_a_client(self) -> bool {
+        use Kind::*;
+        let cuts = [IsolateServer, CutClient, StallLink, UnsettleNetwork];
+        cuts.contains(&self) || [KillClient, PauseClient, SlowClient, Evict].contains(&self)
+    }
+}
+
 struct Nemesis {
     farm: Rc<Farm>,
     cluster: Cluster,
@@ -84,7 +92,8 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     ];
     let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
     let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
-    let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
+    let mut kinds: Vec<_> = all.into_iter().filter(is_used).collect();
+    kinds.retain(|(kind, _)| !(farm.cluster.settings.buffer_names && kind.can_silence_a_client()));
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {

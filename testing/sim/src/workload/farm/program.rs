@@ -209,11 +209,10 @@ impl Program {
             }
             Verb::Mkdir => {
                 let made = actor.create(dir, &name, Kind::Directory).await.ok()?;
-                let mut dirs = self.farm.dirs.borrow_mut();
-                if dirs.len() == DIRS_MAX {
-                    dirs.swap_remove(dice.among(1..DIRS_MAX as u64) as usize);
+                self.add_dir(made.id);
+                if self.farm.cluster.settings.buffer_names {
+                    self.unpack_into(made.id).await?;
                 }
-                dirs.push(made.id);
             }
             Verb::Link => actor.link(dir, &name, self.open.first()?.0).await.ok()?,
             Verb::Unlink => actor.unlink(dir, &name).await.ok()?,
@@ -233,6 +232,38 @@ impl Program {
                 if self.call_on(&file, access, verb).await.is_none() && dice.chance(0.7) {
                     self.open.retain(|(_, _, other)| other.id != file.id);
                 }
+            }
+        }
+        Some(())
+    }
+
+    fn add_dir(&self, dir: Id) {
+        let mut dirs = self.farm.dirs.borrow_mut();
+        if dirs.len() == DIRS_MAX {
+            dirs.swap_remove(world().dice.among(1..DIRS_MAX as u64) as usize);
+        }
+        dirs.push(dir);
+    }
+
+    /// As `tar` does, and with the names that every other program is using.
+    async fn unpack_into(&mut self, dir: Id) -> Option<()> {
+        use Verb::*;
+        let dice = &world().dice;
+        for _ in 0..dice.among(1..8) {
+            let (_, name) = self.place();
+            if self.actor.lookup(dir, &name).await.ok()?.is_some() {
+                self.actor.unlink(dir, &name).await.ok()?;
+            }
+            let file = self.actor.create_open(dir, &name).await.ok()?;
+            for _ in 0..dice.below(5) {
+                let verb = dice.pick(&[Write, Append, Utimens, Chgrp, Stat, Read]);
+                self.call_on(&file, Access::Write, verb).await?;
+            }
+            if dice.chance(0.2) {
+                self.actor.chgrp(dir).await.ok()?;
+            }
+            if dice.chance(0.3) {
+                sleep(dice.up_to(ms(10))).await;
             }
         }
         Some(())

@@ -1,0 +1,83 @@
+//! Holds that may buffer attributes and, in a directory, creates. See [`Licence`].
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Birth, Entry, Error, Grant, Id, Ino, Inode, Kind, Licence, SessionId, Token};
+
+use crate::Shard;
+use crate::draft::Draft;
+use crate::holds::Hold;
+use crate::pages::Key;
+use crate::waiting::{Halt, Wait};
+
+impl Hold {
+    pub fn licence(&self) -> Option<Licence> {
+        self.grant?.licence
+    }
+
+    pub fn allow_births(&mut self, licence: Licence) {
+        self.grant = Some(Grant { size: 0, buffer: true, licence: Some(licence) });
+    }
+}
+
+impl Draft<'_> {
+    /// Nobody else caches a name in the directory, and any other licence has been recalled.
+    pub fn license(
+        &mut self,
+        (dir, session): (Id, SessionId),
+        mut hold: Hold,
+        licence: Licence,
+    ) -> Result<Option<Grant>, Halt> {
+        // A transaction that has won its intent here would not stop to recall the licence.
+        if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
+            return Err(Error::Raced.into());
+        }
+        self.end(Cap::Inode(dir));
+        hold.allow_births(licence);
+        self.set_hold(dir, session, Some(hold.clone()));
+        Ok(hold.grant)
+    }
+
+    /// The file's hold, if it asks for one, is called `token`.
+    pub fn register(
+        &mut self,
+        birth: &Birth,
+        session: SessionId,
+        token: Token,
+    ) -> Result<(Entry, Option<Grant>), Halt> {
+        let Birth { dir, ref name, ref new, ino, at, write, .. } = *birth;
+        let licence = self.hold(dir, session, birth.token)?.licence();
+        let licence =
+            licence.filter(|it| dir.is_directory() && it.has(ino)).ok_or(Error::Invalid)?;
+        let is_plain = new.kind == Kind::File || new.kind == Kind::Symlink && !write;
+        if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
+            return Err(Error::Invalid.into());
+        }
+        // Its creator has shown these times already.
+        self.wall = at;
+        let entry = self.create(dir, name, new, ino)?;
+        let mut hold = Hold::new(token);
+        if write {
+            hold.allow(0, true);
+            hold.grant.iter_mut().for_each(|grant| grant.licence = Some(licence));
+            self.set_hold(entry.id, session, Some(hold.clone()));
+        }
+        Ok((entry, hold.grant))
+    }
+}
+
+impl Shard {
+    /// Its numbers follow the one that a create in the same request would draw.
+    pub(crate) fn next_licence(&self, root: bool) -> Licence {
+        Licence { first_ino: Ino::drawn(self.config.id, self.state.inos_drawn + 2), root }
+    }
+
+    /// `Ok` once no other session may have buffered a change to a directory that `ends` touch.
+    pub(crate) fn recall_directories(&mut self, ends: &[Cap], by: SessionId) -> Result<(), Wait> {
+        ends.iter().try_for_each(|cap| match *cap {
+            Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
+                self.recall_buffer(dir, by)
+            }
+            _ => Ok(()),
+        })
+    }
+}

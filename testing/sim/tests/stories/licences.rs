@@ -1,0 +1,152 @@
+//! Buffered creates, when their client does fall silent. Random runs cover the case that it does not.
+//!
+//! Calls that may be lost go straight to the library: the history's checkers know of no lost names.
+
+use baton_client::{Client, Error, File};
+use baton_protocol::message::ToShard;
+use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
+use baton_sim::nodes::{Actor, name};
+use baton_sim::world::{Gate, Rule, ms, now, secs, sleep, within};
+
+use crate::stage::*;
+
+fn is_birth(message: &ToShard) -> bool {
+    matches!(message, ToShard::Request(request) if matches!(request.op, Op::Register(_)))
+}
+
+async fn unpacker(stage: &Stage) -> (Actor, Id) {
+    let actor = stage.cluster.client_with(0, |options| options.buffer_names = true);
+    let dir = actor.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+    (actor, dir)
+}
+
+async fn create(client: &Client, dir: Id, text: &str) -> Result<File, Error> {
+    let file = client.create_open(dir, &name(text), NewInode::default()).await?.1;
+    file.write(0, vec![7; 64 << 10].into()).await.map(|()| file)
+}
+
+#[test]
+fn unpacking_waits_for_nobody_and_others_see_all_of_it_at_once() {
+    tell(async |stage| {
+        let ((tar, dir), other) = (unpacker(&stage).await, stage.cluster.client());
+        let began = now();
+        for number in 0..20 {
+            let file = tar.create_open(dir, &name(&format!("file{number}"))).await.unwrap();
+            file.write(0..4).await.unwrap();
+            tar.utimens(file.id, Timestamp(number)).await.unwrap();
+        }
+        tar.utimens(dir, Timestamp(5)).await.unwrap();
+        assert!(now() - began < ms(1) / 1000, "recording a call takes a nanosecond");
+
+        assert_eq!(other.stat(dir).await.unwrap().mtime, Timestamp(5));
+        let listed = other.list(dir).await.unwrap();
+        assert_eq!(listed.len(), 20);
+        for (name, entry) in listed {
+            let mtime = other.stat(entry.id).await.unwrap().mtime;
+            assert_eq!(name.to_string(), format!("file{}", mtime.0));
+        }
+    });
+}
+
+#[test]
+fn a_rival_s_create_waits_for_the_buffered_one_and_loses() {
+    tell(async |stage| {
+        let ((tar, dir), rival, gate) =
+            (unpacker(&stage).await, stage.cluster.client(), Gate::default());
+        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_birth));
+        tar.create_open(dir, &name("lock")).await.unwrap();
+        let racing =
+            rival.spawn(async move |rival| rival.create(dir, &name("lock"), Kind::File).await);
+        sleep(ms(300)).await;
+        stage.move_to(B).await;
+        gate.open();
+        assert_eq!(racing.await.unwrap(), Err(baton_protocol::Error::Exists.into()));
+    });
+}
+
+#[test]
+fn what_was_synced_outlives_both_its_client_and_its_server() {
+    tell(async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        let file = tar.create_open(dir, &name("file")).await.unwrap();
+        file.write(0..4).await.unwrap();
+        tar.utimens(file.id, Timestamp(1)).await.unwrap();
+        tar.sync_all().await.unwrap();
+        stage.cluster.kill_client(&tar);
+        stage.cluster.kill_server(stage.server_of(A)).heal();
+
+        let other = stage.cluster.client();
+        let entry = other.lookup(dir, &name("file")).await.unwrap().unwrap();
+        assert_eq!(other.stat(entry.id).await.unwrap().mtime, Timestamp(1));
+    });
+}
+
+#[test]
+fn a_client_cut_off_past_its_lease_loses_its_unsynced_creates_and_is_told() {
+    tell(async |stage| {
+        let ((tar, dir), rival) = (unpacker(&stage).await, stage.cluster.client());
+        let cut = stage.cluster.isolate_client(&tar);
+        let lost = create(&tar.client, dir, "lock").await.unwrap();
+        let chmod = AttrChange { mode: Some(0o700), ..AttrChange::default() };
+        tar.client.setattr(dir, chmod).await.unwrap();
+
+        let looked = within(ONE_LEASE, rival.lookup(dir, &name("lock"))).await;
+        assert_eq!(looked, Some(Ok(None)), "a reader waits for one read lease");
+        let began = now();
+        let winner = rival.create(dir, &name("lock"), Kind::File).await.unwrap();
+        assert!(now() - began > WRITE_LEASE - secs(3), "a rival waits for the write lease");
+
+        cut.heal();
+        assert_eq!(lost.sync().await, Err(Error::Lost));
+        assert_eq!(tar.client.sync_file(dir).await, Err(Error::Lost));
+        assert_eq!(tar.client.sync_all().await, Err(Error::Lost));
+        assert_eq!(tar.lookup(dir, &name("lock")).await, Ok(Some(winner)));
+        assert_eq!(tar.client.getattr(dir).await.unwrap().value.mode, 0o755);
+        tar.create(dir, &name("afterwards"), Kind::File).await.unwrap();
+    });
+}
+
+#[test]
+fn the_collector_cannot_take_the_block_of_a_file_that_is_not_yet_registered() {
+    tell(async |stage| {
+        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
+        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_birth));
+        let file = create(&tar.client, dir, "texture").await.unwrap();
+        let id = file.id();
+        drop(file);
+        sleep(ms(300)).await;
+        baton_sim::audit::sweep(&stage.operator).await;
+        sleep(ms(300)).await;
+        gate.open();
+
+        tar.client.sync_all().await.unwrap();
+        let read =
+            stage.operator.client.open(id, baton_client::Access::Read).read(0, 1 << 20).await;
+        assert_eq!(read, Ok(vec![7; 64 << 10].into()));
+        tar.client.unlink(dir, &name("texture")).await.unwrap();
+    });
+}
+
+#[test]
+fn no_licence_is_given_in_a_directory_whose_names_another_client_caches() {
+    tell(async |stage| {
+        let (founder, other) = (stage.cluster.client(), stage.bystander().await);
+        let unused = founder.create(stage.shot, &name("unused"), Kind::Directory).await.unwrap().id;
+        founder.client.shutdown().await.unwrap();
+        sleep(2 * READ_LEASE).await;
+
+        let (tar, _) = unpacker(&stage).await;
+        let births = Tally::of(sent_by(&tar, None, is_birth));
+        other.lookup(stage.shot, &name("file")).await.unwrap();
+        for dir in [stage.shot, unused] {
+            assert_eq!(births.get(), 0);
+            for number in 0..5 {
+                let name = name(&format!("file{number}"));
+                tar.lookup(dir, &name).await.unwrap();
+                tar.create(dir, &name, Kind::File).await.unwrap();
+            }
+        }
+        tar.sync_all().await.unwrap();
+        assert!(births.get() > 0, "but it is where nobody does");
+    });
+}
