@@ -41,6 +41,10 @@ store that stalls for a few seconds silences every shard, so every client would 
 cache away just when the servers could least afford it. The dialer now asks *other* servers about a
 silent shard, and breaks links only when there really is a successor.
 
+That left no defence if the dialer is wrong. The simulator found a client that stayed linked to a
+frozen server which had never won the shard, and lost its write lease while a successor was serving.
+So a link that has answered nothing for half a write lease is now replaced after all.
+
 ## The kernel is told exactly what it was given
 
 A revocation names a hash, and the kernel wants a name. The cache therefore marks each answer that

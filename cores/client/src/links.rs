@@ -1,8 +1,9 @@
 //! Links to shards, and the read lease on each.
 //!
 //! A link is dialled when first wanted, and its lease is renewed only while it is in use, so an
-//! idle client sends nothing and costs a writer nothing. A quiet link is never given up, as that
-//! would cost the cache: the driver ends it when the shard is taken over or the path is dead.
+//! idle client sends nothing and costs a writer nothing. Giving a link up costs the cache,
+//! so that is left to the driver, which can tell a takeover from a stall. Only a silence that
+//! endangers our holds makes us dial again regardless.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) struct Links {
     peers: BTreeMap<ShardId, Peer>,
     read_lease: Duration,
+    /// Counted and not timed, so that our own being frozen does not count against a link.
+    unanswered_max: u32,
     dials: u32,
     /// Differs between clients, so that they do not all dial a successor in the same instant.
     jitter_percent: u32,
@@ -49,6 +52,8 @@ struct Link {
     lease_until: Tick,
     /// The earliest time for another renewal.
     renew_at: Tick,
+    /// Renewals sent since it last said anything.
+    unanswered: u32,
 }
 
 /// What a message says about the link that carried it.
@@ -63,6 +68,8 @@ impl Links {
         Links {
             peers: BTreeMap::new(),
             read_lease: config.leases.read,
+            unanswered_max: (config.leases.write / 2).div_duration_f64(config.leases.read / 4)
+                as u32,
             dials: 0,
             jitter_percent: (config.session.0 % 50) as u32,
             carried_until: Tick(0),
@@ -97,13 +104,14 @@ impl Links {
 
     pub fn heard(&mut self, turn: &mut Turn, id: LinkId) -> Heard {
         let Some(peer) = self.peers.get_mut(&id.shard) else { return Heard::Closed };
-        if peer.link.as_ref().is_some_and(|link| link.id == id) {
+        if let Some(link) = peer.link.as_mut().filter(|link| link.id == id) {
+            link.unanswered = 0;
             return Heard::Current;
         }
         if peer.dial.take_if(|(dial, _)| *dial == id).is_none() {
             return Heard::Closed;
         }
-        peer.link = Some(Link { id, lease_until: Tick(0), renew_at: turn.now });
+        peer.link = Some(Link { id, lease_until: Tick(0), renew_at: turn.now, unanswered: 0 });
         turn.wake_by(turn.now + self.read_lease / 8);
         Heard::Greeting
     }
@@ -154,10 +162,20 @@ impl Links {
         if turn.reached(link.renew_at) {
             link.renew_at = turn.now + self.read_lease / 4;
             turn.wake_by(link.renew_at);
+            link.unanswered += 1;
             turn.stats.renewals += 1;
             // The answer echoes the nonce, and so tells us when we asked.
             turn.send(link.id, ToShard::Renew { nonce: turn.now.0 });
         }
+    }
+
+    /// The links that have said nothing for half a write lease.
+    pub fn mute(&self) -> Vec<LinkId> {
+        let links = self.peers.values().filter_map(|peer| peer.link.as_ref());
+        links
+            .filter(|link| link.unanswered > self.unanswered_max.max(4))
+            .map(|link| link.id)
+            .collect()
     }
 
     pub fn poll(&mut self, turn: &mut Turn) {

@@ -74,6 +74,7 @@ impl Core {
     }
 
     pub fn poll(&mut self) {
+        self.session.links.mute().into_iter().for_each(|link| self.unlinked(link));
         let session = &mut self.session;
         session.turn.wake = NEVER;
         self.files.poll(session);

@@ -48,8 +48,8 @@ pub trait Host: Send + Sync + 'static {
 pub struct Link {
     /// Never blocks. Returns false if the link is broken, or too far behind.
     pub send: Box<dyn FnMut(ToShard) -> bool + Send>,
-    /// Must end when the shard is taken over or the path to it dies, since a client never gives
-    /// up on a link for being quiet.
+    /// Must end when the shard is taken over or the path to it dies, since a client bears with
+    /// a quiet link for half a write lease.
     pub receive: BoxStream<'static, ToClient>,
 }
 

@@ -141,3 +141,15 @@ fn a_name_that_we_are_waiting_to_change_is_still_taken_from_the_kernel_for_anoth
     assert_eq!(story.forgets, [(1, vec![Stale::Name(shot(), name("frame"))])]);
     assert_eq!(story.said(), []);
 }
+
+#[test]
+fn a_stall_costs_no_cache_but_a_link_that_stays_mute_is_replaced_before_holds_can_expire() {
+    for (silence, cached) in [(8000, Some(true)), (12_000, None)] {
+        let mut story = Story::new();
+        story.learn(vec![listing_fact()]);
+        story.look_up(A);
+        story.wait(silence);
+        story.renew(A);
+        assert_eq!(story.cached("frame"), cached);
+    }
+}
