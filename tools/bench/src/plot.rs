@@ -37,7 +37,8 @@ pub fn draw(scenario: &str, settings: &Settings, record: &Record) -> String {
     for power in low as i32..=high as i32 {
         let level = y(power.into());
         svg.push(line(&[(LEFT, level), (RIGHT, level)], "#e0e0e0", 1.0));
-        svg.push(text(LEFT - 6.0, level + 4.0, "end", &format!("{} ms", 10f64.powi(power))));
+        let (power, unit) = if power < 3 { (power, "ms") } else { (power - 3, "s") };
+        svg.push(text(LEFT - 6.0, level + 4.0, "end", &format!("{} {unit}", 10f64.powi(power))));
     }
     let end = settings.end().as_secs();
     let step = [1, 2, 5, 10, 30, 60, 300].into_iter().find(|step| end / step <= 12).unwrap_or(1800);
