@@ -60,7 +60,18 @@ impl<'a> Cluster<'a> {
         let url = cluster.store.url();
         cluster
             .baton(PATIENCE, &["format", &url, "--read-lease", &read, "--write-lease", &write])?;
+        for role in ["admin", "read-write"] {
+            let file = cluster.credential(role).display().to_string();
+            cluster.baton(
+                PATIENCE,
+                &["credential", "issue", &url, role, "--role", role, "--output", &file],
+            )?;
+        }
         Ok(cluster)
+    }
+
+    fn credential(&self, role: &str) -> PathBuf {
+        self.dir.join(format!("{role}.pem"))
     }
 
     pub fn history(&self) -> PathBuf {
@@ -90,6 +101,7 @@ impl<'a> Cluster<'a> {
         let mut command = self.operator.command();
         command.args(["timeout", "-sKILL", &patience.as_secs_f64().to_string()]);
         command.arg(self.options.baton()).args(words);
+        command.env("BATON_CREDENTIAL", self.credential("admin"));
         output(
             command.env("BATON_CLUSTER", self.addresses()).env("CEPH_CONF", self.store.ceph_conf()),
         )
@@ -143,7 +155,9 @@ impl<'a> Cluster<'a> {
             .env("CEPH_CONF", self.store.ceph_conf())
             .env("RUST_BACKTRACE", "1")
             .env("RUST_LIB_BACKTRACE", "0");
-        command.env("BATON_TLS", "off");
+        if self.seats.contains(host) {
+            command.env("BATON_CREDENTIAL", self.credential("read-write"));
+        }
         command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
         command
     }
