@@ -29,18 +29,6 @@ pub struct Rules {
     /// The innermost pin decides.
     pub pins: BTreeMap<Id, ShardId>,
     pub drained: Vec<ShardId>,
-    pub policy: Policy,
-}
-
-/// Alternatives to compare.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Policy {
-    #[default]
-    Reluctant,
-    /// Every second, the hottest directory of the busiest server goes to the idlest.
-    Hottest,
-    /// The same choice of subtrees as the default, but at once and with no rest.
-    Eager,
 }
 
 /// A wish. The exporter may drop it, and the balancer sees from the reports whether it did.

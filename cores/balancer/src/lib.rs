@@ -103,13 +103,7 @@ impl Balancer {
             // They were made under other rules.
             self.planned.clear();
         }
-        if rules.policy == Policy::Hottest {
-            self.planned.extend(picture.hottest().filter(|_| self.in_flight.is_empty()));
-        } else if rules.policy == Policy::Eager && self.planned.is_empty() {
-            self.resting.clear();
-            (self.corrections_left, self.measuring_until) = (CORRECTIONS, now);
-            self.plan(now, &mut picture);
-        } else if !self.in_flight.is_empty() || !self.planned.is_empty() {
+        if !self.in_flight.is_empty() || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && now >= self.measuring_until {
             self.plan(now, &mut picture);

@@ -84,15 +84,6 @@ impl<'a> Picture<'a> {
         Some(Move { dir, from: self.owner(dir)?, to, reason })
     }
 
-    pub fn hottest(&self) -> Option<Move> {
-        let (to, mean) = (self.idlest()?, self.mean());
-        let (&from, &exporter) = self.loads.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
-        let own = self.heat.iter().filter(|&(dir, _)| self.owner(dir) == Some(from));
-        let (dir, load) = own.max_by(|a, b| a.1.total_cmp(&b.1))?;
-        let reason = Reason::Imbalance { dir: load, exporter, importer: self.load(to), mean };
-        (exporter > 1.2 * mean).then_some(Move { dir, from, to, reason })
-    }
-
     pub fn apply(&mut self, wish: &Move) {
         self.owners.insert(wish.dir, wish.to);
         self.weigh();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_balancer::{Balancer, Move, Policy, Report, Rules, summarise};
+use baton_balancer::{Balancer, Move, Report, Rules, summarise};
 use baton_net::admin::Orders;
 use baton_net::clock;
 use tokio::sync::mpsc;
@@ -63,10 +63,5 @@ fn rules(orders: &Orders) -> Rules {
         busy_above: orders.busy_above,
         pins: pins.collect(),
         drained: orders.drained.clone(),
-        policy: match std::env::var("BATON_POLICY").as_deref() {
-            Ok("hottest") => Policy::Hottest,
-            Ok("eager") => Policy::Eager,
-            _ => Policy::Reluctant,
-        },
     }
 }
