@@ -12,7 +12,7 @@ pub struct Report {
     pub shard: ShardId,
     /// Where it runs.
     pub server: ShardId,
-    /// The share of its thread's time that went on work.
+    /// The share of a processor that its thread used.
     pub utilisation: f64,
     pub subtrees: Vec<Id>,
     /// Requests a second, as [`crate::summarise`] gives them.
@@ -29,6 +29,12 @@ pub struct Rules {
     /// The innermost pin decides.
     pub pins: BTreeMap<Id, ShardId>,
     pub drained: Vec<ShardId>,
+}
+
+impl Rules {
+    pub(crate) fn busy(&self) -> f64 {
+        self.busy_above.unwrap_or(crate::BUSY).into()
+    }
 }
 
 /// A wish. The exporter may drop it, and the balancer sees from the reports whether it did.

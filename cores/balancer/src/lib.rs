@@ -26,7 +26,7 @@ pub use interface::*;
 use crate::heat::Heat;
 use crate::picture::{Picture, owner};
 
-/// Requests a second that make a server busy. So does a shard that works half of the time.
+/// Requests a second that make a server busy. So does a shard that uses half a processor.
 pub const BUSY: u32 = 5000;
 const BUSY_UTILISATION: f64 = 0.5;
 /// How far above the mean a server must be.
@@ -144,7 +144,7 @@ impl Balancer {
             *load += report.loads.iter().map(|(_, rate)| rate).sum::<f64>();
             *utilisation = utilisation.max(report.utilisation);
         }
-        let busy = f64::from(rules.busy_above.unwrap_or(BUSY));
+        let busy = rules.busy();
         let uneven = threshold(picture);
         servers.retain(|_, &mut (load, utilisation)| {
             load > uneven

@@ -14,8 +14,9 @@ const STARVED: f64 = 0.6;
 /// The most of the gap between two servers that one move may carry. Beyond a half it begins to
 /// reverse the gap, and at the whole it would only chase a hot spot round the cluster.
 const GAP_SHARE_MAX: f64 = 0.6;
-/// A move must carry this much of the mean to pay for itself.
-const WORTHWHILE: f64 = 0.01;
+/// A move must carry this much of a busy server's load to pay for itself: every client of the
+/// directory will need a link and a lease at one more server.
+const WORTHWHILE: f64 = 0.03;
 
 pub struct Picture<'a> {
     heat: &'a Heat,
@@ -74,7 +75,7 @@ impl<'a> Picture<'a> {
             return None;
         }
         let ideal = (mean - importer).min((exporter - mean).max(mean * (1.0 - STARVED) / 2.0));
-        let sizes = WORTHWHILE * mean..=GAP_SHARE_MAX * (exporter - importer);
+        let sizes = WORTHWHILE * self.rules.busy()..=GAP_SHARE_MAX * (exporter - importer);
         let candidates = self.subtrees_of(server).into_iter();
         // Of equals the outermost comes first, which keeps a shot together.
         let (dir, load) = candidates

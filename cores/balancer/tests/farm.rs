@@ -147,6 +147,16 @@ fn neither_a_quiet_night_nor_short_bursts_nor_a_switched_off_balancer_move_anyth
 }
 
 #[test]
+fn what_is_left_after_a_wave_is_not_worth_spreading() {
+    let mut farm = Farm::of(24, 1);
+    (0..100).for_each(|number| farm.heat(child(shot(0), 10 + number), 1.0));
+    (1..3).for_each(|number| _ = farm.demand.insert(shot(number), 4000.0));
+    let moves = farm.run(8);
+    (1..3).for_each(|number| _ = farm.demand.insert(shot(number), 100.0));
+    assert!(moves.len() + farm.run(60).len() <= 2, "{moves:?}");
+}
+
+#[test]
 fn a_server_that_joins_gets_its_share() {
     let mut farm = Farm::of(23, 1);
     (0..96).for_each(|number| farm.heat(shot(number), 4000.0));

@@ -111,7 +111,7 @@ pub struct ShardReport {
     pub serving: bool,
     /// How long the store has kept it waiting.
     pub stalled_ms: f64,
-    /// The share of its thread's time that goes on work, from 0 to 1.
+    /// The share of a processor that its thread uses, from 0 to 1.
     pub busy: f64,
     pub subtrees: Vec<Id>,
     /// As they are now: `clients`, `capabilities`, `holds`, `waiting`, `cache_bytes` and others.

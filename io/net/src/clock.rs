@@ -21,6 +21,11 @@ pub fn cpu_seconds() -> f64 {
     nanoseconds(ClockId::ProcessCPUTime) as f64 / 1e9
 }
 
+/// The processor time that the calling thread has used.
+pub fn thread_cpu_seconds() -> f64 {
+    nanoseconds(ClockId::ThreadCPUTime) as f64 / 1e9
+}
+
 fn nanoseconds(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)

@@ -24,6 +24,9 @@ const ROSTER_CHECK: Duration = Duration::from_secs(5);
 /// While all is well the thread naps this long before it listens again. Waking for each heartbeat
 /// of each server would be most of what an idle server does.
 const NAP: Duration = Duration::from_millis(50);
+/// Heartbeats do not pass through the shards, so a stuck one would be nobody's to take over. This
+/// many rounds without a word from it, half a minute or so, end the process.
+const STUCK_ROUNDS: u32 = 300;
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
 pub enum News {
@@ -48,6 +51,8 @@ struct Watch {
     warden: Warden,
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
+    /// By shard, the rounds since it last reported. They stand still while the process is paused.
+    quiet_rounds: BTreeMap<ShardId, u32>,
     roster_revision: u64,
     roster_is_stale: Arc<Notify>,
 }
@@ -62,6 +67,7 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         node,
         main,
         effects: Vec::new(),
+        quiet_rounds: BTreeMap::new(),
         roster_revision: 0,
         roster_is_stale: Arc::default(),
     };
@@ -108,6 +114,7 @@ impl Watch {
             News::Shard { shard, nonce, input } => {
                 let mut shards = self.node.shards.lock();
                 if shards.get(&shard).is_some_and(|hosted| hosted.nonce == nonce) {
+                    self.quiet_rounds.remove(&shard);
                     if let Input::Stopped { .. } = input {
                         shards.remove(&shard);
                         self.roster_is_stale.notify_one();
@@ -136,6 +143,7 @@ impl Watch {
                 let gossip = Gossip::Heartbeat { from, revision, heartbeat };
                 node.peers.lock().values().for_each(|peer| drop(peer.try_send(gossip.clone())));
                 self.log_changes_of_camp();
+                self.check_for_stuck_shards();
             }
             Effect::ReadClaim(shard) => self.ask_store(async move {
                 Input::Claim { shard, claim: read_claim(&node, shard).await }
@@ -185,6 +193,16 @@ impl Watch {
         let hosts: BTreeMap<_, _> = news.collect();
         if !hosts.is_empty() {
             self.node.dialer.learn(Cluster { hosts, ..Cluster::default() });
+        }
+    }
+
+    fn check_for_stuck_shards(&mut self) {
+        let shards = self.node.shards.lock();
+        self.quiet_rounds.retain(|shard, _| shards.contains_key(shard));
+        for &shard in shards.keys() {
+            let rounds = self.quiet_rounds.entry(shard).or_default();
+            *rounds += 1;
+            assert!(*rounds < STUCK_ROUNDS, "the thread of shard {shard} is stuck");
         }
     }
 

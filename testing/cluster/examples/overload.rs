@@ -1,11 +1,11 @@
 //! One server under more and more demand: its throughput, its memory, and how long a polite
-//! client waits to renew its lease.
+//! client waits to renew its lease or to sync.
 //!
 //!     cargo run --release -p baton-testing --example overload
 
 use std::time::{Duration, Instant};
 
-use baton_testing::{Clients, Cluster, Load};
+use baton_testing::{Clients, Cluster, Load, Writers};
 
 fn main() {
     let cluster = Cluster::builder().servers(1).mounts(0).start();
@@ -31,6 +31,23 @@ fn main() {
             [renewals.len() / 2, renewals.len() - 1].map(|at| renewals[at].as_secs_f64() * 1e3);
         println!(
             "{links:5}  {depth:6}  {rate:9.0}  {busy:4.2}  {memory:12}  {median:11.2}  {longest:8.2}"
+        );
+    }
+
+    println!("clients  depth  files/s  memory (MiB)  a polite client's longest fsync (ms)");
+    for (clients, depth) in [(0, 0), (1, 2000), (16, 128), (128, 128)] {
+        let mut loads: Vec<_> = flooders.iter().map(Load::new).collect();
+        for client in 0..clients {
+            loads[client % flooders.len()].flood_with_files(&format!("/{clients}/{client}"), depth);
+        }
+        let files = || loads.iter().map(Load::answers).sum::<u64>();
+        let (before, writer) = (files(), Writers::start(&polite, &[&format!("/{clients}/polite")]));
+        std::thread::sleep(Duration::from_secs(5));
+        let (rate, memory) =
+            ((files() - before) / 5, cluster.status().servers[0].memory_bytes >> 20);
+        println!(
+            "{clients:7}  {depth:5}  {rate:7}  {memory:12}  {:?}",
+            writer.finish().as_millis()
         );
     }
 }

@@ -89,6 +89,23 @@ impl<'a> Load<'a> {
         self.tasks.spawn_on(work, self.clients.runtime.handle());
     }
 
+    /// One client that writes small files into `dir`, `depth` at a time, and removes them again.
+    pub fn flood_with_files(&mut self, dir: &str, depth: usize) {
+        let paths = self.clients.client().paths();
+        self.clients.run(paths.mkdir_all(dir));
+        for path in (0..depth).map(|number| format!("{dir}/{number}")) {
+            let (paths, answers) = (paths.clone(), self.answers.clone());
+            let work = async move {
+                loop {
+                    paths.write(&path, vec![7; 2000].into()).await.expect("a write failed");
+                    paths.unlink(&path).await.expect("an unlink failed");
+                    answers.fetch_add(1, Relaxed);
+                }
+            };
+            self.tasks.spawn_on(work, self.clients.runtime.handle());
+        }
+    }
+
     /// How long shard 0 takes over each of a polite client's renewals, one every 10 ms. The
     /// shortest comes first.
     pub fn renewals(clients: &Clients, count: u64) -> Vec<Duration> {

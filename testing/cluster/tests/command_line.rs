@@ -52,6 +52,16 @@ fn an_unknown_server_or_path_is_named_and_junk_on_the_port_disturbs_nobody() {
 }
 
 #[test]
+fn without_the_fuse_device_up_says_how_to_get_it() {
+    let cluster = Cluster::builder().servers(1).mounts(0).start();
+    let script = r#"mount -t tmpfs none /dev && mknod /dev/null c 1 3 && exec "$@""#;
+    let mut hidden = std::process::Command::new("unshare");
+    hidden.args(["--mount", "sh", "-c", script, "sh"]).arg(baton_testing::binary());
+    hidden.args(["up", "--mounts=1"]).arg(cluster.dir());
+    assert_says(refusal(hidden), &["/dev/fuse is missing", "modprobe fuse"]);
+}
+
+#[test]
 fn up_starts_only_what_is_missing_and_down_keeps_what_was_there() {
     let cluster = Cluster::builder().servers(24).mounts(0).start();
     assert_eq!(cluster.status().servers.iter().filter(|server| server.up).count(), 24);

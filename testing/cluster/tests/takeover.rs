@@ -85,6 +85,7 @@ fn restarting_the_servers_one_at_a_time_fails_no_call() {
 
     for server in SERVERS {
         cluster.terminate(server);
+        assert!(cluster.log(server).contains("it has resigned"));
         cluster.up();
         writers.make_progress();
     }

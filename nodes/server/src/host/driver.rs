@@ -140,7 +140,6 @@ impl Driver {
         self.flush();
 
         let now = clock::tick();
-        self.meter.worked += now - began;
         if now >= self.next_report || !self.reading.borrow().status.serving {
             self.report(now);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::admin::{HotDirectory, ShardReport};
+use baton_net::clock;
 use baton_protocol::{Id, ShardId, Tick};
 use baton_shard::{Shard, Status};
 
@@ -23,12 +24,13 @@ pub struct Reading {
 
 pub struct Meter {
     since: Tick,
-    pub worked: Duration,
+    /// Not the time spent in turns, which on a crowded machine is mostly a wait for a processor.
+    cpu_seconds: f64,
 }
 
 impl Meter {
     pub fn new(now: Tick) -> Meter {
-        Meter { since: now, worked: Duration::ZERO }
+        Meter { since: now, cpu_seconds: clock::thread_cpu_seconds() }
     }
 
     /// Updates the rates, if a period has passed.
@@ -40,7 +42,7 @@ impl Meter {
         let rate = |(dir, requests)| (dir, requests as f64 / period.as_secs_f64());
         reading.loads = Arc::new(shard.take_load().into_iter().map(rate).collect());
         reading.requests_per_s = reading.loads.iter().fold(0.0, |sum, (_, rate)| sum + rate);
-        reading.busy = self.worked.div_duration_f64(period);
+        reading.busy = (clock::thread_cpu_seconds() - self.cpu_seconds) / period.as_secs_f64();
         *self = Meter::new(now);
     }
 }
