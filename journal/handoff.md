@@ -37,6 +37,32 @@ and stay cached, and one request brings back a whole quiet directory.
   exhaustive model found a grant that arrives later still, from the old owner, after the new one has answered the resent
   change. See [model.md](model.md).
 
+## What a review found
+Somebody who had written none of it read the handoff against the list of other systems' bugs. Each finding began as a failing test.
+
+**Completion records had no bound, and the test for that could not fail.** It pinned a client's watermark and watched the size of
+the bundle, but the size that a move reported counted only dirty pages. With the records counted, three rounds gave bundles of 0.77,
+1.54 and 2.30 MB. An honest client can do the same: one change that waits at a dead shard holds its watermark back at all the others.
+
+| Option | Why not, or why |
+|---|---|
+| Evict the session, as CephFS does | The honest client loses its writes for another shard's fault |
+| Drop the oldest records and refuse whatever is older | What gets refused is the very change that was waiting |
+| Stop the client until the old change is answered | One dead shard stops all its work, and its flushes, which others wait for |
+| *Chosen:* a watermark with exceptions | A client that is 1,024 requests ahead sends "all answered but these". Otherwise nothing extra is sent or logged |
+
+Only a client that does not do so is refused, at 8,192 records.
+
+**A stray order could hide a file for ever.** A participant knows a repeated `Prepare` by its completion record, which goes an hour
+after the session's last change. Letters that outran a move were kept until the next import, however far off, and a paused server
+can hold one as long. The late order won an intent that no coordinator would end. Now such letters are dropped within a quarter of
+a second, and a coordinator answers a vote for a transaction that it does not have with `Abort`. If that answer were lost too, the
+intent would stay: participants do not ask again.
+
+**A read just after a move could miss a buffered write.** Readers wait for a buffering writer until it has been silent for a read
+lease. If its link had just broken, the importer filed when it was last heard under the broken link alone, and took it for silent
+while it was dialling again. That time now belongs to the session.
+
 ## Left out
 The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page
 versions in the bundle.

@@ -16,6 +16,7 @@ mod region;
 pub mod sabotage;
 pub mod store;
 mod time;
+mod watermark;
 
 pub use error::Error;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
@@ -29,3 +30,4 @@ pub use op::{
 };
 pub use region::Region;
 pub use time::{Leases, Now, Tick, Timestamp, shorten_for_drift, stretch_for_drift};
+pub use watermark::Watermark;

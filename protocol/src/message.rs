@@ -37,6 +37,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Entry, Error, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq, ShardId,
+    Watermark,
 };
 
 /// The largest encoded message between a client and a shard.
@@ -98,6 +99,8 @@ pub enum ToShard {
     },
     /// The session is over and caches nothing, so nobody need wait for its read lease.
     Goodbye,
+    /// Sent ahead of a request whose own watermark is held far back by others that are waiting.
+    Answered(Watermark),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

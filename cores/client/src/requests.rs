@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, IN_FLIGHT_MAX, Request, ToShard};
-use baton_protocol::{Id, Op, Seq, ShardId, Tick};
+use baton_protocol::{Id, Op, Seq, ShardId, Tick, Watermark};
 
 use crate::interface::Turn;
 use crate::links::Links;
@@ -67,6 +67,8 @@ struct Lane {
     sent: BTreeSet<Seq>,
     /// (whether it is ordinary, request), so that the urgent go first.
     queued: BTreeSet<(bool, Seq)>,
+    /// How far the last [`ToShard::Answered`] on its link went.
+    told_below: Seq,
 }
 
 pub(crate) struct Requests {
@@ -169,6 +171,10 @@ impl Requests {
             lane.queued.pop_first();
             lane.sent.insert(seq);
             let answered_below = *self.pending.keys().next().expect("this one is pending");
+            if seq.0 > answered_below.max(lane.told_below).0 + Watermark::LAG_MAX {
+                lane.told_below = seq;
+                turn.send(link, ToShard::Answered(watermark(&self.pending, seq)));
+            }
             let pending = self.pending.get_mut(&seq).expect("lanes hold only what is pending");
             if pending.first_sent.is_none() {
                 turn.stats.requests += 1;
@@ -186,6 +192,7 @@ impl Requests {
     /// The shard has a new link, so whatever went by the old one goes again.
     pub fn relinked(&mut self, turn: &mut Turn, links: &Links, shard: ShardId) {
         let lane = self.lanes.entry(shard).or_default();
+        lane.told_below = Seq(0);
         for seq in std::mem::take(&mut lane.sent) {
             lane.queued.insert((self.pending[&seq].is_ordinary(), seq));
         }
@@ -250,4 +257,12 @@ impl Requests {
             }
         }
     }
+}
+
+/// As far towards `below` as there is room for the changes that are still waiting.
+fn watermark(pending: &BTreeMap<Seq, Pending>, below: Seq) -> Watermark {
+    let changes = pending.range(..below).filter(|(_, pending)| pending.op.is_change());
+    let mut changes = changes.map(|(seq, _)| *seq);
+    let stragglers = changes.by_ref().take(Watermark::STRAGGLERS_MAX).collect();
+    Watermark { below: changes.next().unwrap_or(below), stragglers }
 }

@@ -9,6 +9,7 @@
 mod audit;
 mod chores;
 mod compaction;
+mod completions;
 mod draft;
 mod facts;
 mod handoff;

@@ -203,6 +203,10 @@ impl Shard {
                 }
             }
             ToShard::Prodded { id, nonce } => self.prodded(id, session, nonce),
+            ToShard::Answered(watermark) if watermark.is_well_formed() => {
+                self.state.own.session(session).advance(&watermark, self.served);
+            }
+            ToShard::Answered(_) => self.readers.close(session, &mut self.io),
             ToShard::Goodbye => {
                 self.readers.say_goodbye(id);
                 self.readers.close(session, &mut self.io);
@@ -254,7 +258,11 @@ impl Shard {
         self.waiting.wake(Wait::Log);
     }
 
-    fn recovered(&mut self, Recovered { state, log, fenced, replayed, took }: Recovered) {
+    fn recovered(&mut self, Recovered { mut state, log, fenced, replayed, took }: Recovered) {
+        // Clients that linked during the replay have sent their watermarks already.
+        for (id, session) in std::mem::take(&mut self.state.own.sessions) {
+            state.own.session(id).absorb(session);
+        }
         self.io.report(Event::Serving { term: log.term, replayed, took });
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
         let fenced = fenced.filter(|_| !is_off(Defence::SuccessorWaits));
@@ -277,6 +285,7 @@ impl Shard {
         if self.ticks.is_multiple_of(8) {
             self.start_what_is_due();
             self.forget_old_nudges();
+            self.forget_early_letters();
             self.readers.forget_departed(now);
             self.listings.forget_old(now);
             self.readers.sweep(now);

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{BlockId, Error, Id, MoveId, Outcome, Region, Seq, SessionId, ShardId, Tick};
+use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Watermark};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Stored, are_counts};
+use crate::completions::{Call, Completion, Part, Session};
 use crate::handoff::Ownership;
 use crate::holds::Hold;
 use crate::namespace::Step;
@@ -22,16 +22,6 @@ use crate::transaction::Transaction;
 /// before the log is durable up to its stamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(pub u64);
-
-/// One change of one client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Call {
-    pub session: SessionId,
-    pub seq: Seq,
-}
-
-/// Which share of a call a completion record is for: the whole, or one part of its transaction.
-pub type Part = Option<u16>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
@@ -84,20 +74,6 @@ pub enum Edit {
     Fence,
     /// Its writer serves no more, and every lease that it knew of has run out.
     Resign,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Completion {
-    /// The record moves with this id.
-    pub id: Id,
-    pub outcome: Result<Outcome, Error>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Session {
-    pub answered_below: Seq,
-    pub completed: BTreeMap<(Seq, Part), Completion>,
-    pub heard: Served,
 }
 
 /// Nanoseconds in which the shard could have taken a renewal. An outage does not count, so it
@@ -169,9 +145,9 @@ impl State {
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
             }
             Edit::Completed { call, part, answered_below, record } => {
-                let session = own.sessions.entry(call.session).or_default();
+                let session = own.session(call.session);
                 session.completed.insert((call.seq, part), record);
-                session.advance(answered_below, now);
+                session.advance(&Watermark::at(answered_below), now);
             }
             Edit::Orphan { id, is_orphan } => set(&mut own.orphans, id, is_orphan.then_some(now)),
             Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
@@ -215,37 +191,7 @@ impl Stored for Consignment {
     }
 }
 
-impl Session {
-    fn advance(&mut self, answered_below: Seq, heard: Served) {
-        self.answered_below = self.answered_below.max(answered_below);
-        self.heard = self.heard.max(heard);
-        while let Some(oldest) = self.completed.first_entry()
-            && oldest.key().0 < self.answered_below
-        {
-            oldest.remove();
-        }
-    }
-}
-
-/// What is known of a call here.
-pub enum Progress<'a> {
-    New,
-    Completed(&'a Completion),
-    /// The client has had its answer, so this is a stray copy.
-    Answered,
-}
-
 impl Cargo {
-    pub fn progress(&self, call: Call, part: Part) -> Progress<'_> {
-        match self.sessions.get(&call.session).filter(|_| !is_off(Defence::CompletionRecords)) {
-            Some(session) if call.seq < session.answered_below => Progress::Answered,
-            Some(session) => {
-                session.completed.get(&(call.seq, part)).map_or(Progress::New, Progress::Completed)
-            }
-            None => Progress::New,
-        }
-    }
-
     pub fn holds_on(&self, id: Id) -> impl Iterator<Item = (SessionId, &Hold)> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         self.holds.range(all).map(|((_, session), hold)| (*session, hold))
@@ -262,6 +208,12 @@ impl Cargo {
         intents.flat_map(|(_, steps)| steps)
     }
 
+    /// About how much room it takes in a bundle.
+    pub fn bytes(&self) -> usize {
+        let records = self.sessions.values().map(|session| session.completed.len()).sum::<usize>();
+        self.dirty.bytes() + 64 * (records + self.holds.len() + self.orphans.len())
+    }
+
     /// Renewals are not logged, so after a replay every one of these must start afresh.
     pub fn clocks(&mut self) -> impl Iterator<Item = &mut Served> {
         let holds = self.holds.values_mut().map(|hold| &mut hold.heard);
@@ -270,12 +222,7 @@ impl Cargo {
     }
 
     fn split_off(&mut self, region: &Region) -> Cargo {
-        // Every watermark goes along, since any session's stray request may turn up there.
-        let sessions = self.sessions.iter_mut().map(|(id, session)| {
-            let leaving = session.completed.extract_if(.., |_, done| region.contains(&done.id));
-            let completed = leaving.collect();
-            (*id, Session { completed, ..*session })
-        });
+        let sessions = self.sessions.iter_mut().map(|(id, it)| (*id, it.split_off(region)));
         Cargo {
             sessions: sessions.collect(),
             dirty: self.dirty.split_off(region),
@@ -288,9 +235,7 @@ impl Cargo {
 
     fn absorb(&mut self, cargo: Cargo, stamp: Stamp, now: Served) {
         for (id, arriving) in cargo.sessions {
-            let session = self.sessions.entry(id).or_default();
-            session.completed.extend(arriving.completed);
-            session.advance(arriving.answered_below, arriving.heard);
+            self.session(id).absorb(arriving);
         }
         self.dirty.absorb(cargo.dirty, stamp, now);
         self.holds.extend(cargo.holds);

@@ -8,13 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Error, Id, Outcome, Seq, Tick};
+use baton_protocol::{Error, Id, Outcome, Seq, Tick, Watermark};
 use serde::{Deserialize, Serialize};
 
+use crate::completions::{Call, Completion, Progress};
 use crate::draft::Change;
 use crate::namespace::{Plan, Step};
 use crate::peer::Message;
-use crate::state::{Call, Completion, Edit, Progress, Stamp};
+use crate::state::{Edit, Stamp};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
 
@@ -25,7 +26,6 @@ const EARLY_MAX: usize = 1024;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
     parts: Vec<(Id, Vec<Step>)>,
-    answered_below: Seq,
     verdict: Option<Result<(), Error>>,
     /// Lost in a move or a takeover, after which the same orders are simply given again.
     #[serde(skip)]
@@ -52,14 +52,14 @@ pub struct Order {
     coordinator: Id,
     call: Call,
     part: u16,
-    answered_below: Seq,
+    answered: Watermark,
     phase: Phase,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Letter {
     Order(Order),
-    Prepared { call: Call, part: u16, vote: Result<(), Error> },
+    Prepared { call: Call, part: u16, by: Id, vote: Result<(), Error> },
     Finished { call: Call, part: u16 },
 }
 
@@ -74,9 +74,10 @@ pub struct Post {
 
 impl Shard {
     pub(crate) fn begin(&mut self, id: Id, call: Call, answered_below: Seq, plan: Plan) {
+        let answered = Watermark::at(answered_below.min(call.seq));
+        self.state.own.session(call.session).advance(&answered, self.served);
         let transaction = Transaction {
             parts: plan.into_iter().collect(),
-            answered_below: answered_below.min(call.seq),
             verdict: None,
             obeyed: BTreeSet::new(),
             resend_at: Tick(0),
@@ -94,6 +95,7 @@ impl Shard {
     }
 
     fn give_orders(&mut self, coordinator: Id, call: Call) {
+        let answered = self.state.own.session(call.session).answered.clone();
         let Some(it) = self.state.own.transactions.get_mut(&(coordinator, call)) else { return };
         it.resend_at = self.now.tick + self.config.leases.read / 16;
         let pending = (0..).zip(&it.parts).filter(|(part, _)| !it.obeyed.contains(part));
@@ -103,7 +105,7 @@ impl Shard {
                 Some(Ok(())) => Phase::Commit,
                 Some(Err(_)) => Phase::Abort,
             };
-            let order = Order { coordinator, call, part, answered_below: it.answered_below, phase };
+            let order = Order { coordinator, call, part, answered: answered.clone(), phase };
             self.post.outgoing.push_back((self.log.latest, *id, Letter::Order(order)));
         }
     }
@@ -125,6 +127,11 @@ impl Shard {
         early.into_iter().for_each(|(to, letter)| self.deliver(to, letter, 1));
     }
 
+    /// Whatever mattered in them has been sent again by now.
+    pub(crate) fn forget_early_letters(&mut self) {
+        self.post.early.clear();
+    }
+
     pub(crate) fn deliver(&mut self, to: Id, letter: Letter, hops: u8) {
         if !self.state.ownership.owns(to) {
             match (self.route(to), hops.checked_sub(1)) {
@@ -140,7 +147,15 @@ impl Shard {
         }
         let (call, part, vote) = match letter {
             Letter::Order(order) => return self.take_order(to, order),
-            Letter::Prepared { call, part, vote } => (call, part, Some(vote)),
+            // Only a stray order can have prepared a part of a transaction that is over.
+            Letter::Prepared { call, part, by, vote: Ok(()) }
+                if !self.state.own.transactions.contains_key(&(to, call)) =>
+            {
+                let (answered, phase) = (Watermark::default(), Phase::Abort);
+                let abort = Letter::Order(Order { coordinator: to, call, part, answered, phase });
+                return self.post.outgoing.push_back((self.log.latest, by, abort));
+            }
+            Letter::Prepared { call, part, vote, .. } => (call, part, Some(vote)),
             Letter::Finished { call, part } => (call, part, None),
         };
         let Some(it) = self.state.own.transactions.get_mut(&(to, call)) else { return };
@@ -157,8 +172,8 @@ impl Shard {
             }
             // The client hears only now, so its watermark cannot pass a part that is unfinished.
             (None, Some(verdict)) if is_last => {
-                let answered_below = it.answered_below;
                 let record = Completion { id: to, outcome: verdict.map(|()| Outcome::Done) };
+                let answered_below = self.state.own.session(call.session).answered.floor();
                 self.log_edit(Edit::Transaction { id: to, call, transaction: None });
                 self.log_edit(Edit::Completed { call, part: None, answered_below, record });
                 self.io.counters.changes += 1;
@@ -185,18 +200,22 @@ impl Shard {
     pub(crate) fn obey(&mut self, call: Call, part: u16) -> Result<(), Wait> {
         let Some((id, order)) = self.post.orders.get(&(call, part)).cloned() else { return Ok(()) };
         if self.state.ownership.owns(id) {
+            self.state.own.session(call.session).advance(&order.answered, self.served);
             // A client can raise its watermark too soon. That must neither strand an intent, nor
             // leave the coordinator without a vote.
-            let is_over = !matches!(self.state.own.progress(call, Some(part)), Progress::New)
+            let progress = self.state.own.progress(call, Some(part), call.seq);
+            let is_over = !matches!(progress, Progress::New)
                 && !self.state.own.intents.contains_key(&(id, call));
             let letter = match &order.phase {
                 Phase::Prepare(_) if is_over => {
-                    Letter::Prepared { call, part, vote: Err(Error::Forgotten) }
+                    Letter::Prepared { call, part, by: id, vote: Err(Error::Forgotten) }
                 }
                 _ if is_over => Letter::Finished { call, part },
                 Phase::Prepare(steps) => match self.prepare(id, call, steps) {
-                    Ok(()) => Letter::Prepared { call, part, vote: Ok(()) },
-                    Err(Halt::Refuse(error)) => Letter::Prepared { call, part, vote: Err(error) },
+                    Ok(()) => Letter::Prepared { call, part, by: id, vote: Ok(()) },
+                    Err(Halt::Refuse(error)) => {
+                        Letter::Prepared { call, part, by: id, vote: Err(error) }
+                    }
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
                 Phase::Commit | Phase::Abort => match self.finish(id, &order) {
@@ -233,7 +252,7 @@ impl Shard {
     }
 
     fn finish(&mut self, id: Id, order: &Order) -> Result<(), Halt> {
-        let Order { call, part, answered_below, .. } = *order;
+        let (call, part, answered_below) = (order.call, order.part, order.answered.floor());
         self.may_change()?;
         let mut draft = self.draft();
         draft.heeds_intents = false;

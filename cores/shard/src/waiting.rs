@@ -12,9 +12,9 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id};
 
 use crate::chores::Chore;
+use crate::completions::Call;
 use crate::pages::PageId;
 use crate::requests::Admitted;
-use crate::state::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {

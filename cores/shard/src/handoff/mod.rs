@@ -43,7 +43,6 @@ struct Delivery {
     exported: Option<(Stamp, Tick)>,
     /// With when it was taken.
     roll: Option<(Arc<Roll>, Tick)>,
-    bytes: u64,
     sent: u32,
     resend_at: Tick,
 }
@@ -225,7 +224,6 @@ impl Shard {
 
     fn export(&mut self, dir: Id, to: ShardId) {
         let region = self.state.ownership.region(dir);
-        let bytes = self.state.own.dirty.bytes_in(&region) as u64;
         self.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
         self.cache.forget(&region);
         self.write_back.forget(&region);
@@ -233,7 +231,7 @@ impl Shard {
         self.listings.forget_region(&region);
         self.log_edit(Edit::Export { to, region });
         let exported = Some((self.log.latest, self.now.tick));
-        let delivery = Delivery { exported, roll: None, bytes, sent: 0, resend_at: Tick(0) };
+        let delivery = Delivery { exported, roll: None, sent: 0, resend_at: Tick(0) };
         self.handoff.deliveries.insert(to, delivery);
         self.io.counters.exports += 1;
         // Whatever was waiting in the region goes on waiting at the importer.
@@ -247,7 +245,6 @@ impl Shard {
             let delivery = self.handoff.deliveries.entry(to).or_insert(Delivery {
                 exported: None,
                 roll: None,
-                bytes: consignment.cargo.dirty.bytes() as u64,
                 sent: 0,
                 // The region's readers died with the predecessor, so they must lapse first.
                 resend_at: self.grace_until,
@@ -313,11 +310,10 @@ impl Shard {
         let Some((_, consignment)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
             return;
         };
-        let dir = consignment.region.root;
-        let delivery = self.handoff.deliveries.remove(&to);
-        let exported = delivery.as_ref().and_then(|it| it.exported);
+        let (dir, bytes) = (consignment.region.root, consignment.cargo.bytes() as u64);
+        let exported = self.handoff.deliveries.remove(&to).and_then(|it| it.exported);
         let pause = self.now.tick - exported.map_or(self.started, |(_, at)| at);
-        self.io.report(Event::Moved { dir, to, pause, bytes: delivery.map_or(0, |it| it.bytes) });
+        self.io.report(Event::Moved { dir, to, pause, bytes });
         self.log_edit(Edit::Delivered { to });
         self.waiting.wake(Wait::Move);
         self.announce_soon();

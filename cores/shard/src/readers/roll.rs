@@ -114,9 +114,12 @@ impl Readers {
             if !is_off(Defence::LeasesMove) {
                 reader.lease_until = reader.lease_until.max(deadline(listed.lease_left));
             }
-            let silent_for = listed.silent_for.as_nanos() as u64;
-            reader.heard = reader.heard.max(Served(served.0.saturating_sub(silent_for)));
             reader.send(ToClient::Adopted { id, region: region.clone() }, io);
+            // A writer may buffer for a lease from when its session was heard, by whichever link.
+            let latest = *self.by_session.entry(listed.session).or_insert(reader_id);
+            let latest = self.all.get_mut(&latest).expect("a session names only a known reader");
+            let silent_for = listed.silent_for.as_nanos() as u64;
+            latest.heard = latest.heard.max(Served(served.0.saturating_sub(silent_for)));
             adopted.push(reader_id);
         }
         let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();

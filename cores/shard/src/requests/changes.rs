@@ -7,26 +7,28 @@ use baton_protocol::{Error, Flush, Ino, Kind, Licence, Op, Outcome, Source, Toke
 use super::{Admitted, Answer};
 use crate::Shard;
 use crate::chores::SESSION_MEMORY;
+use crate::completions::{Completion, Progress};
 use crate::draft::Change;
 use crate::holds::Hold;
 use crate::namespace::{Step, Written, plan};
 use crate::readers::ReaderId;
-use crate::state::{Completion, Edit, Progress};
+use crate::state::Edit;
 use crate::waiting::{Halt, Wait};
 
 impl Shard {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
         let Request { answered_below, age, ref op, ref handled, .. } = admitted.request;
         let (call, id) = (admitted.call(), op.target());
-        match self.state.own.progress(call, None) {
+        match self.state.own.progress(call, None, answered_below) {
             Progress::Completed(record) => {
                 self.io.counters.repeats += 1;
                 return Ok(self.plainly(record.outcome.clone()));
             }
             Progress::Answered => return Err(Error::Forgotten.into()),
-            Progress::New if self.state.own.transactions.contains_key(&(id, call)) => {
+            _ if self.state.own.transactions.contains_key(&(id, call)) => {
                 return Err(Wait::File(id).into());
             }
+            Progress::Hoarding => return Err(Error::TooLarge.into()),
             Progress::New
                 if u64::from(age) > SESSION_MEMORY.as_secs() / 2 && op.token().is_none() =>
             {

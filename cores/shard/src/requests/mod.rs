@@ -9,10 +9,11 @@ use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, Rights, ToCli
 use baton_protocol::{Error, LockMode, Op, Outcome, SessionId, Tick};
 
 use crate::Shard;
+use crate::completions::Call;
 use crate::draft::Draft;
 use crate::facts::Facts;
 use crate::readers::ReaderId;
-use crate::state::{Call, Served, Stamp};
+use crate::state::{Served, Stamp};
 use crate::waiting::{Halt, Wait};
 
 /// Bounds the count of requests by directory that is kept for the balancer.

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient, ToShard};
 use baton_protocol::*;
+use baton_shard::Input;
 
 use crate::leases::revocation;
 use crate::stage::*;
@@ -117,4 +118,34 @@ fn of_two_renames_across_shards_that_would_make_a_cycle_only_one_commits() {
     assert_eq!(stage.names(A, root), ["y"]);
     assert_eq!(stage.names(B, y.id), ["x"]);
     assert_eq!(stage.inode(A, x.id).unwrap().parent, Some(y.id));
+}
+
+#[test]
+fn an_order_that_turns_up_when_its_session_is_forgotten_hides_nothing_for_good() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let frame = stage.make(A, shot, "frame", Kind::File);
+    stage.hand_over(shot, A, B);
+    let link = Op::Link { dir: Id::ROOT, name: name("latest"), entry: frame };
+    assert_eq!(stage.call_once(A, link).outcome, Ok(Outcome::Done));
+
+    stage.pass(Duration::from_secs(3700));
+    let message = stage.overheard["order"].clone();
+    stage.tell(B, Input::Peer { from: ShardId(0), message });
+    assert_eq!(stage.inode(B, frame.id).unwrap().nlink, 2);
+}
+
+#[test]
+fn a_read_after_a_move_waits_for_a_buffering_writer_whose_link_has_just_broken() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let id = created(stage.call(WRITER, A, create(shot, "log", Kind::File, true))).id;
+    stage.pass(LEASES.read * 2);
+    stage.send(WRITER, A, ToShard::Renew { nonce: 0 });
+    stage.break_link(WRITER, A);
+    stage.hand_over(shot, A, B);
+
+    let read = stage.ask(READER, B, Op::GetAttr { id, whole: false });
+    let (_, waited) = stage.await_reply(READER, B, &read);
+    assert!(waited >= LEASES.read, "the writer may buffer for {:?} more", LEASES.read - waited);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_protocol::message::{Cap, Fact, Reply, Request, Rights, ToClient, ToShard};
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::*;
-use baton_shard::{Config, Effect, Event, Input, Limits, LinkId, Shard, Stop};
+use baton_shard::{Config, Effect, Event, Input, Limits, LinkId, PeerMessage, Shard, Stop};
 use bytes::Bytes;
 
 pub const A: usize = 0;
@@ -24,6 +24,8 @@ pub struct Stage {
     /// The next put under `log/` lands, and its writer is told that it timed out.
     pub lose_next_append_reply: bool,
     pub paused: Vec<usize>,
+    /// The first message of each kind that one shard has sent to another.
+    pub overheard: BTreeMap<&'static str, PeerMessage>,
     pub limits: Limits,
     /// Any other client has all of them.
     pub rights: BTreeMap<Client, Rights>,
@@ -100,6 +102,7 @@ impl Stage {
                 self.inboxes.entry(self.links[link.0 as usize]).or_default().push(message);
             }
             Effect::Peer { to, message } => {
+                self.overheard.entry(message.kind()).or_insert_with(|| message.clone());
                 let host = self.starts.iter().rposition(|(id, _)| *id == to);
                 let input = Input::Peer { from: self.starts[at].0, message };
                 self.queue.extend(host.map(|host| (host, input)));
@@ -141,6 +144,11 @@ impl Stage {
             }
             StoreOp::GetRange { .. } => unreachable!("a shard reads whole objects"),
         }
+    }
+
+    pub fn break_link(&mut self, client: Client, to: usize) {
+        let link = self.links.iter().position(|link| *link == (client, to)).unwrap();
+        self.tell(to, Input::Unlinked(LinkId(link as u64)));
     }
 
     pub fn keys(&self, prefix: &str) -> usize {

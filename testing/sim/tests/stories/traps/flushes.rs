@@ -214,6 +214,31 @@ fn trap_21_completion_records_grow_without_limit() {
 }
 
 #[test]
+fn a_change_that_waits_at_one_shard_keeps_no_records_alive_at_another() {
+    tell_once(0, Default::default(), async |stage| {
+        let (busy, waiting) = (stage.cluster.client(), Gate::default());
+        stage.blame(&busy);
+        let _slow = Rule::hold(&waiting, sent_by(&busy, Some(B), anything));
+        let (here, there) = (stage.anchors[1], stage.anchors[2]);
+        let straggler = busy.spawn(async move |busy| busy.chgrp(there).await);
+        for _ in 0..12_000 {
+            busy.client.setattr(here, Default::default()).await.unwrap();
+        }
+        stage.cluster.events.take();
+        for shard in [B, A] {
+            stage.operator.client.move_dir(here, shard).await.unwrap();
+        }
+        let bundle = stage.cluster.events.take().iter().find_map(|(.., event)| match event {
+            Event::Moved { bytes, .. } => Some(*bytes),
+            _ => None,
+        });
+        assert!(bundle.unwrap() < 100_000, "a bundle of {bundle:?} bytes");
+        waiting.open();
+        straggler.await.unwrap().unwrap();
+    });
+}
+
+#[test]
 fn a_client_that_replays_its_old_changes_changes_nothing() {
     tell(async |stage| {
         let (client, sent) =
