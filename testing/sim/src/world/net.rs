@@ -109,6 +109,9 @@ impl Net {
         let (carry, breaker) = abortable(async move {
             while let Some((arrival, verdict, message)) = queued.next().await {
                 sleep_until(arrival).await;
+                if !from.gets_it_out().await {
+                    break;
+                }
                 if verdict.passes().await {
                     Net::until_reaches(source, to).await;
                     deliver(message);

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Map;
 
-use super::{Sleep, now, sleep_until, world};
+use super::{Rules, Sleep, now, sleep_until, world};
 
 const MILLION: u128 = 1_000_000;
 /// The fastest clock that the protocol allows beside one that keeps true time, in millionths.
@@ -134,6 +134,16 @@ impl Pid {
         }
     }
 
+    /// Whether something that it sent a moment ago sets out. If it has been killed or frozen since,
+    /// that may still have been in one of its buffers.
+    pub(super) async fn gets_it_out(self) -> bool {
+        if (self.is_alive() && !self.is_paused()) || world().dice.chance(0.5) {
+            return true;
+        }
+        Rules::until(|| !self.is_paused()).await;
+        self.is_alive()
+    }
+
     /// Its clock runs on, and what is sent to it waits. Pauses nest.
     pub fn pause(self) {
         crate::trace!(self.machine(), "PAUSED");
@@ -144,6 +154,7 @@ impl Pid {
         crate::trace!(self.machine(), "RESUMED");
         self.with(|process| process.pauses = process.pauses.saturating_sub(1));
         world().executor.thaw();
+        world().rules.stir();
     }
 
     /// It does nothing more, not even in its destructors. What it has sent may still arrive.
@@ -151,6 +162,7 @@ impl Pid {
         crate::trace!(self.machine(), "KILLED");
         self.with(|process| process.alive = false);
         world().executor.drop_tasks(|owner| owner == self);
+        world().rules.stir();
     }
 
     pub(super) fn kill_all() {

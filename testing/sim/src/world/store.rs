@@ -65,7 +65,6 @@ impl Store {
     pub fn execute(by: Pid, op: StoreOp) -> impl Future<Output = StoreResult> + Send + 'static {
         let (answer, answered) = futures::channel::oneshot::channel();
         if by.is_alive() {
-            let by = by.machine();
             Pid::DIRECTOR.detach(async move {
                 if let Some(result) = Store::carry_out(by, op).await {
                     drop(answer.send(result));
@@ -82,12 +81,12 @@ impl Store {
         }
     }
 
-    async fn carry_out(by: Machine, op: StoreOp) -> Option<StoreResult> {
-        let world = world();
+    async fn carry_out(caller: Pid, op: StoreOp) -> Option<StoreResult> {
+        let (world, by) = (world(), caller.machine());
         let (store, weather) = (&world.store, world.store.weather.get());
         let verdict = world.rules.judge(Traffic::Store { by, op: &op });
         sleep(world.net.delay(by, Machine::Store) + weather.draw()).await;
-        verdict.passes().await.then_some(())?;
+        (caller.gets_it_out().await && verdict.passes().await).then_some(())?;
         Net::until_reaches(by, Machine::Store).await;
         sleep_until(store.stalled_until.get()).await;
 

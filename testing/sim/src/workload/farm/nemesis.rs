@@ -133,6 +133,7 @@ fn is_delicate(effect: &Effect) -> bool {
         Effect::Report(event) => {
             !matches!(event, Event::SlowReader { .. } | Event::StoreFailed { .. })
         }
+        Effect::Store { op: StoreOp::Put { key, .. }, .. } => !key.starts_with("log/"),
         Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
         Effect::Peer { .. } => world().dice.chance(0.3),
         Effect::Send { .. } | Effect::Close(_) | Effect::Stop(_) => world().dice.chance(0.02),
