@@ -30,8 +30,33 @@ revocation can overtake a held reply, so the revocation strips the grant from it
 
 **Refusals are logged too.** Otherwise a client told `EEXIST` could have a stray copy of its request succeed later.
 
-## Known edges
-- When a removed directory's last key goes, its head is deleted, and with it the epoch that fences it. A deposed owner
-  that was paused between checking its lease and issuing a write, for longer than a write lease, could put that head
-  back. No name leads to it; only a process still standing in the removed directory could notice.
-- Leaves written for a swap that then loses (a move or a takeover in mid-write) are not deleted.
+## A late write could bring a removed directory back
+When a removed directory's last key goes, its head is deleted, and with it the epoch that fences it. We knew that a
+late "create if absent" could then put the head back, and wrote that off: it would take a deposed server paused for
+longer than a write lease, and no name would lead there. Both halves were too kind. Any first write of a head that
+is slow in the store will do, after a crash, a move or a mere timeout. And a process standing in the removed directory
+could rename a file into it, which lost the file. A story in the simulator (`pages.rs`) showed that on its first run.
+
+| Option | Why not, or why |
+|---|---|
+| Never delete a head | Certain, but one object stays for every directory that ever was |
+| Delete it after a day | Only a longer window, and age proves nothing |
+| Keep it only if a write may be on its way | A successor cannot know that without a log record before each first write |
+| **Create every head empty, and fill it by a swap** | A late create brings back nothing, and a late swap finds no version to match |
+
+It costs one more small write in a directory's life, in the background. Two details matter. The swap is drafted afresh
+once the create is answered, because its writer may have been deposed meanwhile. And a create whose outcome is unknown
+is read back and never sent again: where a version is a hash of the content, a second copy would bring back the very
+version that a late swap is waiting for. The story fails without that too.
+
+What remains: the late create leaves an empty object for good. And the S3 backend repeats a failed request by itself,
+so there both a repeat and a swap would have to land after the deletion, a write lease or more after they were sent.
+
+## Leaves and checkpoints that never came to count
+Leaves written for a swap that lost were never deleted. Nor were those replaced just before a crash, nor a checkpoint
+whose writer died before claiming it. That gave no wrong answer, but nothing reclaimed them. The loser cannot delete
+its own: "lost" may mean that it won unseen and a successor has built on it since.
+
+So a leaf's name now says which write of its head first lists it. Once the head is past that write and does not list
+the leaf, nothing ever can. The daily sweep decides that from the store alone (`leftovers.rs`), and judges a checkpoint
+by its term in the same way. In the simulator it runs during the faults, and no unlisted leaf may be left at the end.

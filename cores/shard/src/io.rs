@@ -22,6 +22,7 @@ pub enum Purpose {
     Log(LogIo),
     Load(PageId),
     WriteLeaf(Id),
+    CreateHead(Id),
     WriteHead(Id),
     Fetch(Window, BlockId),
     Rewrite(Window),
@@ -34,7 +35,9 @@ impl Purpose {
     pub fn subject(&self) -> Option<Id> {
         match self {
             Purpose::Load(page) => Some(page.home),
-            Purpose::WriteLeaf(home) | Purpose::WriteHead(home) => Some(*home),
+            Purpose::WriteLeaf(home) | Purpose::CreateHead(home) | Purpose::WriteHead(home) => {
+                Some(*home)
+            }
             Purpose::Fetch(window, _) | Purpose::Rewrite(window) => Some(window.file),
             Purpose::Log(_) | Purpose::Collect(..) | Purpose::Discard => None,
         }
@@ -146,6 +149,9 @@ impl Io {
                 }
                 let backoff = Duration::from_millis(5 << pending.failures.min(6));
                 pending.failures += 1;
+                // A second copy could land after the head has been deleted, and where a version is
+                // a hash of the content, let in a late swap that was meant for the first.
+                pending.reading_back |= matches!(pending.purpose, Purpose::CreateHead(_));
                 self.backing_off.push((now + backoff, pending));
                 return None;
             }

@@ -16,6 +16,7 @@ mod handoff;
 mod holds;
 pub mod interface;
 mod io;
+mod leftovers;
 mod licences;
 mod log;
 mod namespace;
@@ -32,6 +33,7 @@ mod waiting;
 
 pub use audit::{PREFIXES, inodes_in};
 pub use interface::*;
+pub use leftovers::Suspects;
 pub use pages::format;
 pub use peer::PeerMessage;
 pub use shard::Shard;

@@ -225,6 +225,7 @@ impl Shard {
                 self.waiting.wake_some(Wait::AnyPage, 2);
             }
             Purpose::WriteLeaf(home) => self.leaf_written(home),
+            Purpose::CreateHead(home) => self.head_created(home, answer),
             Purpose::WriteHead(home) => {
                 self.head_written(home, answer);
                 self.waiting.wake(Wait::Log);

@@ -3,6 +3,9 @@
 //!
 //! Age proves nothing. A block goes only when its file's owner says that no extent uses it, and
 //! that the hold under which it could be committed is gone.
+//!
+//! Where the store holds the metadata too, the leaves and checkpoints that crashed servers left go
+//! as well.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +14,8 @@ use std::time::Duration;
 use anyhow::bail;
 use baton_net::{Dialer, Errand, ErrandError};
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
-use baton_store::{Listed, Store, StoreOp};
+use baton_shard::Suspects;
+use baton_store::{Listed, Store, StoreOp, StoreReply};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
@@ -33,6 +37,8 @@ pub struct Swept {
     pub bytes_freed: u64,
     /// Their files' metadata is damaged, so they were kept.
     pub blocks_in_doubt: u64,
+    /// Leaves and checkpoints.
+    pub leftovers_deleted: u64,
 }
 
 /// Safe at any time, and from several places at once.
@@ -64,7 +70,28 @@ pub async fn sweep(
         }
         progress(total);
     }
+    for prefix in Suspects::PREFIXES {
+        let mut batches = store.list(prefix).map_ok(|listed| listed.key).try_chunks(BATCH);
+        while let Some(keys) = batches.try_next().await? {
+            for suspects in Suspects::among(keys) {
+                total.leftovers_deleted += sweep_leftovers(store, suspects).await?;
+            }
+        }
+    }
     Ok(total)
+}
+
+async fn sweep_leftovers(store: &dyn Store, suspects: Suspects) -> anyhow::Result<u64> {
+    let judge = match objects::execute(store, StoreOp::Get { key: suspects.judge() }).await? {
+        StoreReply::Found { body, .. } => Some(body),
+        _ => None,
+    };
+    // A damaged head condemns nothing. Its shard reports it, and so does fsck.
+    let leftovers = suspects.leftovers(judge.as_deref()).unwrap_or_default();
+    for key in &leftovers {
+        objects::execute(store, StoreOp::Delete { key: key.clone() }).await?;
+    }
+    Ok(leftovers.len() as u64)
 }
 
 async fn sweep_files(

@@ -3,16 +3,38 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_client::Access;
-use baton_protocol::store::StoreOp;
-use baton_protocol::{BlockId, Id, Kind};
+use baton_protocol::store::{StoreOp, StoreReply};
+use baton_protocol::{BlockId, Id, Kind, codec};
+use baton_shard::Suspects;
 
 use crate::check;
-use crate::history::{Ask, NEVER, Told, Victim};
+use crate::history::{Ask, Attr, Call, NEVER, Told, Victim};
 use crate::nodes::{Actor, Cluster};
 use crate::world::{Machine, Store, ms, now, secs, sleep, within, world};
 
-/// One pass of the collector: any block that its file's owner calls garbage is deleted.
+/// One pass of the collector.
 pub async fn sweep(sweeper: &Actor) {
+    sweep_blocks(sweeper).await;
+    let keys = Suspects::PREFIXES.into_iter().flat_map(|prefix| world().store.list(prefix));
+    for suspects in Suspects::among(keys.map(|(key, _)| key)) {
+        let judge = match Store::execute(sweeper.pid, StoreOp::Get { key: suspects.judge() }).await
+        {
+            Ok(StoreReply::Found { body, .. }) => Some(body),
+            Ok(_) => None,
+            Err(_) => continue,
+        };
+        for key in suspects.leftovers(judge.as_deref()).expect("nothing rots here") {
+            world().trace.count(match key.starts_with("leaf/") {
+                true => "garbage: leaves swept",
+                false => "garbage: checkpoints swept",
+            });
+            drop(Store::execute(sweeper.pid, StoreOp::Delete { key }));
+        }
+    }
+}
+
+/// Any block that its file's owner calls garbage is deleted.
+async fn sweep_blocks(sweeper: &Actor) {
     let mut by_file = BTreeMap::<Id, Vec<BlockId>>::new();
     for (key, _) in world().store.list("data/") {
         let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
@@ -81,7 +103,7 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
 }
 
 /// Once all clients are gone and their leases over, nothing is held, nothing waits, and one sweep
-/// leaves only the blocks that files use.
+/// leaves only the blocks that files use, and the leaves that heads list.
 pub async fn nothing_is_left_behind(cluster: &Cluster) {
     cluster.clients().for_each(Machine::kill);
     let leases = cluster.settings.leases;
@@ -99,6 +121,19 @@ pub async fn nothing_is_left_behind(cluster: &Cluster) {
         let is_used = layout.is_ok_and(|it| it.extents.iter().any(|it| it.block() == Some(block)));
         assert!(is_named && is_used, "left behind: {key}");
     }
+    for (key, _) in world().store.list("leaf/") {
+        assert!(is_listed(&key), "left behind: {key}");
+    }
+}
+
+/// Looks for the leaf's id among the bytes of its head, so as to share nothing with the sweep.
+fn is_listed(leaf: &str) -> bool {
+    let mut words = leaf.trim_start_matches("leaf/").split('.');
+    let key = format!("dir/{}", words.next().expect("a home"));
+    let number = |word: &str| codec::encode(&word.parse::<u64>().expect("a number"));
+    let id: Vec<u8> = words.flat_map(number).collect();
+    let head = world().store.apply(Machine::Director, &StoreOp::Get { key });
+    matches!(head, Ok(StoreReply::Found { body, .. }) if body.windows(id.len()).any(|it| it == id))
 }
 
 /// Then every subtree has exactly one owner.
@@ -120,7 +155,7 @@ async fn moves_come_to_rest(cluster: &Cluster) {
     }
 }
 
-/// Reads every name, every inode, and every cell that was ever written to a file that is left.
+/// Reads every name, every inode there ever was, and every cell that was ever written to a file that is left.
 async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
     let failed = |error| format!("{error:?}");
     let (mut dirs, mut names) = (vec![(Id::ROOT, None)], BTreeMap::<Id, u32>::new());
@@ -134,6 +169,17 @@ async fn walk(cluster: &Cluster, auditor: &Actor) -> Result<(), String> {
         dirs.extend(subdirs.map(|(_, entry)| (entry.id, Some(dir))));
         for (_, entry) in entries {
             *names.entry(entry.id).or_default() += 1;
+        }
+    }
+
+    let made = |call: &Call| match call.told {
+        Told::Entry(Some(entry)) if matches!(call.ask, Ask::Create { .. }) => Some(entry.id),
+        _ => None,
+    };
+    let made: Vec<Id> = cluster.history.borrow().calls.iter().filter_map(made).collect();
+    for removed in made.into_iter().filter(|id| !names.contains_key(id)) {
+        if let Ok(attr @ Attr { nlink: 1.., .. }) = auditor.stat(removed).await {
+            return Err(format!("{removed} is {attr:?}, but has no name"));
         }
     }
 

@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use crate::output::{Output, progress};
 use crate::target::Target;
 
-/// Delete the blocks that crashed clients left in the store. The servers also do so once a day
+/// Delete what crashed clients and servers left in the store. The servers also do so once a day
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton gc --cluster 10.0.0.1:7420")]
 pub struct Args {

@@ -21,6 +21,15 @@ pub fn checkpoint_key(shard: ShardId, (position, term): (u64, u64)) -> String {
     format!("snap/{shard}/{position:016x}.{term}")
 }
 
+/// Those of a shard's checkpoints that its claim does not name, and whose writers can no longer
+/// swap the claim.
+pub fn spent_checkpoints(shard: ShardId, claim: &Claim, mut keys: Vec<String>) -> Vec<String> {
+    let named = claim.checkpoint.map(|at| checkpoint_key(shard, at));
+    let term = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();
+    keys.retain(|key| Some(key) != named.as_ref() && term(key).is_some_and(|it| it < claim.term));
+    keys
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trimmed {
     records: std::ops::Range<u64>,

@@ -21,7 +21,7 @@ use baton_protocol::{ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
-pub use self::checkpoint::Trimmed;
+pub use self::checkpoint::{Trimmed, spent_checkpoints};
 pub use self::recovery::{Recovered, Recovery};
 use crate::audit::{Stored, are_counts};
 use crate::io::{Answer, Io, Purpose};

@@ -10,6 +10,8 @@ mod dirty;
 mod page;
 mod write_back;
 
+use std::collections::BTreeSet;
+
 use baton_protocol::codec::{encode, seal};
 use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
@@ -26,6 +28,8 @@ pub struct LeafId {
     shard: ShardId,
     term: u64,
     number: u64,
+    /// The write of its head that lists it first. Once that is past, it is listed or never will be.
+    born: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,7 +40,7 @@ pub struct PageId {
 }
 
 impl PageId {
-    fn head(home: Id) -> PageId {
+    pub fn head(home: Id) -> PageId {
         PageId { home, leaf: None }
     }
 
@@ -44,11 +48,11 @@ impl PageId {
         PageId { home, leaf: Some(leaf) }
     }
 
-    fn key(&self) -> String {
+    pub fn key(&self) -> String {
         match self.leaf {
             None => format!("dir/{}", self.home),
-            Some(LeafId { shard, term, number }) => {
-                format!("leaf/{}.{shard}.{term}.{number}", self.home)
+            Some(LeafId { shard, term, number, born }) => {
+                format!("leaf/{}.{shard}.{term}.{number}.{born}", self.home)
             }
         }
     }
@@ -60,6 +64,8 @@ pub struct Head {
     epoch: u64,
     /// Makes every state differ from all before it, for stores whose versions are content hashes.
     writes: u64,
+    /// Makes every try at creating it differ, too.
+    attempt: u64,
     /// All the keys, unless there are leaves.
     pub page: Page,
     /// Each with the least key that belongs to it. The first also takes all the keys below.
@@ -71,6 +77,17 @@ impl Head {
     fn leaf_of(&self, key: Key) -> usize {
         self.leaves.partition_point(|(least, _)| *least <= key).saturating_sub(1)
     }
+}
+
+/// Those of a home's leaves that its head does not list, and that no write on its way can list.
+/// A head is there before its first leaf, so one that is missing has been deleted.
+pub fn spent_leaves(home: Id, head: Option<&Head>, mut keys: Vec<String>) -> Vec<String> {
+    let Some(head) = head else { return keys };
+    let listed: BTreeSet<_> =
+        head.leaves.iter().map(|(_, leaf)| PageId::leaf(home, *leaf).key()).collect();
+    let born = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();
+    keys.retain(|key| !listed.contains(key) && born(key).is_some_and(|born| born <= head.writes));
+    keys
 }
 
 impl Stored for Head {

@@ -2,6 +2,10 @@
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
 //! would. A key stays dirty until its head is known to be written.
+//!
+//! A head is created empty, and filled by a second write. "Only if absent" holds again once a
+//! removed directory's head is deleted, so such a write may land at any later time, and must then
+//! bring nothing back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,14 +15,16 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, Region};
 
 use super::{Head, Key, LeafId, Page, PageId, merge};
+use crate::chores::Chore;
 use crate::io::{Answer, Purpose};
 use crate::state::Stamp;
-use crate::waiting::{Halt, Wait};
+use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard, Stop};
 
 /// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
 const LEAVES_PER_TURN: usize = 16;
 
+#[derive(Default)]
 struct Job {
     head: Head,
     replaces: Option<Version>,
@@ -33,6 +39,7 @@ struct Job {
 pub struct WriteBack {
     jobs: BTreeMap<Id, Job>,
     leaves_made: u64,
+    heads_tried: u64,
 }
 
 impl WriteBack {
@@ -64,6 +71,11 @@ impl Shard {
         let (head, version) = self.cache.head(home)?;
         if head.epoch > self.log.durable_epoch {
             self.io.stop(Stop::Deposed);
+            return Ok(());
+        }
+
+        if version.is_none() && dirty.entries.values().any(|entry| entry.value.is_some()) {
+            self.create_head(home);
             return Ok(());
         }
 
@@ -108,8 +120,8 @@ impl Shard {
             }
             let listed = parts.into_iter().map(|(least, page)| {
                 self.write_back.leaves_made += 1;
-                let number = self.write_back.leaves_made;
-                let leaf = LeafId { shard: self.config.id, term: self.log.term, number };
+                let (number, born) = (self.write_back.leaves_made, job.head.writes);
+                let leaf = LeafId { shard: self.config.id, term: self.log.term, number, born };
                 job.new.push((leaf, page));
                 (least, leaf)
             });
@@ -140,6 +152,31 @@ impl Shard {
         Ok(())
     }
 
+    fn create_head(&mut self, home: Id) {
+        self.write_back.heads_tried += 1;
+        let (epoch, attempt) = (self.log.durable_epoch, self.write_back.heads_tried);
+        let (key, head) = (PageId::head(home).key(), Head { epoch, attempt, ..Head::default() });
+        self.io.put(Purpose::CreateHead(home), key.clone(), seal(&key, &head), Condition::Absent);
+        self.write_back.jobs.insert(home, Job { head, ..Job::default() });
+    }
+
+    /// What fills it is drafted afresh, since we may have been deposed while this was on its way.
+    pub(crate) fn head_created(&mut self, home: Id, answer: Answer) {
+        if let Some(job) = self.end_job(home)
+            && let Answer::Won(version) = answer
+        {
+            self.cache.set_head(home, job.head, Some(version));
+            self.waiting.ready.push_back(Work::Chore(Chore::WriteBack(home)));
+        }
+    }
+
+    fn end_job(&mut self, home: Id) -> Option<Job> {
+        let job = self.write_back.jobs.remove(&home)?;
+        self.cache.drop_head(home, &mut self.io);
+        self.waiting.wake(Wait::Page(PageId::head(home)));
+        Some(job)
+    }
+
     pub(crate) fn leaf_written(&mut self, home: Id) {
         if let Some(job) = self.write_back.jobs.get_mut(&home) {
             job.unwritten -= 1;
@@ -158,13 +195,12 @@ impl Shard {
     }
 
     pub(crate) fn head_written(&mut self, home: Id, answer: Answer) {
-        let Some(job) = self.write_back.jobs.remove(&home) else { return };
-        self.cache.drop_head(home, &mut self.io);
-        self.waiting.wake(Wait::Page(PageId::head(home)));
+        let Some(job) = self.end_job(home) else { return };
         match answer {
             Answer::Won(version) => self.cache.set_head(home, job.head, Some(version)),
             Answer::Deleted => {}
-            // The last owner's final write came late. The next turn starts from that.
+            // The last owner's final write came late. The next turn starts from that. The new
+            // leaves are left to the sweep: ours may have won unseen, and been built upon since.
             _ => return,
         }
         self.state.own.dirty.written(home, job.keys, job.as_of, self.served);

@@ -6,6 +6,7 @@ mod checkers;
 mod crashes;
 mod defences;
 mod licences;
+mod pages;
 mod scale;
 mod seeds;
 mod stage;

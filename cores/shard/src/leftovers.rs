@@ -1,0 +1,69 @@
+//! Leaves and checkpoints that a crash or a move has left behind: written for a swap that lost,
+//! or replaced by one whose writer did not live to delete them.
+//!
+//! Age proves nothing. Each is judged by the one object that could list it, which must be read
+//! after the suspect was seen. No shard need be asked.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::codec::Damaged;
+use baton_protocol::{Id, ShardId};
+
+use crate::Claim;
+use crate::audit::open;
+use crate::log::spent_checkpoints;
+use crate::pages::{Head, PageId, spent_leaves};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Owner {
+    Home(Id),
+    Shard(ShardId),
+}
+
+/// Leaves of one directory, or checkpoints of one shard.
+pub struct Suspects {
+    owner: Owner,
+    keys: Vec<String>,
+}
+
+impl Suspects {
+    pub const PREFIXES: [&str; 2] = ["leaf/", "snap/"];
+
+    pub fn among(keys: impl IntoIterator<Item = String>) -> Vec<Suspects> {
+        let owner_of = |key: &str| match key.split_once('/')? {
+            ("leaf", rest) => rest.split_once('.')?.0.parse().ok().map(Owner::Home),
+            ("snap", rest) => Some(Owner::Shard(ShardId(rest.split_once('/')?.0.parse().ok()?))),
+            _ => None,
+        };
+        let mut by_owner = BTreeMap::<Owner, Vec<String>>::new();
+        for key in keys {
+            if let Some(owner) = owner_of(&key) {
+                by_owner.entry(owner).or_default().push(key);
+            }
+        }
+        by_owner.into_iter().map(|(owner, keys)| Suspects { owner, keys }).collect()
+    }
+
+    /// The key of their head or their claim.
+    pub fn judge(&self) -> String {
+        match self.owner {
+            Owner::Home(home) => PageId::head(home).key(),
+            Owner::Shard(shard) => Claim::key(shard),
+        }
+    }
+
+    /// The keys that may be deleted, given what the store has under [`Suspects::judge`].
+    pub fn leftovers(self, judge: Option<&[u8]>) -> Result<Vec<String>, Damaged> {
+        let key = self.judge();
+        Ok(match (self.owner, judge) {
+            (Owner::Home(home), _) => {
+                let head: Option<Head> = judge.map(|head| open(&key, head)).transpose()?;
+                spent_leaves(home, head.as_ref(), self.keys)
+            }
+            (Owner::Shard(shard), Some(claim)) => {
+                spent_checkpoints(shard, &open(&key, claim)?, self.keys)
+            }
+            (Owner::Shard(_), None) => Vec::new(),
+        })
+    }
+}
