@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use baton_testing::{Cluster, binary, command, eventually, refusal};
 
@@ -105,37 +104,24 @@ fn a_mistyped_option_or_mountpoint_is_refused_clearly() {
     assert!(refusal(hidden).contains("modprobe fuse"));
 }
 
-/// One of the mount's threads then waits for a kernel lock, which `SIGKILL` does not interrupt.
+/// One of the mount's threads then waits for a locked page, which `SIGKILL` does not interrupt.
 #[test]
 fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
-    let lease = Duration::from_secs(60);
-    let farm = Farm::on(Cluster::builder().leases(lease, 10 * lease).start());
-    farm.bash("mkdir $THERE/frozen");
-    farm.cluster.move_to("/work/frozen", "server-1");
-    let cached = |number: usize| format!("cached{number}");
-    farm.bash("mkdir $THERE/cached{0..99}; stat cached{0..99}");
-    farm.cluster.pause("server-1");
+    let farm = Farm::on(Cluster::builder().servers(1).start());
+    farm.bash("truncate -s 1M $THERE/f");
+    let file = fs::File::open(farm.here.join("f")).unwrap();
+    farm.cluster.pause("server-0");
 
     let threads = format!("/proc/{}/task", farm.cluster.pid("mount-0"));
     let is_stuck = |thread: fs::DirEntry| {
-        let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
-        read("stat").contains(") D ")
-            && read("syscall").starts_with(&format!("{} ", libc::SYS_writev))
+        fs::read_to_string(thread.path().join("wchan")).is_ok_and(|at| at.contains("_bit_common"))
     };
-    std::thread::scope(|scope| {
-        // This holds the kernel's lock on /work, which the invalidation of any name there needs.
-        let lookup = scope.spawn(|| fs::metadata(farm.here.join("frozen")));
-        let mut names = (0..100).map(cached);
-        let mut removal = scope.spawn(|| Ok(()));
-        eventually("an invalidation is stuck", || {
-            if removal.is_finished() {
-                let dir = farm.there.join(names.next().unwrap());
-                removal = scope.spawn(|| fs::remove_dir(dir));
-            }
-            fs::read_dir(&threads).unwrap().flatten().any(is_stuck)
-        });
-        farm.cluster.kill("mount-0");
-        assert!(lookup.join().unwrap().is_err());
-        farm.cluster.kill("mount-1");
+    // Once the lease has lapsed, reading ahead locks the pages that the mount wants to drop.
+    eventually("an invalidation is stuck", || {
+        let was_stuck = fs::read_dir(&threads).unwrap().flatten().any(is_stuck);
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::WillNeed).unwrap();
+        was_stuck
     });
+    farm.cluster.kill("mount-0");
+    assert!(file.metadata().is_err());
 }
