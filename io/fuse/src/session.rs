@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -71,7 +70,6 @@ pub struct Session {
     maps_direct_files: bool,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
-    linger: Duration,
 }
 
 impl Session {
@@ -86,9 +84,7 @@ impl Session {
         }
         attach::tune(mountpoint);
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-        let linger =
-            Duration::from_micros(std::env::var("LINGER").map_or(100, |v| v.parse().unwrap()));
-        Ok(Session { kernel, sync, maps_direct_files, watch: Mutex::new(()), linger })
+        Ok(Session { kernel, sync, maps_direct_files, watch: Mutex::new(()) })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -107,18 +103,17 @@ impl Session {
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
     /// at once.
     ///
-    /// Waking a thread on an idle core costs ten times as much as a cached answer. So one thread
-    /// at a time is on watch, takes every request, and stays awake for a moment after each. It
-    /// passes the watch on only when there is work for two.
+    /// The kernel would wake waiting threads in turn, each on a core that has gone cold. So one
+    /// thread at a time is on watch and takes every request, until there is work for two.
     pub fn serve(&self, mut handler: impl FnMut(Request, Reply)) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
-        let (mut watch, mut idle_since, mut backlog) = (None, None, 0);
+        let (mut watch, mut backlog) = (None, 0);
         loop {
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
                     watch.get_or_insert_with(|| self.watch.lock());
-                    self.linger(*idle_since.get_or_insert_with(Instant::now));
+                    let _ = poll(&mut [PollFd::new(&self.kernel.device, PollFlags::IN)], None);
                     backlog = 0;
                     continue;
                 }
@@ -134,7 +129,7 @@ impl Session {
             let reply = Reply::new(self.kernel(), header.id, owed);
             let operation = Operation::decode(&header, &mut fields);
 
-            (idle_since, backlog) = (None, backlog + 1);
+            backlog += 1;
             let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
             if is_long || backlog > BACKLOG {
                 watch = None;
@@ -145,15 +140,6 @@ impl Session {
                 }
                 Err(error) => reply.error(error),
             }
-        }
-    }
-
-    fn linger(&self, idle_since: Instant) {
-        if idle_since.elapsed() < self.linger {
-            // On a busy machine the thread that we have just answered may want this very core.
-            std::thread::yield_now();
-        } else {
-            let _ = poll(&mut [PollFd::new(&self.kernel.device, PollFlags::IN)], None);
         }
     }
 }
