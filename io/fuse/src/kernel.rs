@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
-use crate::NodeId;
 use crate::wire::Record;
+use crate::{NodeId, sys};
 
 /// A length that the kernel reads as negative means "to the end".
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -25,9 +25,9 @@ pub enum Notice<'a> {
     /// As `Attributes`, and drop the pages in a range. Blocks while a read or write holds one of them, and
     /// writes back those dirtied through a mapping.
     Pages(NodeId, Range<u64>),
-    /// The file has this byte at this offset, and so is at least that long, whatever replies are
-    /// ignored. Blocks while a read or write holds that page.
-    LastByte(NodeId, u64, u8),
+    /// The file is at least this long, whatever replies are ignored. Blocks while a read or write
+    /// holds its last page.
+    AtLeast(NodeId, u64),
     /// Look this name up again before using it. Blocks while any request holds the directory.
     ///
     /// The name is only marked as expired, so working directories and mount points below it
@@ -42,7 +42,6 @@ impl Kernel {
     pub fn notify(&self, notice: Notice) -> bool {
         const INVAL_INODE: i32 = 2;
         const INVAL_ENTRY: i32 = 3;
-        const STORE: i32 = 4;
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
 
@@ -52,9 +51,7 @@ impl Kernel {
             Notice::Pages(node, Range { start, end }) => {
                 (INVAL_INODE, out.u64(node.0).u64(start).u64(end - start))
             }
-            Notice::LastByte(node, offset, byte) => {
-                (STORE, out.u64(node.0).u64(offset).u32(1).zeros(4).bytes(&[byte]))
-            }
+            Notice::AtLeast(node, size) => return self.lengthen(node, size),
             Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
                 let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };
                 out.u64(dir.0).u32(name.len() as u32).u32(flags);
@@ -69,6 +66,16 @@ impl Kernel {
                 false
             }
         }
+    }
+
+    /// The only notice that sets a size is one that stores bytes, and any byte of ours might land
+    /// on a newer one. But the kernel sets the size first, so we offer a byte that it cannot read.
+    fn lengthen(&self, node: NodeId, size: u64) -> bool {
+        const STORE: u32 = 4;
+        const LEN: u32 = 16 + 24 + 1;
+        let mut out = Record::new();
+        out.u32(LEN).u32(STORE).zeros(8).u64(node.0).u64(size - 1).u32(1).zeros(4);
+        sys::write_with_unreadable_byte(&self.device, &out.0) == Err(Errno::FAULT)
     }
 
     pub(crate) fn send(&self, code: i32, id: u64, body: &[impl AsRef<[u8]>]) -> Result<(), Errno> {

@@ -1,4 +1,4 @@
-//! The two things that no safe wrapper offers: loop devices, and a process that outlives us.
+//! What no safe wrapper offers: loop devices, a write that faults, and a process that outlives us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -7,6 +7,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use rustix::fs::MemfdFlags;
+use rustix::io::Errno;
 use rustix::process::{Pid, WaitOptions};
 
 /// `struct loop_config` of `<linux/loop.h>`, with the fields that stay zero run together.
@@ -58,6 +59,19 @@ pub fn loop_device() -> io::Result<(PathBuf, File)> {
         }
     }
     Err(io::ErrorKind::ResourceBusy.into())
+}
+
+/// Writes `bytes`, followed by one byte from an address at which there is none.
+pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), Errno> {
+    let pieces = [
+        libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads, and answers a bad address with `EFAULT`.
+    match unsafe { libc::writev(device.as_raw_fd(), pieces.as_ptr(), 2) } {
+        -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+        _ => Ok(()),
+    }
 }
 
 /// Leaves a tiny process behind that aborts the connection when this one dies.

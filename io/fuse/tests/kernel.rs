@@ -127,10 +127,13 @@ fn pages_outlive_new_attributes_of_the_same_size_and_time() {
 }
 
 #[test]
-fn a_last_byte_lengthens_the_file() {
+fn a_notice_lengthens_the_file_and_changes_no_byte() {
     let mount = OneFile::mount(true, Some("short"));
     let file = File::open(mount.file()).unwrap();
-    assert!(mount.kernel.notify(Notice::LastByte(FILE, 8999, b'!')));
+    assert_eq!(text(&file), "short");
+    assert!(mount.kernel.notify(Notice::AtLeast(FILE, 5)));
+    assert_eq!(text(&file), "short");
+    assert!(mount.kernel.notify(Notice::AtLeast(FILE, 9000)));
     let cached = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
     let stat = rustix::fs::statx(&file, "", cached, rustix::fs::StatxFlags::SIZE).unwrap();
     assert_eq!(stat.stx_size, 9000);

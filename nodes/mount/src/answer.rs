@@ -3,6 +3,8 @@
 //! Only here does the kernel get anything to hold on to: a node, a handle or a timeout. So an
 //! answer that nobody waits for any more can simply be dropped.
 
+use std::time::Duration;
+
 use baton_client::{Attr, Leased};
 use baton_fuse::{self as fuse, Listing, NodeId, Opened, Reply};
 use baton_protocol::{Entry, Kind, Name, Tick};
@@ -26,6 +28,7 @@ pub enum Answer {
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
     Found(Found),
+    Linked(Found),
     Created(Found, OpenFile),
     File(OpenFile),
     Directory,
@@ -48,7 +51,6 @@ pub struct Listed {
 impl FileSystem {
     pub fn send(&self, asking: &Asking, answer: Answer, reply: Reply) {
         let caches = &self.caches;
-        let is_getattr = matches!(answer, Answer::Attr(_));
         match answer {
             Answer::Done => reply.done(),
             Answer::Data(data) => reply.data(&data),
@@ -57,12 +59,16 @@ impl FileSystem {
             Answer::Offset(offset) => reply.offset(offset),
             Answer::Lock(lock) => reply.lock(&lock),
             Answer::Space(space) => reply.space(&space),
-            Answer::Attr(Leased { value, valid_for })
-            | Answer::Changed(Leased { value, valid_for }) => caches.promise(
+            Answer::Attr(attr) => caches.promise(
+                |ledger, now| describe(ledger, asking, &attr, true, now),
+                |(attr, timeout)| reply.attr(&attr, timeout),
+            ),
+            Answer::Changed(mut attr) => caches.promise(
                 |ledger, now| {
-                    ledger.promise_attrs(asking, (asking.node, &value), is_getattr, valid_for, now)
+                    ledger.with_newest_size(asking, &mut attr, now);
+                    describe(ledger, asking, &attr, false, now)
                 },
-                |timeout| reply.attr(&convert::attr(&value), timeout),
+                |(attr, timeout)| reply.attr(&attr, timeout),
             ),
             Answer::Absent(name) => caches.promise(
                 |ledger, now| ledger.promise_name(asking, (&name.value, None), name.valid_for, now),
@@ -72,8 +78,18 @@ impl FileSystem {
                 |ledger, now| found.enter(ledger, asking, now),
                 |entry| reply.entry(&entry),
             ),
-            Answer::Created(found, file) => caches.promise(
-                |ledger, now| (found.enter(ledger, asking, now), self.hand_out(ledger, file)),
+            Answer::Linked(mut found) => caches.promise(
+                |ledger, now| {
+                    ledger.with_newest_size(asking, &mut found.attr, now);
+                    found.enter(ledger, asking, now)
+                },
+                |entry| reply.entry(&entry),
+            ),
+            Answer::Created(mut found, file) => caches.promise(
+                |ledger, now| {
+                    ledger.with_newest_size(asking, &mut found.attr, now);
+                    (found.enter(ledger, asking, now), self.hand_out(ledger, file))
+                },
                 |(entry, opened)| reply.created(&entry, &opened),
             ),
             Answer::File(file) => {
@@ -106,6 +122,17 @@ impl FileSystem {
     }
 }
 
+fn describe(
+    ledger: &mut Ledger,
+    asking: &Asking,
+    Leased { value, valid_for }: &Leased<Attr>,
+    is_getattr: bool,
+    now: Tick,
+) -> (fuse::Attr, Duration) {
+    let timeout = ledger.promise_attrs(asking, (asking.node, value), is_getattr, *valid_for, now);
+    (convert::attr(value), timeout)
+}
+
 impl Found {
     pub fn node(&self) -> NodeId {
         NodeId(self.entry.value.ino.0)
@@ -131,8 +158,12 @@ impl Listed {
             if !self.listing.has_room_for(name.as_bytes()) {
                 break;
             }
-            // Only a lookup can wait for a directory's old name to be dropped.
-            let found = found.filter(|it| ledger.places.outside(it.node(), asking.node).is_none());
+            // Only a lookup can wait for a directory's old name, or a file's last page, to go.
+            let found = found.filter(|found| {
+                let pages = ledger.pages(found.node());
+                !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
+                    && ledger.places.outside(found.node(), asking.node).is_none()
+            });
             let known = found.map(|found| found.enter(ledger, asking, now));
             let mode = convert::type_bits(entry.kind);
             self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());

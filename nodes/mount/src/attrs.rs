@@ -18,8 +18,9 @@ impl FileSystem {
     pub async fn getattr(&self, asking: &Asking, reading: Option<HandleId>) -> Result<Answer> {
         self.second_tries.wait_for_clearing(asking.thread).await;
         let attr = self.client.getattr(asking.id).await?;
-        if let Some(handle) = reading {
-            self.prepare_to_read(&*self.files.get(handle)?, &attr.value).await;
+        match reading {
+            Some(_) => self.caches.prepare_to_read(&attr.value).await,
+            None => self.caches.before_telling(&attr.value).await,
         }
         Ok(Answer::Attr(attr))
     }
@@ -46,7 +47,12 @@ impl FileSystem {
                 change.mode = Some(acl::without_setid(mode));
             }
         }
-        Ok(Answer::Changed(self.change(id, change).await?))
+        let attr = self.change(id, change).await?;
+        // During a truncate the kernel writes no page back, so dropping one could wait for ever.
+        if asked.size.is_none() {
+            self.caches.before_telling(&attr.value).await;
+        }
+        Ok(Answer::Changed(attr))
     }
 
     /// Nobody revokes our own change from us, and others may see it before we hear that it is

@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_client::{Client, Stale, UpperCache};
 use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Tick};
+use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::task::spawn_blocking;
@@ -141,27 +141,68 @@ impl Caches {
     pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
-            let dropping = caches.pages(node, |pages| pages.start_notice());
+            let dropping = caches.pages(node, |pages| pages.start_drop());
             caches.kernel.notify(Notice::Pages(node, ALL_PAGES));
             caches.pages(node, |pages| pages.end_drop(dropping, version));
         })
         .await;
     }
 
-    pub async fn drop_some_pages(&self, node: NodeId, range: Range<u64>) {
-        let kernel = self.kernel.clone();
-        let _ = spawn_blocking(move || kernel.notify(Notice::Pages(node, range))).await;
-    }
-
-    /// Sets the kernel's idea of a file's size by the one means that it never ignores.
-    pub async fn grow(self: &Arc<Self>, node: NodeId, size: u64, last_byte: u8) {
+    /// For a write of our own, which may lengthen the file once it is answered.
+    pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, range: Range<u64>) {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
-            let notice = caches.pages(node, |pages| pages.start_notice());
-            caches.kernel.notify(Notice::LastByte(node, size - 1, last_byte));
-            caches.pages(node, |pages| pages.end_growth(notice, size));
+            caches.kernel.notify(Notice::Pages(node, range));
+            caches.wait_for_users_of_the_size(node);
         })
         .await;
+    }
+
+    /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
+    /// size before it drops that page. So the page must go first.
+    pub async fn before_telling(self: &Arc<Self>, inode: &Inode) {
+        let node = NodeId(inode.ino.0);
+        if self.pages(node, |pages| pages.would_show_padding(inode)) {
+            self.drop_pages(node, Some(inode.data_version)).await;
+            let caches = self.clone();
+            let _ = spawn_blocking(move || caches.wait_for_users_of_the_size(node)).await;
+        }
+    }
+
+    /// The kernel is about to read or seek, as far as it believes the file to go.
+    ///
+    /// Any notice makes it ignore the attributes that it is waiting for, and carry on with the old
+    /// size. So a greater size goes by a notice too; and when the file has shrunk we send none, for
+    /// the kernel then drops the pages by itself.
+    pub async fn prepare_to_read(self: &Arc<Self>, inode: &Inode) {
+        let (node, size) = (NodeId(inode.ino.0), inode.size);
+        let must_drop = self.pages(node, |pages| {
+            pages.size.rely_on(inode);
+            let has_shrunk =
+                pages.size.may_seem_longer_than(size) && !pages.size.may_seem_shorter_than(size);
+            !has_shrunk && pages.is_stale(inode)
+        });
+        if must_drop {
+            self.drop_pages(node, Some(inode.data_version)).await;
+        }
+        if self.pages(node, |pages| pages.size.may_seem_shorter_than(size)) {
+            let caches = self.clone();
+            let _ = spawn_blocking(move || {
+                let began = caches.pages(node, |pages| pages.size.mark());
+                caches.wait_for_users_of_the_size(node);
+                caches.kernel.notify(Notice::AtLeast(node, size));
+                caches.pages(node, |pages| pages.size.grown(began, size));
+            })
+            .await;
+        }
+    }
+
+    fn wait_for_users_of_the_size(&self, node: NodeId) {
+        let users = self.pages(node, |pages| pages.size.threads());
+        if !users.is_empty() {
+            drop(self.promising.write());
+        }
+        users.into_iter().for_each(|thread| threads::wait_until_it_has_run(thread, || false));
     }
 
     /// Looks after what no revocation announces. Never returns.

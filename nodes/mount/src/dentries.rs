@@ -9,10 +9,10 @@ use std::time::Duration;
 use baton_protocol::{Kind, Name, Tick};
 use rustc_hash::FxHashMap;
 
-/// How long after a change we expect another, and so promise no file's name.
-const FILES_WITHHELD_FOR: Duration = Duration::from_secs(3);
-/// Every path below a subdirectory needs its name, so those are promised again sooner.
-const SUBDIRECTORIES_WITHHELD_FOR: Duration = Duration::from_millis(200);
+/// How long after a change we expect another.
+const UNSETTLED_FOR: Duration = Duration::from_secs(3);
+/// Within a burst of our own changes, each would have to clear what the last one was promised.
+const BURST_GAP: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Dentries {
@@ -20,8 +20,7 @@ pub struct Dentries {
     /// Our own changes under way, and when the last one ended.
     changing: u32,
     changed_at: Option<Tick>,
-    /// When anybody last changed the directory, as far as we know.
-    unsettled_at: Option<Tick>,
+    revoked_at: Option<Tick>,
 }
 
 impl Dentries {
@@ -30,11 +29,12 @@ impl Dentries {
     }
 
     pub fn is_withheld(&self, kind: Option<Kind>, now: Tick) -> bool {
-        let (since, pause) = match kind {
-            Some(Kind::Directory) => (self.changed_at, SUBDIRECTORIES_WITHHELD_FOR),
-            _ => (self.unsettled_at, FILES_WITHHELD_FOR),
-        };
-        self.changing > 0 || since.is_some_and(|since| now < since + pause)
+        let within = |since: Option<Tick>, span| since.is_some_and(|since| now < since + span);
+        // Each create is preceded by the lookup of an absent name.
+        let ours = within(self.changed_at, if kind.is_none() { UNSETTLED_FOR } else { BURST_GAP });
+        // Every path below a subdirectory needs its name, and few changes touch it.
+        let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
+        self.changing > 0 || ours || theirs
     }
 
     pub fn promise(&mut self, name: &Name, until: Tick) {
@@ -51,7 +51,7 @@ impl Dentries {
     }
 
     pub fn unsettle(&mut self, now: Tick) {
-        self.unsettled_at = Some(now);
+        self.revoked_at = Some(now);
     }
 
     pub fn begin_change(&mut self) {
@@ -60,7 +60,7 @@ impl Dentries {
 
     pub fn end_change(&mut self, now: Tick) {
         self.changing = self.changing.saturating_sub(1);
-        (self.changed_at, self.unsettled_at) = (Some(now), Some(now));
+        self.changed_at = Some(now);
     }
 
     /// The kernel has dropped them all, and a change has kept it from getting more.

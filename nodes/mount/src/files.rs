@@ -3,7 +3,7 @@
 use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Inode};
+use baton_protocol::Id;
 use bytes::Bytes;
 
 use crate::answer::Answer;
@@ -91,43 +91,29 @@ impl FileSystem {
         Ok(open)
     }
 
-    /// The kernel is about to serve a `read` from its pages, as far as it believes the file to go.
-    ///
-    /// Any notice makes it ignore the attributes that it is waiting for, and carry on with the old
-    /// size. So a greater size goes by a notice too; and when the file has shrunk we send none, for
-    /// the kernel then drops the pages by itself.
-    pub async fn prepare_to_read(&self, open: &OpenFile, inode: &Inode) {
-        let (caches, node, size) = (&self.caches, open.node, inode.size);
-        if open.is_direct {
-            return;
-        }
-        let has_shrunk = caches.pages(node, |pages| {
-            pages.may_seem_longer_than(size) && !pages.may_seem_shorter_than(size)
-        });
-        if !has_shrunk && caches.pages(node, |pages| pages.is_stale(inode)) {
-            caches.drop_pages(node, Some(inode.data_version)).await;
-        }
-        if caches.pages(node, |pages| pages.may_seem_shorter_than(size))
-            && let Ok(&[last_byte]) = open.file.read(size - 1, 1).await.as_deref()
-        {
-            caches.grow(node, size, last_byte).await;
-        }
-    }
-
     pub async fn read(
         &self,
         open: &OpenFile,
         offset: u64,
         size: u32,
         fills_pages: bool,
+        thread: u32,
     ) -> Result<Answer> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
-        let pieces = open.file.read_pieces(offset, size as usize).await?;
-        let len: usize = pieces.iter().map(Bytes::len).sum();
-        if fills_pages && len < size as usize {
-            self.caches.pages(open.node, |pages| pages.ends_at(offset + len as u64));
+        loop {
+            let began_at = self.caches.pages(open.node, |pages| pages.size.newest_version());
+            let pieces = open.file.read_pieces(offset, size as usize).await?;
+            let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            // A short read would take back a greater size that some reader has since been told.
+            let is_overtaken = |pages: &mut Pages| {
+                pages.size.read_to_the_end(thread, end, now());
+                pages.size.newer_than(began_at).is_some_and(|newer| newer > end)
+            };
+            let is_short = fills_pages && end < offset + size as u64;
+            if !(is_short && self.caches.pages(open.node, is_overtaken)) {
+                return Ok(Answer::Pieces(pieces));
+            }
         }
-        Ok(Answer::Pieces(pieces))
     }
 
     pub async fn write(
@@ -152,8 +138,8 @@ impl FileSystem {
         }
         let may_be_mapped = self.caches.pages(open.node, |pages| {
             pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
-            pages.grown_to(offset + len as u64);
-            pages.may_be_mapped()
+            pages.size.written_to(offset + len as u64);
+            pages.may_be_mapped() || pages.size.end_is_being_read()
         });
         if may_be_mapped && !holds_pages {
             let changed = if appends { ALL_PAGES } else { offset..offset + len as u64 };

@@ -5,9 +5,10 @@
 //! back and can skip the kernel altogether where nothing was promised.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Stale;
+use baton_client::{Attr, Leased, Stale};
 use baton_fuse::NodeId;
 use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use crate::acl;
 use crate::dentries::Dentries;
 use crate::pages::Pages;
 use crate::places::Places;
+use crate::threads::TAKEN_IN_WITHIN;
 
 /// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
 pub const MARGIN: Duration = Duration::from_millis(150);
@@ -154,7 +156,7 @@ impl Ledger {
         }
     }
 
-    /// Whether the file has just been revoked, or was last described without a lease.
+    /// Whether the node has just changed, or was last described without a lease.
     pub fn is_contended(&self, node: NodeId, now: Tick) -> bool {
         self.nodes
             .get(&node)
@@ -192,6 +194,17 @@ impl Ledger {
         dir.names.promise(name, until);
         self.tell(asking, asking.node, now);
         timeout
+    }
+
+    /// For a reply whose size the kernel takes over even if it has heard a newer one.
+    pub fn with_newest_size(&mut self, asking: &Asking, attr: &mut Leased<Attr>, now: Tick) {
+        let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.handles > 0);
+        let Some(Pages { size, .. }) = pages else { return };
+        size.will_be_set_by(asking.thread, now);
+        if let Some(newer) = size.newer_than(attr.value.data_version) {
+            Arc::make_mut(&mut attr.value).size = newer;
+            attr.valid_for = Duration::ZERO;
+        }
     }
 
     /// The timeout for attributes. `getattr` says whether they answer that very request, before
@@ -350,7 +363,7 @@ impl Ledger {
     /// Strikes the promises that have run out, and lists the open files whose pages are trusted
     /// for less than another margin.
     pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
-        self.told.retain(|_, told| now - told.at < 4 * MARGIN);
+        self.told.retain(|_, told| now - told.at < TAKEN_IN_WITHIN);
         let mut doubtful = Vec::new();
         self.live.retain(|node| {
             let known = self.nodes.get_mut(node).expect("only known nodes are live");
@@ -358,6 +371,7 @@ impl Ledger {
                 known.attrs_until = Tick(0);
             }
             known.names.sweep(now);
+            known.pages.size.sweep(now);
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
             known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.handles > 0
         });

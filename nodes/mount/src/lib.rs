@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
-//! | `ledger`, `dentries`, `pages`, `places` | what the kernel may have cached |
+//! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
 //! | `caches`, `changes` | making the kernel forget it |
 
 mod acl;
@@ -25,6 +25,7 @@ mod names;
 mod pages;
 mod places;
 mod serve;
+mod size;
 mod threads;
 
 use std::io;

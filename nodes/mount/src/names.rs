@@ -2,6 +2,7 @@
 
 use baton_client::{Created, DirPage, Error, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
+use baton_net::clock::tick as now;
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
 use parking_lot::Mutex;
@@ -73,8 +74,9 @@ impl FileSystem {
             match self.client.getattr(value.id).await {
                 Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
                 attr => {
-                    let entry = Leased { value, valid_for };
-                    return Ok(Answer::Found(Found { name, entry, attr: attr? }));
+                    let (entry, attr) = (Leased { value, valid_for }, attr?);
+                    self.caches.before_telling(&attr.value).await;
+                    return Ok(Answer::Found(Found { name, entry, attr }));
                 }
             }
         }
@@ -144,7 +146,8 @@ impl FileSystem {
         let inode = self.client.getattr(id).await?.value;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
-        Ok(Answer::Found(found(name, created)))
+        self.caches.before_telling(&created.attr.value).await;
+        Ok(Answer::Linked(found(name, created)))
     }
 
     pub async fn rename(
@@ -204,6 +207,7 @@ impl FileSystem {
             Some(kept) => kept,
             None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
         };
+        let with_entries = with_entries && !self.caches.ledger().is_contended(asking.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
             let found = with_entries.then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)

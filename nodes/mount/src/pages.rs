@@ -5,7 +5,10 @@
 
 use baton_protocol::{Inode, Tick};
 
+use crate::size::Size;
+
 pub struct Pages {
+    pub size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
     pub handles: u32,
     /// Reads and writes under way that hold pages locked.
@@ -19,23 +22,18 @@ pub struct Pages {
     written: bool,
     trusted_until: Tick,
     is_being_checked: bool,
-    /// The kernel's idea of the size is at least this, even if it has ignored some replies.
-    certain_size: u64,
-    told_size: u64,
-    /// Counts the replies that may have shortened the file.
-    ends_told: u64,
 }
 
-/// How things stood when a notice was begun.
+/// How things stood when a drop was begun.
 #[derive(Default)]
-pub struct Notifying {
+pub struct Dropping {
     fills: u64,
-    ends_told: u64,
 }
 
 impl Pages {
     pub fn new(inode: &Inode) -> Pages {
         Pages {
+            size: Size::new(inode),
             handles: 0,
             transfers: 0,
             version: Some(inode.data_version),
@@ -44,9 +42,6 @@ impl Pages {
             written: false,
             trusted_until: Tick(0),
             is_being_checked: false,
-            certain_size: inode.size,
-            told_size: inode.size,
-            ends_told: 0,
         }
     }
 
@@ -63,19 +58,10 @@ impl Pages {
         self.handles > 0 && !self.is_empty()
     }
 
-    pub fn may_seem_longer_than(&self, size: u64) -> bool {
-        self.told_size.max(self.certain_size) > size
-    }
-
-    pub fn may_seem_shorter_than(&self, size: u64) -> bool {
-        self.certain_size < size
-    }
-
     /// The kernel is about to be given these attributes. Returns whether it may trust them, and
     /// with them read its pages without asking.
     pub fn told(&mut self, inode: &Inode, until: Tick) -> bool {
-        self.ends_at(inode.size);
-        self.told_size = inode.size;
+        self.size.told(inode);
         self.confirm(inode, until) || self.handles == 0
     }
 
@@ -91,28 +77,19 @@ impl Pages {
 
     pub fn closed(&mut self) {
         self.handles = self.handles.saturating_sub(1);
+        if self.handles == 0 {
+            self.size.last_closed();
+        }
     }
 
     pub fn filled(&mut self) {
         self.fills += 1;
     }
 
-    /// The kernel is about to hear, by attributes or by a short read, that the file ends here.
-    pub fn ends_at(&mut self, size: u64) {
-        self.certain_size = self.certain_size.min(size);
-        self.ends_told += 1;
-    }
-
-    pub fn grown_to(&mut self, size: u64) {
-        self.certain_size = self.certain_size.max(size);
-    }
-
-    /// A notice has lengthened the file, unless some reply has overtaken it.
-    pub fn end_growth(&mut self, notice: Notifying, size: u64) {
-        self.filled();
-        if notice.ends_told == self.ends_told {
-            self.grown_to(size);
-        }
+    /// Whether these attributes would let a reader see the zeros that fill up the last page.
+    pub fn would_show_padding(&self, inode: &Inode) -> bool {
+        let has_padding = self.is_stale(inode) || self.size.end_is_being_read();
+        self.handles > 0 && has_padding && self.size.may_seem_shorter_than(inode.size)
     }
 
     /// We have written to the file, and perhaps seen to it that the pages show that.
@@ -141,12 +118,12 @@ impl Pages {
         self.is_being_checked = false;
     }
 
-    pub fn start_notice(&self) -> Notifying {
-        Notifying { fills: self.fills, ends_told: self.ends_told }
+    pub fn start_drop(&self) -> Dropping {
+        Dropping { fills: self.fills }
     }
 
     /// `version` was current before the drop began, so whatever was read since is no older.
-    pub fn end_drop(&mut self, dropping: Notifying, version: Option<u64>) {
+    pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
         self.dropped_fills = self.dropped_fills.max(dropping.fills);
         self.written &= !self.is_empty();
         self.version = version.or(self.version);
@@ -179,19 +156,10 @@ mod tests {
     }
 
     #[test]
-    fn after_a_short_read_the_kernel_may_believe_the_file_short() {
-        let mut pages = Pages::new(&Inode { size: 512, ..Inode::default() });
-        let notice = pages.start_notice();
-        pages.ends_at(0);
-        pages.end_growth(notice, 512);
-        assert!(pages.may_seem_shorter_than(512));
-    }
-
-    #[test]
     fn a_page_read_during_a_drop_still_counts() {
         let mut pages = Pages::new(&version(1));
         pages.filled();
-        let dropping = pages.start_notice();
+        let dropping = pages.start_drop();
         pages.filled();
         pages.end_drop(dropping, Some(2));
         assert!(!pages.is_stale(&version(2)) && pages.is_stale(&version(3)));

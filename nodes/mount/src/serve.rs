@@ -164,7 +164,7 @@ impl FileSystem {
 
             Open { flags } => self.open(node, id, flags).await.map(Answer::File),
             Read { handle, offset, size, fills_pages } => {
-                self.read(&*self.files.get(handle)?, offset, size, fills_pages).await
+                self.read(&*self.files.get(handle)?, offset, size, fills_pages, caller.thread).await
             }
             Write { handle, offset, data, flags, drop_setid } => {
                 self.write(&*self.files.get(handle)?, offset, data, flags, drop_setid).await

@@ -1,12 +1,14 @@
 //! The kernel's caches never hide what another mount has done.
 
-use std::fs::{self, File, FileTimes};
-use std::os::unix::fs::{FileExt, symlink};
-use std::path::PathBuf;
+use std::fs::{self, File, FileTimes, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use crate::{Farm, in_parallel, read_write, text};
+use rustix::fs::{SeekFrom, seek};
+
+use crate::{Farm, in_parallel, read_write, size, text};
 
 /// Makes change 1, 2, ... on one mount, while readers on the other spin so as to meet every race.
 /// No reader may `observe` less than the last change that had returned before it looked.
@@ -18,7 +20,8 @@ fn race(farm: &Farm, changes: u64, change: impl Fn(u64) + Sync, observe: impl Fn
                 change(number);
                 returned.store(number, SeqCst);
                 // Long enough, now and then, for the readers to be caching again.
-                std::thread::sleep(Duration::from_millis(if number % 10 == 0 { 150 } else { 1 }));
+                let is_long = number % if number <= 200 { 10 } else { 200 } == 0;
+                std::thread::sleep(Duration::from_millis(if is_long { 150 } else { 1 }));
             }
             over.fetch_or(role == 0, SeqCst);
             while !over.load(SeqCst) {
@@ -52,10 +55,69 @@ fn an_open_reader_sees_each_byte_of_a_growing_file_and_no_other() {
     let reader = File::open(farm.there.join("f")).unwrap();
     let extend = |number: u64| writer.write_all_at(&[b'x'; 100], (number - 1) * 100).unwrap();
     race(&farm, 200, extend, || {
+        // Each of these tells the kernel the new size by another way.
+        match fastrand::u8(..4) {
+            0 => drop(reader.metadata().unwrap()),
+            1 => drop(fs::metadata(farm.there.join("f")).unwrap()),
+            _ => {}
+        }
         let seen = text(&reader);
         assert!(seen.bytes().all(|byte| byte == b'x'), "read bytes that nobody wrote");
         seen.len() as u64 / 100
     });
+}
+
+/// Every reply about a file carries its size. The kernel ignores some that are new, and believes
+/// some that are old, so the readers' mount keeps `meddling` with the file meanwhile.
+fn no_reader_meets_an_old_end_of_file(meddle: impl Fn(&Path, u64) + Sync) {
+    let farm = Farm::start();
+    let [here, there] = farm.both("log");
+    File::create(&here).unwrap();
+    // Opened while the file is quiet, so it reads through the page cache.
+    let reader = File::open(&there).unwrap();
+    let (writer, length) = (read_write(&here), AtomicU64::new(0));
+    let append = |number: u64| {
+        writer.write_all_at(&number.to_le_bytes(), number * 16).unwrap();
+        length.store(number, SeqCst);
+    };
+    race(&farm, size(2000) as u64, append, || {
+        let (number, mut record) = (length.load(SeqCst), [0; 8]);
+        if fastrand::u8(..4) == 0 {
+            meddle(&there, number);
+        } else if number > 0 {
+            assert_eq!(reader.read_at(&mut record, number * 16).unwrap(), 8, "record {number}");
+            assert_eq!(u64::from_le_bytes(record), number);
+        }
+        u64::MAX
+    });
+}
+
+#[test]
+fn no_reader_meets_an_old_end_of_file_while_its_mount_looks_at_the_file() {
+    no_reader_meets_an_old_end_of_file(|path, _| drop(fs::metadata(path).unwrap()));
+}
+
+#[test]
+fn no_reader_meets_an_old_end_of_file_while_its_mount_changes_the_mode() {
+    no_reader_meets_an_old_end_of_file(|path, _| {
+        fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap()
+    });
+}
+
+#[test]
+fn no_reader_meets_an_old_end_of_file_while_its_mount_writes_further_on() {
+    no_reader_meets_an_old_end_of_file(|path, number| {
+        read_write(path).write_all_at(&[1; 8], number * 16 + 24).unwrap()
+    });
+}
+
+#[test]
+fn seeking_to_the_end_of_a_growing_file_finds_the_true_end() {
+    let farm = Farm::start();
+    let ([here, there], end) = (farm.both("log"), SeekFrom::End(0));
+    let writer = read_write(&here);
+    let append = |number: u64| writer.write_all_at(b"x", number - 1).unwrap();
+    race(&farm, size(2000) as u64, append, || seek(read_write(&there), end).unwrap());
 }
 
 #[test]

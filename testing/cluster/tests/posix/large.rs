@@ -7,11 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, FileType, Mode, SeekFrom, mknodat, seek};
 
-use crate::{Farm, in_parallel, read_write};
-
-fn size(by_default: usize) -> usize {
-    std::env::var("BATON_LARGE").map_or(by_default, |size| size.parse().unwrap())
-}
+use crate::{Farm, in_parallel, read_write, size};
 
 #[test]
 fn a_listing_misses_and_doubles_nothing_while_its_directory_changes_splits_and_moves() {

@@ -96,6 +96,11 @@ fn succeed(command: &mut Command) -> String {
     said
 }
 
+/// How many files or calls a test makes, unless `BATON_LARGE` says otherwise.
+fn size(by_default: usize) -> usize {
+    std::env::var("BATON_LARGE").map_or(by_default, |size| size.parse().unwrap())
+}
+
 fn read_write(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }

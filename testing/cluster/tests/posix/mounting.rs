@@ -114,7 +114,9 @@ fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
 
     let threads = format!("/proc/{}/task", farm.cluster.pid("mount-0"));
     let is_stuck = |thread: fs::DirEntry| {
-        fs::read_to_string(thread.path().join("wchan")).is_ok_and(|at| at.contains("_bit_common"))
+        let at = fs::read_to_string(thread.path().join("wchan")).unwrap_or_default();
+        // Which of these a kernel names depends on what its compiler inlined.
+        ["_bit_common", "folio_lock", "lock_page"].iter().any(|wait| at.contains(wait))
     };
     // Once the lease has lapsed, reading ahead locks the pages that the mount wants to drop.
     eventually("an invalidation is stuck", || {
