@@ -94,7 +94,7 @@ fn no_reader_meets_an_old_end_of_file(meddle: impl Fn(&Path, u64) + Sync) {
 
 #[test]
 fn no_reader_meets_an_old_end_of_file_while_its_mount_looks_at_the_file() {
-    no_reader_meets_an_old_end_of_file(|path, _| drop(fs::metadata(path).unwrap()));
+    no_reader_meets_an_old_end_of_file(|path, _| assert!(path.is_file()));
 }
 
 #[test]
