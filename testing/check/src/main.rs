@@ -2,12 +2,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_check::history::{self, Effect, History, Line, Writer};
-use baton_check::judge::{self, Leases};
+use baton_check::judge::{self, Figures, Leases};
 use baton_check::promise::Promise;
 use baton_check::{faults, load};
 use clap::Parser;
+
+const FIGURES: &str = "figures.json";
 
 /// Records what batonfs's clients see under faults, and checks the record against every promise.
 #[derive(Parser)]
@@ -31,7 +33,8 @@ enum Command {
         label: String,
         #[arg(long)]
         history: PathBuf,
-        /// takeover, outage, store-full, hindered:SEAT, silent:SEAT, killed:SEAT or harmless
+        /// takeover, outage, store-full, harmless, or with :SEAT hindered, silent, cut-off, evicted,
+        /// revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,
         #[arg(long, conflicts_with = "effect")]
@@ -51,6 +54,12 @@ enum Command {
         #[command(flatten)]
         leases: Leases,
     },
+    /// Add up the figures of several rounds
+    #[command(after_help = "Example: baton-check sum /tmp/check/seed-*")]
+    Sum {
+        #[arg(required = true)]
+        rounds: Vec<PathBuf>,
+    },
     /// Name the promises and the faults
     List,
 }
@@ -68,9 +77,19 @@ fn main() -> Result<ExitCode> {
             true
         }
         Command::Judge { histories, clock_error, leases } => {
-            let (kept, report) = judge(&histories, clock_error, leases)?;
+            let (figures, report) = judge(&histories, clock_error, leases)?;
             print!("{report}");
-            kept
+            figures.all_kept()
+        }
+        Command::Sum { rounds } => {
+            let mut sum = Figures::default();
+            for round in rounds {
+                let text = std::fs::read(round.join(FIGURES));
+                let text = text.with_context(|| format!("{} was never judged", round.display()))?;
+                sum.add(serde_json::from_slice(&text)?);
+            }
+            print!("{sum}");
+            sum.all_kept()
         }
         Command::List => {
             for promise in Promise::ALL {
@@ -86,19 +105,19 @@ fn main() -> Result<ExitCode> {
     Ok(if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Whether every promise was kept, and the report.
+/// The figures, and the report.
 fn judge(
     folders: &[impl AsRef<Path>],
     clock_error: Duration,
     leases: Leases,
-) -> Result<(bool, String)> {
+) -> Result<(Figures, String)> {
     let history = History::load(folders, history::nanos(clock_error))?;
     ensure!(!history.ops.is_empty() || !history.damage.is_empty(), "the history is empty");
     let verdict = judge::judge(&history, leases);
-    let mut report = String::new();
-    verdict.summary(&history, &mut report)?;
+    let figures = verdict.figures(&history);
+    let mut report = figures.to_string();
     verdict.witnesses(&history, &mut report)?;
-    Ok((verdict.violations.is_empty(), report))
+    Ok((figures, report))
 }
 
 fn run(options: &faults::Options) -> Result<bool> {
@@ -107,10 +126,11 @@ fn run(options: &faults::Options) -> Result<bool> {
     for seed in options.seed.. {
         let (dir, length) = (options.dir.join(format!("seed-{seed}")), left.min(options.round));
         let history = faults::round(options, &dir, seed, Duration::from_secs(length))?;
-        let (kept, report) = judge(&[&history], Duration::ZERO, options.leases)?;
+        let (figures, report) = judge(&[&history], Duration::ZERO, options.leases)?;
         print!("{report}");
         std::fs::write(dir.join("report.txt"), report)?;
-        if !kept {
+        std::fs::write(dir.join(FIGURES), serde_json::to_vec(&figures)?)?;
+        if !figures.all_kept() {
             println!(
                 "\nA promise was broken. The history, logs and report are in {}.",
                 dir.display()

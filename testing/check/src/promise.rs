@@ -1,6 +1,8 @@
 //! Everything that the design and the documents promise a client, as the check reads them.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Durable,
     Fresh,
@@ -12,14 +14,18 @@ pub enum Promise {
     Coherent,
     Intact,
     Names,
+    Buffered,
+    Unlinked,
+    Mapped,
     Locks,
+    Revoked,
     NoFailure,
     NoHang,
     Sound,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 14] = [
+    pub const ALL: [Promise; 18] = [
         Promise::Durable,
         Promise::Fresh,
         Promise::Monotonic,
@@ -30,7 +36,11 @@ impl Promise {
         Promise::Coherent,
         Promise::Intact,
         Promise::Names,
+        Promise::Buffered,
+        Promise::Unlinked,
+        Promise::Mapped,
         Promise::Locks,
+        Promise::Revoked,
         Promise::NoFailure,
         Promise::NoHang,
         Promise::Sound,
@@ -48,7 +58,7 @@ impl Promise {
         match self {
             Promise::Durable => (
                 "1 durable",
-                "What fsync or syncfs acknowledged survives crashes and is visible to every client.",
+                "What any kind of sync acknowledged survives crashes and is visible to every client.",
             ),
             Promise::Fresh => (
                 "2 fresh",
@@ -85,16 +95,34 @@ impl Promise {
             Promise::Names => (
                 "names",
                 "Creates, links, renames and unlinks are atomic to every observer and durable when \
-                 they return, across shards. A listing misses and doubles nothing. O_EXCL and mkdir \
-                 have one winner. Renames never make a cycle.",
+                 they return, across shards. A listing misses and doubles nothing. A race for a name \
+                 has one winner. Renames never make a cycle, rmdir takes only what is empty, and \
+                 inode numbers are stable.",
             ),
-            Promise::Locks => {
-                ("locks", "A lock has one holder until it lets go or its lease ends.")
+            Promise::Buffered => (
+                "buffer_names",
+                "Buffered creates are seen at once and have one winner while their client answers, \
+                 and are durable after a sync of the directory or of everything.",
+            ),
+            Promise::Unlinked => {
+                ("unlinked", "An open file stays readable, long after another client unlinked it.")
+            }
+            Promise::Mapped => (
+                "mapped",
+                "A mapping lags another client's write by a moment at most, unless its mount is frozen.",
+            ),
+            Promise::Locks => (
+                "locks",
+                "A lock has one holder until it lets go or its lease ends, and is then free: nobody \
+                 is refused it, or waits for it beyond the bound.",
+            ),
+            Promise::Revoked => {
+                ("revoked", "Seconds after its credential is revoked, a client is served no more.")
             }
             Promise::NoFailure => (
                 "no failure",
                 "No call fails unless its own client was unreachable for a write lease or the store \
-                 is full. An outage expires nobody, and an open file stays readable when unlinked.",
+                 is full. An outage expires nobody.",
             ),
             Promise::NoHang => (
                 "no hang",
@@ -103,7 +131,7 @@ impl Promise {
             ),
             Promise::Sound => (
                 "sound",
-                "No process dies unasked, the cluster starts again, and fsck finds nothing.",
+                "No process dies unasked, the cluster starts again, and fsck finds nothing, during the load or after it.",
             ),
         }
     }

@@ -8,6 +8,7 @@ use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Records, Taken, Value};
 use baton_check::history::*;
 use baton_check::judge::{Leases, judge};
+use baton_check::load::CROWD;
 use baton_check::promise::Promise;
 
 const CELLS: File = File::Cells(0, None);
@@ -16,6 +17,7 @@ const FRAME: Stamp = Stamp(77);
 const LEASES: Leases =
     Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
 /// Clients, each in the seat of its number. Cat uses the library, and the others mounts.
+/// Bob buffers names.
 const ANN: u8 = 1;
 const BOB: u8 = 2;
 const CAT: u8 = 3;
@@ -38,6 +40,7 @@ impl Story {
                 seat,
                 through: if seat == CAT { Through::Library } else { Through::Mount },
                 started: 0,
+                buffers_names: seat == BOB,
             })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
@@ -167,10 +170,15 @@ fn not_even_the_writers_own_mount_sees_a_write_ahead_of_the_rest() {
 
 #[test]
 fn only_a_mounts_rename_of_a_contested_directory_may_find_it_stale() {
-    let stale = |who, call| Story::new().and(who, 0, call, Failed(libc::ESTALE));
-    stale(ANN, Tangle).is_lawful();
-    stale(CAT, Tangle).breaks(Promise::NoFailure);
-    stale(ANN, Put(Key::Link(0))).breaks(Promise::NoFailure);
+    let moved = Story::new().and(BOB, 0, Tangle, Done);
+    let stale = |story: &Story, who, when| story.and(who, when, Tangle, Failed(libc::ESTALE));
+    stale(&moved, ANN, 100).is_lawful();
+    stale(&moved, CAT, 100).breaks(Promise::NoFailure);
+    moved.and(ANN, 100, Put(Key::Link(0)), Failed(libc::ESTALE)).breaks(Promise::NoFailure);
+    // Nobody else has moved it, or not just now, or this mount has looked since.
+    stale(&moved, BOB, 100).breaks(Promise::NoFailure);
+    stale(&moved, ANN, 5000).breaks(Promise::NoFailure);
+    stale(&moved.and(ANN, 50, Reorient, Reply::Count(2)), ANN, 100).breaks(Promise::NoFailure);
 }
 
 #[test]
@@ -396,4 +404,125 @@ fn clocks_that_disagree_condemn_only_what_their_error_cannot_explain() {
     let story = Story { clock_error: 20_000_000, ..story };
     story.and_reads(BOB, 130, old).is_lawful();
     story.and_reads(BOB, 150, old).breaks(Promise::Coherent);
+}
+
+#[test]
+fn a_lock_is_free_once_its_holder_lets_go_or_its_lease_ends() {
+    let held = Story::new().and(ANN, 0, Lock(0), Done);
+    let refused = |story: &Story, when| story.and(BOB, when, Lock(0), Taken);
+    refused(&held, 60_000).is_lawful();
+    refused(&held.and(ANN, 100, Unlock(0), Done), 200).breaks(Promise::Locks);
+    for gone in
+        [held.under(Effect::Killed(ANN), 100, 100), held.under(Effect::CutOff(ANN), 100, 60_000)]
+    {
+        refused(&gone, 24_000).is_lawful();
+        refused(&gone, 24_200).breaks(Promise::Locks);
+    }
+}
+
+#[test]
+fn nobody_waits_long_for_a_free_lock() {
+    let story = Story::new().and(ANN, 0, Lock(0), Done).and(ANN, 60_000, Unlock(0), Done);
+    let served_at = |when| {
+        let mut story = story.clone();
+        for (who, when) in [(BOB, when), (CAT, when + 100)] {
+            story.long(who, 10, when, AwaitLock(0), Done);
+            story.does(who, when + 10, Unlock(0));
+        }
+        story
+    };
+    served_at(63_900).is_lawful();
+    served_at(69_000).breaks(Promise::Locks);
+    served_at(30_000).breaks(Promise::Locks);
+}
+
+#[test]
+fn a_buffered_name_is_seen_while_its_client_answers_and_durable_once_synced() {
+    const SPOT: Spot = Spot(7, 1);
+    let planted_by = |who| {
+        let mut story = Story::new();
+        let stamp = story.does(who, 0, Plant(SPOT));
+        (story, stamp)
+    };
+    let seen = |story: &Story, reply| story.and(CAT, 500, Look(SPOT), reply);
+    let (story, stamp) = planted_by(BOB);
+    seen(&story, Value(stamp)).is_lawful();
+    for wrong in [Absent, Done, Value(Stamp::GARBAGE)] {
+        seen(&story, wrong).breaks(Promise::Buffered);
+    }
+    story.and(CAT, 500, Survey(7), Records(vec![])).breaks(Promise::Buffered);
+
+    let killed = story.under(Effect::Killed(BOB), 100, 100);
+    seen(&killed, Absent).is_lawful();
+    seen(&killed.and(ANN, 200, Look(SPOT), Done), Absent).breaks(Promise::Buffered);
+    seen(&killed.and(BOB, 50, SyncDir(7), Done), Done).is_lawful();
+    seen(&killed.and(BOB, 50, SyncDir(7), Done), Absent).breaks(Promise::Buffered);
+    seen(&killed.and(BOB, 50, SyncAll, Done), Done).breaks(Promise::Buffered);
+    let unbuffered = planted_by(ANN).0.under(Effect::Killed(ANN), 100, 100);
+    seen(&unbuffered, Absent).breaks(Promise::Buffered);
+
+    killed.and(CAT, 30_000, Plant(SPOT), Done).is_lawful();
+    story.and(CAT, 500, Plant(SPOT), Done).breaks(Promise::Buffered);
+    story
+        .under(Effect::Silent(BOB), 100, 3000)
+        .and(CAT, 2500, Plant(SPOT), Done)
+        .breaks(Promise::Buffered);
+}
+
+#[test]
+fn a_mapping_lags_by_a_moment_unless_its_mount_is_frozen() {
+    let (story, old, _) = overwritten();
+    let peeks = |when| story.and(BOB, when, Peek(CELLS, 0), Value(old));
+    peeks(600).is_lawful();
+    peeks(800).breaks(Promise::Mapped);
+    peeks(800).under(Effect::Silent(BOB), 50, 900).is_lawful();
+    peeks(800).under(Effect::CutOff(BOB), 50, 900).breaks(Promise::Mapped);
+}
+
+#[test]
+fn an_unlinked_file_stays_readable_for_a_live_client() {
+    let name = FrameName(FRAME, 0);
+    let rereads =
+        |reply| filled_frame().and(BOB, 20, Grip(name), Done).and(BOB, 60_000, Reread(name), reply);
+    rereads(frame(true, true)).is_lawful();
+    rereads(frame(true, false)).breaks(Promise::Unlinked);
+    rereads(Failed(libc::ESTALE)).under(Effect::Takeover, 100, 30_000).breaks(Promise::Unlinked);
+    rereads(Failed(libc::ESTALE)).under(Effect::Silent(BOB), 100, 30_000).is_lawful();
+}
+
+#[test]
+fn rmdir_takes_only_what_is_empty() {
+    let race = |settle, raze| {
+        Story::new().and(ANN, 0, Dig(1), Done).and(BOB, 10, Settle(1), settle).and(
+            CAT,
+            10,
+            Raze(1),
+            raze,
+        )
+    };
+    race(Done, Taken).is_lawful();
+    race(Absent, Done).is_lawful();
+    for (settle, raze) in [(Done, Done), (Absent, Taken), (Absent, Absent)] {
+        race(settle, raze).breaks(Promise::Names);
+    }
+}
+
+#[test]
+fn a_long_listing_is_whole_and_inode_numbers_are_stable() {
+    let story = Story::new().and(ANN, 0, Inode(0), Value(Stamp(9)));
+    story
+        .and(BOB, 10, Inode(0), Value(Stamp(9)))
+        .and(BOB, 20, Roll, Reply::Count(CROWD))
+        .is_lawful();
+    story.and(BOB, 10, Inode(0), Value(Stamp(8))).breaks(Promise::Names);
+    story.and(BOB, 10, Roll, Reply::Count(CROWD - 1)).breaks(Promise::Names);
+}
+
+#[test]
+fn a_revoked_client_is_served_no_more_and_an_evicted_one_carries_on() {
+    let gets = |when, reply| Story::new().and(ANN, when, Get(Key::Link(0)), reply);
+    gets(3000, Absent).under(Effect::Revoked(ANN), 0, 9000).is_lawful();
+    gets(5000, Failed(libc::EACCES)).under(Effect::Revoked(ANN), 0, 9000).is_lawful();
+    gets(5000, Absent).under(Effect::Revoked(ANN), 0, 9000).breaks(Promise::Revoked);
+    gets(5000, Failed(libc::EIO)).under(Effect::Evicted(ANN), 0, 10).breaks(Promise::NoFailure);
 }

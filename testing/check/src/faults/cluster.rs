@@ -5,8 +5,8 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,9 +15,10 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use super::Options;
 use super::lab::{Host, PATIENCE, output, shell, wait_for};
 use super::store::Store;
-use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
+use crate::history::{Call, Effect, Line, Reply, Seat, Stamp, WITH_THE_REST, Writer, now};
 
-const PORT: u16 = 7400;
+pub const FIRST_PORT: u16 = 7400;
+pub const RESTING_SHOT: &str = "/c";
 
 pub struct Cluster<'a> {
     pub options: &'a Options,
@@ -31,6 +32,21 @@ pub struct Cluster<'a> {
     /// By name: a host's own for its `baton`, and `load-SEAT` for a recorder.
     running: Mutex<BTreeMap<String, Child>>,
     clients: AtomicU32,
+    occupants: Mutex<BTreeMap<Seat, Occupant>>,
+    /// Of the servers that have left the first one.
+    ports: Mutex<BTreeMap<String, u16>>,
+    /// Whoever moves [`RESTING_SHOT`] holds this for reading.
+    pub resting_shot: RwLock<()>,
+    /// Odd while the power is off.
+    pub power_switched: AtomicU32,
+}
+
+/// Who is in a seat now.
+struct Occupant {
+    /// In the history.
+    number: u32,
+    /// In `baton clients`.
+    name: String,
 }
 
 impl<'a> Cluster<'a> {
@@ -49,6 +65,10 @@ impl<'a> Cluster<'a> {
             seed,
             running: Mutex::default(),
             clients: 1.into(),
+            occupants: Mutex::default(),
+            ports: Mutex::default(),
+            resting_shot: RwLock::default(),
+            power_switched: 0.into(),
         };
         fs::create_dir_all(cluster.dir.join("log"))?;
         for host in cluster.servers.iter().chain(&cluster.seats) {
@@ -60,18 +80,33 @@ impl<'a> Cluster<'a> {
         let url = cluster.store.url();
         cluster
             .baton(PATIENCE, &["format", &url, "--read-lease", &read, "--write-lease", &write])?;
-        for role in ["admin", "read-write"] {
-            let file = cluster.credential(role).display().to_string();
-            cluster.baton(
-                PATIENCE,
-                &["credential", "issue", &url, role, "--role", role, "--output", &file],
-            )?;
-        }
+        cluster.issue(&cluster.operator, "admin")?;
+        cluster.seats.iter().try_for_each(|seat| cluster.issue(seat, "read-write"))?;
         Ok(cluster)
     }
 
-    fn credential(&self, role: &str) -> PathBuf {
-        self.dir.join(format!("{role}.pem"))
+    fn credential(&self, host: &Host) -> PathBuf {
+        self.dir.join(format!("{}.pem", host.name))
+    }
+
+    pub fn issue(&self, host: &Host, role: &str) -> Result<()> {
+        let (url, file) = (self.store.url(), self.credential(host).display().to_string());
+        let _ = fs::remove_file(&file);
+        let words = ["credential", "issue", &url, &host.name, "--role", role, "--output", &file];
+        self.baton(PATIENCE, &words).map(drop)
+    }
+
+    /// Every option of a mount has a seat, and the seed says which library buffers names.
+    fn flavour(&self, seat: Seat) -> &'static str {
+        match seat.checked_sub(self.options.mounts) {
+            None => ["plain", "buffer-names", "sync-close", "no-loop"][usize::from(seat % 4)],
+            Some(library) if seat > 0 && u64::from(library) == self.seed % 3 => "buffer-names",
+            Some(_) => "plain",
+        }
+    }
+
+    pub fn client_name(&self, seat: Seat) -> String {
+        self.occupants.lock().expect("no panics")[&seat].name.clone()
     }
 
     pub fn history(&self) -> PathBuf {
@@ -92,25 +127,48 @@ impl<'a> Cluster<'a> {
     }
 
     fn addresses(&self) -> String {
-        let addresses = self.servers.iter().map(|server| format!("{}:{PORT}", server.address));
-        addresses.collect::<Vec<_>>().join(",")
+        self.servers.iter().map(|server| self.address(server)).collect::<Vec<_>>().join(",")
+    }
+
+    fn address(&self, server: &Host) -> String {
+        let ports = self.ports.lock().expect("no panics");
+        format!("{}:{}", server.address, ports.get(&server.name).unwrap_or(&FIRST_PORT))
+    }
+
+    /// From its next start the server listens where no running client has been told to look.
+    pub fn relocate(&self, server: &Host) {
+        *self.ports.lock().expect("no panics").entry(server.name.clone()).or_insert(FIRST_PORT) +=
+            1;
     }
 
     /// Runs an operator's command.
     pub fn baton(&self, patience: Duration, words: &[&str]) -> Result<String> {
+        output(&mut self.command(patience, words))
+    }
+
+    pub fn command(&self, patience: Duration, words: &[&str]) -> Command {
         let mut command = self.operator.command();
         command.args(["timeout", "-sKILL", &patience.as_secs_f64().to_string()]);
         command.arg(self.options.baton()).args(words);
-        command.env("BATON_CREDENTIAL", self.credential("admin"));
-        output(
-            command.env("BATON_CLUSTER", self.addresses()).env("CEPH_CONF", self.store.ceph_conf()),
-        )
+        command.env("BATON_CREDENTIAL", self.credential(&self.operator));
+        command.env("BATON_CLUSTER", self.addresses()).env("CEPH_CONF", self.store.ceph_conf());
+        command
+    }
+
+    pub fn place(&self, path: &str) -> Option<serde_json::Value> {
+        let answer = self.baton(Duration::from_secs(1), &["where", path, "--json"]).ok()?;
+        serde_json::from_str(&answer).ok()
     }
 
     pub fn owner(&self, path: &str) -> Option<usize> {
-        let answer = self.baton(Duration::from_secs(1), &["where", path, "--json"]).ok()?;
-        let answer: serde_json::Value = serde_json::from_str(&answer).ok()?;
-        self.servers.iter().position(|server| answer["server"] == server.name)
+        let place = self.place(path)?;
+        self.servers.iter().position(|server| place["server"] == server.name)
+    }
+
+    /// Runs a command on a path, unless that is to rest, and says whether it succeeded.
+    pub fn disturb(&self, patience: Duration, path: &str, words: &[&str]) -> bool {
+        let awake = path.starts_with(RESTING_SHOT).then(|| self.resting_shot.try_read());
+        awake.as_ref().is_none_or(Result::is_ok) && self.baton(patience, words).is_ok()
     }
 
     /// The host's wall clock is always wrong by some minutes, and by `jump` seconds on top.
@@ -156,7 +214,7 @@ impl<'a> Cluster<'a> {
             .env("RUST_BACKTRACE", "1")
             .env("RUST_LIB_BACKTRACE", "0");
         if self.seats.contains(host) {
-            command.env("BATON_CREDENTIAL", self.credential("read-write"));
+            command.env("BATON_CREDENTIAL", self.credential(host));
         }
         command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
         command
@@ -188,10 +246,22 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// SIGTERM, and as long as it takes.
+    pub fn stop(&self, name: &str) -> Result<()> {
+        self.signal(name, Signal::TERM);
+        wait_for(&format!("{name} to stop"), || self.exit_status(name).is_some())?;
+        self.kill(name);
+        Ok(())
+    }
+
     pub fn start_server(&self, host: &Host) -> Result<()> {
         let mut command = self.on(host);
         command.arg(self.options.baton()).args(["server", &self.store.url(), "--name", &host.name]);
-        self.spawn(&host.name, command.args(["--listen", &format!("{}:{PORT}", host.address)]))
+        // Some have so little memory that they drop pages and read them again.
+        if self.servers.iter().skip(1).step_by(2).any(|server| server == host) {
+            command.args(["--cache", "1MiB"]);
+        }
+        self.spawn(&host.name, command.args(["--listen", &self.address(host)]))
     }
 
     pub fn await_servers(&self) -> Result<()> {
@@ -211,13 +281,15 @@ impl<'a> Cluster<'a> {
         format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
     }
 
-    fn mount(&self, seat: Seat) -> Result<()> {
+    fn mount(&self, seat: Seat, client: &str) -> Result<()> {
         let mountpoint = self.mountpoint(seat);
         fs::create_dir_all(&mountpoint)?;
         let mut command = self.on(&self.seats[usize::from(seat)]);
         command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
         // A small memory, so that the cache on disk is used.
         command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
+        let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
+        command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
         let name = self.client_process(seat);
         self.spawn(&name, &mut command)?;
         let entry = format!(" {} ", mountpoint.display());
@@ -233,10 +305,18 @@ impl<'a> Cluster<'a> {
     /// Starts `baton-check record PART` in a seat, after its mount if that is not running.
     pub fn record(&self, part: &str, seat: Seat) -> Result<()> {
         let this = std::env::current_exe()?;
+        let number = self.clients.fetch_add(1, Ordering::Relaxed);
+        let mounted =
+            self.running.lock().expect("no panics").contains_key(&self.client_process(seat));
+        let mut occupants = self.occupants.lock().expect("no panics");
+        let name = occupants.remove(&seat).filter(|_| mounted).map(|occupant| occupant.name);
+        let name = name.unwrap_or(format!("client-{number}"));
+        occupants.insert(seat, Occupant { number, name: name.clone() });
+        drop(occupants);
         let mut command;
         if self.is_mount(seat) {
-            if !self.running.lock().expect("no panics").contains_key(&self.client_process(seat)) {
-                self.mount(seat)?;
+            if !mounted {
+                self.mount(seat, &name)?;
             }
             command = Command::new(this);
             command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
@@ -246,7 +326,8 @@ impl<'a> Cluster<'a> {
             command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
         }
         command.arg("--history").arg(self.history()).args([
-            format!("--client={}", self.clients.fetch_add(1, Ordering::Relaxed)),
+            format!("--client={number}"),
+            format!("--flavour={}", self.flavour(seat)),
             format!("--seat={seat}"),
             format!("--seats={}", self.seats.len()),
             format!("--seed={}", self.seed),
@@ -277,6 +358,21 @@ impl<'a> Cluster<'a> {
         }
         self.kill(&self.client_process(seat));
         self.kill(&format!("load-{seat}"));
+    }
+
+    /// Ends the load, and then records `umount` as its client's last sync.
+    pub fn unmount(&self, seat: Seat) -> Result<()> {
+        self.kill(&format!("load-{seat}"));
+        let stamp = Stamp::new(self.occupants.lock().expect("no panics")[&seat].number, u32::MAX);
+        self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
+        shell(&format!(
+            "timeout {} umount -ci '{}'",
+            PATIENCE.as_secs(),
+            self.mountpoint(seat).display()
+        ))?;
+        self.notes.write(&Line::End(stamp, now(), Reply::Done));
+        self.kill(&self.client_process(seat));
+        Ok(())
     }
 
     pub fn kill_all(&self) {

@@ -105,7 +105,17 @@ impl Partition {
         let rule = |(from, to): &(&Host, &Host)| {
             format!("ip saddr {} ip daddr {} drop\n", from.address, to.address)
         };
-        let rules: String = cuts.iter().map(rule).collect();
+        Partition::of_rules(name, &cuts.iter().map(rule).collect::<String>())
+    }
+
+    /// Drops a share of all packets but the store's.
+    pub fn lossy(name: String, percent: u8) -> Result<Partition> {
+        let rule =
+            format!("ip saddr != {HUB} ip daddr != {HUB} numgen random mod 100 < {percent} drop\n");
+        Partition::of_rules(name, &rule)
+    }
+
+    fn of_rules(name: String, rules: &str) -> Result<Partition> {
         let chain =
             |hook| format!("chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n");
         let table = format!("table bridge {name} {{\n{}{}}}", chain("prerouting"), chain("output"));

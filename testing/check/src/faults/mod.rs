@@ -4,6 +4,7 @@ mod catalogue;
 mod cluster;
 mod lab;
 mod store;
+mod strike;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -12,16 +13,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use fastrand::Rng;
+use serde_json::Value;
 
 use crate::history::{Effect, Line, SECOND, Seat, now};
 use crate::judge::Leases;
 use crate::load::tree::SHOTS;
 pub use catalogue::FAULTS;
-use catalogue::{Fault, Strike, Target};
+use catalogue::{Fault, Target};
 use cluster::Cluster;
 pub use lab::enter;
+use strike::Strike;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -41,6 +44,9 @@ pub struct Options {
     /// Only these faults, or `none`; `baton-check list` names them [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<String>,
+    /// Of those, only every Nth from the Ith on, so that N runs side by side cause them all
+    #[arg(long, value_names = ["I", "N"], num_args = 2, default_values_t = [0, 1])]
+    share: Vec<usize>,
     /// Up to how many faults come together. With 1, the cost of each is measured
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     together: u8,
@@ -52,7 +58,8 @@ pub struct Options {
     pub keep: bool,
     #[arg(long, default_value_t = 5)]
     servers: usize,
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(0..50))]
+    /// They take turns at being plain, `buffer_names`, `sync_close` and `no_loop`
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
     /// Clients through the library. The last of them cheats
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(0..50))]
@@ -87,7 +94,9 @@ impl Options {
 
 /// Runs one round in `dir`, and gives the folder of its history.
 pub fn round(options: &Options, dir: &Path, seed: u64, length: Duration) -> Result<PathBuf> {
-    let faults = options.faults()?;
+    let share =
+        options.faults()?.into_iter().skip(options.share[0]).step_by(options.share[1].max(1));
+    let faults: Vec<_> = share.collect();
     ensure!(
         options.baton().is_file(),
         "{} is missing: run `make build`",
@@ -132,6 +141,8 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
             let (rng, calm) = (rng.fork(), &calm);
             threads.spawn(move || keep_moving(cluster, calm, rng));
         }
+        let (chores, calm) = (rng.fork(), &calm);
+        threads.spawn(move || do_chores(cluster, calm, chores));
         let survived = cause_faults(cluster, faults, &mut rng, length);
         calm.store(true, Ordering::Relaxed);
         survived
@@ -198,12 +209,42 @@ fn cause_faults(
 fn keep_moving(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
     while !calm.load(Ordering::Relaxed) {
         let shot = SHOTS[rng.usize(..SHOTS.len())];
-        let path = format!("/{shot}{}", if rng.u8(..4) == 0 { "/frames" } else { "" });
+        let below = ["/frames", "/frames", "/batches", "/drafts"].get(rng.usize(..10));
+        let path = format!("/{shot}{}", below.unwrap_or(&""));
         let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
-        if cluster.baton(Duration::from_secs(3), &["move", &path, "--to", to]).is_ok() {
+        if cluster.disturb(Duration::from_secs(3), &path, &["move", &path, "--to", to]) {
             cluster.notes.write(&Line::Moved { what: format!("{path} to {to}"), at: now() });
         }
         sleep(Duration::from_millis(rng.u64(..800)));
+    }
+}
+
+/// What else operators do to a cluster in use. None of it excuses anything.
+fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
+    let patience = Duration::from_secs(10);
+    let done = |what: &str| cluster.notes.write(&Line::Chore { what: what.into() });
+    while !calm.load(Ordering::Relaxed) {
+        let shot = format!("/{}", SHOTS[rng.usize(..SHOTS.len())]);
+        let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
+        for words in [&["pin", &shot, "--to", to][..], &["gc"], &["unpin", &shot], &["warm", &shot]]
+        {
+            if cluster.disturb(patience, &shot, words) {
+                done(words[0]);
+            }
+            sleep(Duration::from_millis(rng.u64(..2000)));
+        }
+        let power = || cluster.power_switched.load(Ordering::Relaxed);
+        let (before, said) = (power(), cluster.command(patience, &["fsck", "--json"]).output());
+        let said = said.ok().and_then(|said| serde_json::from_slice::<Value>(&said.stdout).ok());
+        // With the power off, the store's directory is an empty mount point.
+        if let Some(said) = said.filter(|_| before.is_multiple_of(2) && before == power()) {
+            let problems = said["problems"].as_array().map_or(&[][..], Vec::as_slice);
+            match problems.iter().find(|problem| problem["fault"] != "unreadable") {
+                Some(problem) => cluster.damage(&anyhow!("fsck found, under load: {problem}")),
+                None if problems.is_empty() => done("fsck"),
+                None => {}
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The store under the cluster, and what can go wrong with it.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,7 +9,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::lab::{HUB, output, shell, wait_for};
 
-pub const OSDS: usize = 4;
+pub const OSDS: [&str; 4] = ["osd.0", "osd.1", "osd.2", "osd.3"];
+pub const MONITOR: &str = "mon.a";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Kind {
@@ -35,7 +37,7 @@ impl Store {
                  mount -o loop,noinit_itable disk ext4",
             )?,
             Kind::Rados => {
-                store.ceph_local(&["up", &OSDS.to_string()])?;
+                store.ceph_local(&["up", &OSDS.len().to_string()])?;
                 store.ceph_local(&["pool", "baton"])?;
             }
         }
@@ -65,23 +67,50 @@ impl Store {
             .map(drop)
     }
 
-    pub fn signal_osd(&self, osd: usize, signal: Signal) -> Result<()> {
-        let pid = std::fs::read_to_string(self.dir.join(format!("run/osd.{osd}.pid")))?;
+    /// A daemon is `osd.N` or `mon.a`.
+    pub fn signal(&self, daemon: &str, signal: Signal) -> Result<()> {
+        let pid = std::fs::read_to_string(self.dir.join(format!("run/{daemon}.pid")))?;
         Ok(kill_process(Pid::from_raw(pid.trim().parse()?).context("a bad pid file")?, signal)?)
     }
 
-    pub fn start_osd(&self, osd: usize) -> Result<()> {
+    pub fn start_daemon(&self, daemon: &str) -> Result<()> {
         // Its predecessor holds its locks until it has finished dying.
-        let start = || self.ceph_local(&["start", &format!("osd.{osd}")]);
+        let start = || self.ceph_local(&["start", daemon]);
         wait_for("a store daemon to start", || start().is_ok())
+    }
+
+    /// Gives a dead daemon a new, empty disk.
+    pub fn wipe(&self, osd: &str) -> Result<()> {
+        self.run(&format!(
+            "uuid=$(cat {osd}/fsid); rm -rf {osd}; mkdir {osd}
+             ceph-osd -i {} --mkfs --osd-uuid $uuid >>log/{osd}.out 2>&1",
+            osd.trim_start_matches("osd.")
+        ))
+    }
+
+    /// The numbers of a shard's log records. Record 0 is never trimmed, and is left out.
+    pub fn log(&self, shard: u64) -> Result<Option<RangeInclusive<u64>>> {
+        let names = shell(&match self.kind {
+            Kind::Directory => format!("cd '{}'; find log -type f || true", self.url()),
+            Kind::Rados => {
+                format!("timeout 30 rados -c '{}' -p baton ls", self.ceph_conf().display())
+            }
+        })?;
+        let folder = format!("log/{shard}/");
+        let number = |name: &str| {
+            u64::from_str_radix(name.strip_prefix(&folder)?.trim_end_matches('+'), 16).ok()
+        };
+        let numbers = names.lines().filter_map(number).filter(|&number| number > 0);
+        Ok(numbers.clone().min().zip(numbers.max()).map(|(oldest, newest)| oldest..=newest))
     }
 
     /// Waits until every daemon is in again and writes go through.
     pub fn settle(&self) -> Result<()> {
         if self.kind == Kind::Rados {
             self.run(&format!(
-                "timeout 120 sh -c 'until ceph osd stat | grep -q \" {OSDS} up\"; do sleep 0.2; done'
-                 timeout 120 rados -p baton -N probe bench 1 write -b 4096 -t 64"
+                "timeout 120 sh -c 'until ceph osd stat | grep -q \" {} up\"; do sleep 0.2; done'
+                 timeout 120 rados -p baton -N probe bench 1 write -b 4096 -t 64",
+                OSDS.len()
             ))?;
         }
         Ok(())
@@ -95,7 +124,7 @@ impl Store {
             }
             Kind::Rados => {
                 let signal = if stalled { Signal::STOP } else { Signal::CONT };
-                (0..OSDS).try_for_each(|osd| self.signal_osd(osd, signal))
+                OSDS.iter().try_for_each(|osd| self.signal(osd, signal))
             }
         }
     }
@@ -121,7 +150,10 @@ impl Store {
     pub fn cut_power(&self) -> Result<()> {
         match self.kind {
             Kind::Directory => self.run("xfs_io -x -c shutdown ext4"),
-            Kind::Rados => (0..OSDS).try_for_each(|osd| self.signal_osd(osd, Signal::KILL)),
+            Kind::Rados => OSDS
+                .iter()
+                .chain([&MONITOR])
+                .try_for_each(|daemon| self.signal(daemon, Signal::KILL)),
         }
     }
 
@@ -132,7 +164,8 @@ impl Store {
                  mount -o loop,noinit_itable disk ext4",
             ),
             Kind::Rados => {
-                (0..OSDS).try_for_each(|osd| self.start_osd(osd)).and_then(|()| self.settle())
+                [MONITOR].iter().chain(&OSDS).try_for_each(|daemon| self.start_daemon(daemon))?;
+                self.settle()
             }
         }
     }

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::{SECOND, Time};
+
 /// Names one call. Whatever the call writes carries it, so every byte read leads back to its write.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp(pub u64);
@@ -51,6 +53,10 @@ pub enum File {
     Cut(Shot),
     /// Records that are appended.
     Log(Shot, Option<Seat>),
+    /// Cells that one seat stores into through a mapping, and that only the others read.
+    Mapped(Shot, Seat),
+    /// A log whose records are as long as an atomic append may be.
+    Scroll,
     /// Written once, then taken through [`LIFE`].
     Frame(Stamp),
 }
@@ -71,6 +77,26 @@ pub enum Key {
 /// One of the names that a frame has during its life. No name is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FrameName(pub Stamp, pub u8);
+
+/// A name that is made once, in a directory that is filled for one second, as an archive is unpacked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Spot(pub Batch, pub u8);
+
+/// That directory, by its second.
+pub type Batch = u64;
+
+pub const SPOTS_PER_BATCH: u8 = 12;
+
+impl Spot {
+    pub fn is_symlink(self) -> bool {
+        self.1.is_multiple_of(4)
+    }
+
+    /// Made under another name and then renamed, which no client may buffer.
+    pub fn is_renamed(self) -> bool {
+        self.1 % 4 == 3
+    }
+}
 
 /// What one step of a frame's life does to its names. Doing both is a rename.
 pub struct Step {
@@ -106,6 +132,8 @@ pub enum Call {
     /// `syncfs`.
     SyncAll,
     Read(File, u32),
+    /// Reads a slot through a mapping.
+    Peek(File, u32),
     /// Reads a log from this record to its end.
     Tail(File, u64),
     Stat(File),
@@ -116,14 +144,41 @@ pub enum Call {
     Probe(FrameName),
     /// Opens a frame and reads all of it.
     Fetch(FrameName),
+    /// Opens a frame, and reads nothing yet.
+    Grip(FrameName),
+    /// Reads it all, long after it was unlinked, and closes it.
+    Reread(FrameName),
     List(Shot),
-    /// Races to make a name, by `O_EXCL` or `mkdir`.
+    /// Races to make a name, by `O_EXCL`, `mkdir`, `symlink`, `link` or `RENAME_NOREPLACE`.
     Claim(u64),
+    /// Races to make a symbolic link, or a file with its contents, owner and mtime.
+    Plant(Spot),
+    /// `Value` if all of that is there, and `Done` if only some.
+    Look(Spot),
+    /// Lists a batch. The answer has the numbers of its spots, as `Records`.
+    Survey(Batch),
+    SyncDir(Batch),
+    /// Makes a directory in one shot, and renames it into another. Only one client ever does.
+    Dig(u64),
+    /// Makes a file in that directory.
+    Settle(u64),
+    /// Removes that directory. `Taken` says that it is not empty.
+    Raze(u64),
+    /// Makes or removes one name in the large directory.
+    Jostle(Stamp, bool),
+    /// Lists the large directory, and counts the names that are always there. Any twice make it 0.
+    Roll,
+    /// Asks for the inode number of a shot's asset.
+    Inode(Shot),
     /// Tries for a shot's exclusive lock.
     Lock(Shot),
+    /// Waits for it.
+    AwaitLock(Shot),
     Unlock(Shot),
     /// Renames one of two directories into the other, or back out.
     Tangle,
+    /// Stats every place where they can be, which must end `ESTALE`.
+    Reorient,
     /// Counts those two directories, on a quiet file system.
     Census,
     /// Opens and reads a file that never changes.
@@ -149,14 +204,19 @@ impl Call {
 
     pub fn only_reads(&self) -> bool {
         use Call::*;
-        matches!(
-            self,
-            Read(..) | Tail(..) | Stat(_) | Get(_) | Probe(_) | Fetch(_) | List(_) | ReadAsset(_)
-        )
+        matches!(self, Read(..) | Peek(..) | Tail(..) | Stat(_) | Get(_) | ReadAsset(_) | Inode(_))
+            || matches!(self, Probe(_) | Fetch(_) | Grip(_) | Reread(_) | List(_))
+            || matches!(self, Look(_) | Survey(_) | Roll)
+    }
+
+    /// How old its answer may be. For a mapping that is the documented tenth of a second, and the
+    /// half second for which a machine can stand still without the history knowing.
+    pub fn lag(&self) -> Time {
+        if matches!(self, Call::Peek(..)) { SECOND / 10 + SECOND / 2 } else { 0 }
     }
 
     pub fn is_sync(&self) -> bool {
-        matches!(self, Call::Sync(_) | Call::SyncAll)
+        matches!(self, Call::Sync(_) | Call::SyncAll | Call::SyncDir(_))
     }
 }
 

@@ -23,6 +23,12 @@ pub enum Effect {
     Hindered(Seat),
     /// The client is frozen, or reaches nobody.
     Silent(Seat),
+    /// The same, except that it is known to be running, and so can drop what is mapped.
+    CutOff(Seat),
+    /// An operator ends the client's write lease.
+    Evicted(Seat),
+    /// The client's credential is revoked.
+    Revoked(Seat),
     /// The client is dead.
     Killed(Seat),
 }
@@ -40,6 +46,9 @@ impl FromStr for Effect {
             "store-full" => Effect::StoreFull,
             "hindered" => Effect::Hindered(seat()?),
             "silent" => Effect::Silent(seat()?),
+            "cut-off" => Effect::CutOff(seat()?),
+            "evicted" => Effect::Evicted(seat()?),
+            "revoked" => Effect::Revoked(seat()?),
             "killed" => Effect::Killed(seat()?),
             _ => return Err("see --help for the effects".into()),
         })

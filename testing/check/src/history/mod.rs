@@ -53,6 +53,10 @@ pub enum Line {
         what: String,
         at: Time,
     },
+    /// An operator's command other than a move completed.
+    Chore {
+        what: String,
+    },
     /// Something that must never happen was seen outside the clients, such as a crash.
     Damage {
         what: String,
@@ -66,6 +70,8 @@ pub struct Client {
     pub seat: Seat,
     pub through: Through,
     pub started: Time,
+    #[serde(default)]
+    pub buffers_names: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +123,12 @@ pub struct Fault {
     pub end: Time,
 }
 
+impl Fault {
+    pub fn is_outage(&self) -> bool {
+        matches!(self.effect, Effect::Outage | Effect::StoreFull)
+    }
+}
+
 #[derive(Default)]
 pub struct History {
     pub clients: BTreeMap<u32, Client>,
@@ -124,6 +136,8 @@ pub struct History {
     pub ops: Vec<Op>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
+    /// How often each completed.
+    pub chores: BTreeMap<String, u64>,
     pub damage: Vec<(Time, String)>,
     /// How much every call and fault has been lengthened at each end.
     pub clock_error: Time,
@@ -153,7 +167,7 @@ impl History {
                 }
                 Line::Begin(stamp, actor, at, call) => {
                     pending.insert(stamp, history.ops.len());
-                    let begin = at - clock_error;
+                    let begin = at - clock_error - call.lag();
                     history.ops.push(Op { stamp, actor, begin, end: NEVER, call, reply: None });
                 }
                 Line::End(stamp, at, reply) => {
@@ -170,6 +184,7 @@ impl History {
                 }
                 Line::Mended { label, at } => mended.push((label, at + clock_error)),
                 Line::Moved { what, at } => history.moves.push((at, what)),
+                Line::Chore { what } => *history.chores.entry(what).or_default() += 1,
                 Line::Damage { what, at } => history.damage.push((at, what)),
             }
         }

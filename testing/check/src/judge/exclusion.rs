@@ -1,9 +1,7 @@
-//! What only one client may have: a new name, or a lock.
-
-use std::collections::HashMap;
+//! What only one client may have: a new name, or the last word on a directory.
 
 use super::{Case, Verdict};
-use crate::history::{Call, NEVER, Op, Reply};
+use crate::history::{Call, Op, Reply};
 use crate::promise::Promise;
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
@@ -23,41 +21,47 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             }
         }
     }
-    let locks = case.group(|call| match *call {
-        Call::Lock(shot) | Call::Unlock(shot) => Some(shot),
+    let nests = case.group(|call| match *call {
+        Call::Dig(nest) | Call::Settle(nest) | Call::Raze(nest) => Some(nest),
         _ => None,
     });
-    for ops in locks.into_values() {
-        check_lock(case, &ops, verdict);
+    for ops in nests.into_values() {
+        check_nest(&ops, verdict);
+    }
+    let inodes = case.group(|call| if let Call::Inode(shot) = *call { Some(shot) } else { None });
+    for ops in inodes.into_values() {
+        let answered: Vec<_> = ops.into_iter().filter(|op| !op.in_doubt()).collect();
+        for pair in answered.windows(2) {
+            verdict.count(Promise::Names);
+            if pair[0].reply != pair[1].reply {
+                verdict.broken(Promise::Names, "an inode number changed", pair);
+            }
+        }
     }
 }
 
-fn check_lock<'h>(case: &Case<'h>, ops: &[&'h Op], verdict: &mut Verdict<'h>) {
-    let mut next_unlock = HashMap::new();
-    let mut holds = Vec::new();
-    for &op in ops.iter().rev() {
-        if matches!(op.call, Call::Unlock(_)) {
-            next_unlock.insert((op.client(), op.actor), op);
-        } else if op.done() {
-            holds.push((op, next_unlock.remove(&(op.client(), op.actor))));
+/// A directory that is made once, and from which nothing is ever unlinked.
+fn check_nest<'h>(ops: &[&'h Op], verdict: &mut Verdict<'h>) {
+    let is_raze = |op: &Op| matches!(op.call, Call::Raze(_));
+    let is_dig = |op: &Op| matches!(op.call, Call::Dig(_));
+    for &op in ops.iter().filter(|op| !op.in_doubt() && !is_dig(op)) {
+        verdict.count(Promise::Names);
+        let others = || ops.iter().copied().filter(|other| other.stamp != op.stamp);
+        let may_have = |other: &Op| (other.done() || other.in_doubt()) && other.begin <= op.end;
+        let why = match op.reply {
+            Some(Reply::Absent) => {
+                let dug = others().any(|other| is_dig(other) && other.done_by() < op.begin);
+                (dug && !others().any(|other| is_raze(other) && may_have(other)))
+                    .then_some("a directory is gone that nobody removed")
+            }
+            Some(Reply::Taken) => (!others()
+                .any(|other| !is_dig(other) && !is_raze(other) && may_have(other)))
+            .then_some("an empty directory was not empty"),
+            _ => (is_raze(op) && others().any(|other| !is_dig(other) && other.done()))
+                .then_some("a directory was removed twice, or with a file in it"),
+        };
+        if let Some(why) = why {
+            verdict.broken(Promise::Names, why, ops);
         }
-    }
-    holds.sort_by_key(|(lock, _)| lock.end);
-    let until = |unlock: Option<&Op>| unlock.map_or(NEVER, |unlock| unlock.begin);
-    let mut held: Vec<(&Op, Option<&Op>)> = Vec::new();
-    for (lock, unlock) in holds {
-        verdict.count(Promise::Locks);
-        // A holder that was silent may be told of its lock only after it has lost it again.
-        let lapsed = |held: &Op| case.trouble.may_have_expired(held.client(), held.begin, lock.end);
-        held.retain(|&(first, unlock)| until(unlock) > lock.end && !lapsed(first));
-        if until(unlock) <= lock.end || lapsed(lock) {
-            continue;
-        }
-        if let Some(&(first, let_go)) = held.first() {
-            let witness: Vec<_> =
-                [Some(first), let_go, Some(lock), unlock].into_iter().flatten().collect();
-            verdict.broken(Promise::Locks, "two held one lock", &witness);
-        }
-        held.push((lock, unlock));
     }
 }

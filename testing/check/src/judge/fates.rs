@@ -27,7 +27,9 @@ impl Fate<'_> {
     /// Which promise is broken if `read` misses the write.
     pub fn owed_to(&self, read: &Op, trouble: &Trouble) -> Promise {
         let synced = self.synced_by();
-        if synced >= read.begin {
+        if matches!(read.call, Call::Peek(..)) {
+            return Promise::Mapped;
+        } else if synced >= read.begin {
             return if self.at_risk { Promise::Fresh } else { Promise::Coherent };
         }
         let mut since = trouble.during(synced, read.end).filter(|fault| fault.begin > synced);
@@ -40,6 +42,8 @@ impl Fate<'_> {
 #[derive(Default)]
 pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
+    sync_alls: HashMap<u32, Vec<&'h Op>>,
+    errors: HashMap<u32, Vec<&'h Op>>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
 }
@@ -50,6 +54,11 @@ struct Later<'h> {
     sync_all: Option<&'h Op>,
     /// By actor and file, unless the handle failed or was closed first.
     sync: HashMap<(u8, File), &'h Op>,
+}
+
+/// A loss is reported once, so a syncfs vouches for nothing that an error may have been about.
+fn told(errors: &[&Op], write: &Op, sync: &Op) -> bool {
+    errors.iter().any(|error| error.end >= write.begin && error.begin <= sync.end)
 }
 
 impl<'h> Fates<'h> {
@@ -98,7 +107,15 @@ impl<'h> Fates<'h> {
                 }
             }
         }
-        fates
+        Fates { sync_alls, errors, ..fates }
+    }
+
+    /// The first `syncfs` to succeed after a change, and whether it vouches for it.
+    pub fn next_sync_all(&self, change: &Op) -> Option<(&'h Op, bool)> {
+        let all = self.sync_alls.get(&change.client())?;
+        let sync = *all.get(all.partition_point(|sync| sync.begin <= change.end))?;
+        let errors = self.errors.get(&change.client()).map_or(&[][..], Vec::as_slice);
+        Some((sync, !told(errors, change, sync)))
     }
 
     fn settle(
@@ -110,10 +127,10 @@ impl<'h> Fates<'h> {
         handle: Option<Stamp>,
         trouble: &Trouble,
     ) {
-        // A loss is reported once, so a syncfs vouches for nothing that an error may have been about.
-        let told = |sync: &Op| errors.iter().any(|e| e.end >= write.begin && e.begin <= sync.end);
-        let syncs =
-            [later.sync.get(&(write.actor, file)).copied(), later.sync_all.filter(|s| !told(s))];
+        let syncs = [
+            later.sync.get(&(write.actor, file)).copied(),
+            later.sync_all.filter(|s| !told(errors, write, s)),
+        ];
         let sync = syncs.into_iter().flatten().filter(|_| write.done()).min_by_key(|sync| sync.end);
         let buffered_until = sync.or(later.sync_all).map_or(NEVER, |sync| sync.end);
         let at_risk =

@@ -62,7 +62,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         match (&op.call, &op.reply) {
             (&Call::Open(File::Frame(frame)), _) => ask(frame, 0),
             (&Call::Advance(frame, step), _) => ask(frame, step),
-            (&Call::Probe(name) | &Call::Fetch(name), Some(reply)) if !op.in_doubt() => {
+            (&Call::Probe(name) | &Call::Fetch(name) | &Call::Grip(name), Some(reply))
+                if !op.in_doubt() =>
+            {
                 sightings.push((op, name, *reply != Reply::Absent));
             }
             (&Call::List(shot), Some(Reply::Names(names))) => {
@@ -132,7 +134,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 
 fn check_contents<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let frames = case.group(|call| match *call {
-        Call::Fill(frame) | Call::Backdate(frame) | Call::Fetch(FrameName(frame, _)) => Some(frame),
+        Call::Fill(frame) | Call::Backdate(frame) => Some(frame),
+        Call::Fetch(name) | Call::Reread(name) => Some(name.0),
         _ => None,
     });
     for (frame, ops) in frames {
@@ -155,7 +158,10 @@ fn check_contents<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             let fate = case.fates.of(fill);
             let seen = seen_whole.filter(|seen| seen.end < read.begin);
             if fate.due < read.begin || seen.is_some() {
-                let promise = fate.owed_to(read, &case.trouble);
+                let promise = match read.call {
+                    Call::Reread(_) => Promise::Unlinked,
+                    _ => fate.owed_to(read, &case.trouble),
+                };
                 verdict.count(promise);
                 if !whole {
                     let witness: Vec<_> =

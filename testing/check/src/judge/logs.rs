@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::latest::Latest;
 use super::{Case, Verdict};
 use crate::history::{Call, File, Op, Reply, Stamp};
-use crate::load::RECORD;
 use crate::promise::Promise;
 
 /// Where a record is, and the first read to say so.
@@ -109,13 +108,14 @@ fn check_lengths<'h>(
     for &read in reads {
         let length = match (&read.call, &read.reply) {
             (Call::Tail(_, from), Some(Reply::Records(stamps))) => from + stamps.len() as u64,
-            (_, Some(Reply::Attributes { size, .. })) => {
+            (Call::Stat(file), Some(Reply::Attributes { size, .. })) => {
                 let written = appends.partition_point(|append| append.begin <= read.end);
-                if size % RECORD as u64 != 0 || *size > (written * RECORD) as u64 {
+                let record = file.record() as u64;
+                if size % record != 0 || *size > written as u64 * record {
                     let why = format!("no {written} or fewer whole appends make this size");
                     verdict.broken(Promise::Monotonic, why, &[read]);
                 }
-                size / RECORD as u64
+                size / record
             }
             _ => continue,
         };

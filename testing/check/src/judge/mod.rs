@@ -9,9 +9,11 @@ mod exclusion;
 mod fates;
 mod frames;
 mod latest;
+mod locks;
 mod logs;
 mod registers;
 mod report;
+mod spots;
 mod timing;
 mod trouble;
 
@@ -19,8 +21,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::history::{Call, History, Op, Reply};
+use crate::load::CROWD;
 use crate::promise::Promise;
 use fates::Fates;
+pub use report::Figures;
 pub use timing::Cost;
 use trouble::Trouble;
 
@@ -90,6 +94,8 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     attributes::check(&case, &mut verdict);
     frames::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
+    locks::check(&case, &mut verdict);
+    spots::check(&case, &mut verdict);
     errors::check(&case, &mut verdict);
     timing::check(&case, &mut verdict);
     for op in history.ops.iter().filter(|op| !op.in_doubt()) {
@@ -100,12 +106,15 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
             Call::Census if op.reply != Some(Reply::Count(2)) => {
                 verdict.broken(Promise::Names, "renames lost or doubled a directory", &[op]);
             }
+            Call::Roll if op.reply != Some(Reply::Count(CROWD)) => {
+                verdict.broken(Promise::Names, "a long listing missed or doubled a name", &[op]);
+            }
             Call::Overrun(_) if op.done() => {
                 verdict.broken(Promise::Granted, "a flush passed its grant", &[op]);
             }
             Call::Overrun(_) if op.reply == Some(Reply::Taken) => verdict.count(Promise::Granted),
             Call::ReadAsset(_) => verdict.count(Promise::Intact),
-            Call::Tangle => verdict.count(Promise::Names),
+            Call::Tangle | Call::Roll => verdict.count(Promise::Names),
             _ => {}
         }
     }

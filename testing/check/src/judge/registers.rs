@@ -52,11 +52,15 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         check_register(case, None, &ops, verdict);
     }
     let files = case.group(|call| match *call {
-        Call::Write(file, _) | Call::Read(file, _) | Call::Truncate(file) => Some(file),
+        Call::Write(file, _) | Call::Truncate(file) => Some(file),
+        Call::Read(file, _) | Call::Peek(file, _) => Some(file),
         _ => None,
     });
     for (file, ops) in files {
-        let read = |op: &&Op| if let Call::Read(_, slot) = op.call { Some(slot) } else { None };
+        let read = |op: &&Op| match op.call {
+            Call::Read(_, slot) | Call::Peek(_, slot) => Some(slot),
+            _ => None,
+        };
         for slot in ops.iter().filter_map(read).collect::<BTreeSet<_>>() {
             let touches = |op: &&Op| match &op.call {
                 Call::Write(_, slots) => slots.contains(&slot),
@@ -74,10 +78,16 @@ fn check_register<'h>(
     ops: &[&'h Op],
     verdict: &mut Verdict<'h>,
 ) {
-    let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Get(_));
+    let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Peek(..) | Call::Get(_));
     let is_private = |read| file.is_some_and(|file| case.fates.is_private(read, file));
     let (mut reads, writes): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_read);
-    reads.retain(|read| !read.in_doubt());
+    // Nobody can drop the pages of a frozen mount.
+    let frozen = |read: &Op| {
+        let mut faults = case.trouble.during(read.begin, read.end);
+        matches!(read.call, Call::Peek(..))
+            && faults.any(|f| case.trouble.freezes(f, read.client()))
+    };
+    reads.retain(|read| !read.in_doubt() && !frozen(read));
     let value =
         |write| Value { write, fate: case.fates.of(write), first_read: None, last_use: write };
     let mut values: HashMap<Stamp, Value> = writes.iter().map(|&w| (w.stamp, value(w))).collect();

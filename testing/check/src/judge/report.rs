@@ -1,34 +1,83 @@
 //! The verdict, for people.
 
 use std::collections::BTreeMap;
-use std::fmt::{Result, Write};
+use std::fmt::{Display, Formatter, Result, Write};
 
-use super::{Verdict, Violation};
+use serde::{Deserialize, Serialize};
+
+use super::{Cost, Verdict, Violation};
 use crate::history::{History, NEVER, Op, Reply, SECOND, Time};
 use crate::promise::Promise;
 
 /// One bug breaks a promise many times over; the first few show it.
 const WITNESSES_PER_REASON: usize = 3;
 
-impl Verdict<'_> {
-    pub fn summary(&self, history: &History, out: &mut impl Write) -> Result {
+/// What one history or many came to.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Figures {
+    calls: usize,
+    clients: usize,
+    time: Time,
+    moves: usize,
+    chores: BTreeMap<String, u64>,
+    checked: BTreeMap<Promise, u64>,
+    broken: BTreeMap<Promise, u64>,
+    costs: BTreeMap<String, Cost>,
+}
+
+impl Figures {
+    pub fn add(&mut self, more: Figures) {
+        self.calls += more.calls;
+        self.clients += more.clients;
+        self.time += more.time;
+        self.moves += more.moves;
+        add_counts(&mut self.chores, more.chores);
+        add_counts(&mut self.checked, more.checked);
+        add_counts(&mut self.broken, more.broken);
+        for (kind, more) in more.costs {
+            let cost = self.costs.entry(kind).or_default();
+            *cost = Cost {
+                times: cost.times + more.times,
+                alone: cost.alone + more.alone,
+                sync: cost.sync.max(more.sync),
+                change: cost.change.max(more.change),
+                cached_read: cost.cached_read.max(more.cached_read),
+                other: cost.other.max(more.other),
+            };
+        }
+    }
+
+    pub fn all_kept(&self) -> bool {
+        self.broken.is_empty()
+    }
+}
+
+fn add_counts<K: Ord>(sum: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
+    for (key, count) in more {
+        *sum.entry(key).or_default() += count;
+    }
+}
+
+impl Display for Figures {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let Figures { calls, clients, moves, .. } = self;
+        let caused = self.costs.iter().filter(|(kind, _)| !kind.starts_with("machine-"));
+        let (time, faults) = (seconds(self.time), caused.map(|(_, cost)| cost.times).sum::<u32>());
         writeln!(
             out,
-            "{} calls by {} clients in {:.0} s, with {} moves and {} faults\n",
-            history.ops.len(),
-            history.clients.len(),
-            seconds(history.last_moment() - history.first_moment()),
-            history.moves.len(),
-            history.distinct_faults().count(),
+            "{calls} calls by {clients} clients in {time:.0} s, with {moves} moves and {faults} faults"
         )?;
+        let chores: Vec<_> =
+            self.chores.iter().map(|(what, times)| format!("{times} {what}")).collect();
+        writeln!(out, "Other commands that completed meanwhile: {}\n", chores.join(", "))?;
         writeln!(out, "{:<14}{:>12}{:>8}", "promise", "checked", "broken")?;
         for promise in Promise::ALL {
-            let checked = self.checked.get(&promise).unwrap_or(&0);
-            let broken = self.violations.iter().filter(|found| found.promise == promise).count();
+            let [checked, broken] =
+                [&self.checked, &self.broken].map(|of| of.get(&promise).unwrap_or(&0));
             writeln!(out, "{:<14}{checked:>12}{broken:>8}", promise.title())?;
         }
         writeln!(out, "\nLongest calls, in seconds, of clients that the fault did not strike:")?;
-        writeln!(out, "{:<24} times alone   fsync  change  cached   other", "fault")?;
+        writeln!(out, "{:<24} times alone   fsync  change  cached    read", "fault")?;
         for (kind, cost) in &self.costs {
             write!(out, "{kind:<24}{:>6}{:>6}", cost.times, cost.alone)?;
             for longest in [cost.sync, cost.change, cost.cached_read, cost.other] {
@@ -37,6 +86,25 @@ impl Verdict<'_> {
             writeln!(out)?;
         }
         Ok(())
+    }
+}
+
+impl Verdict<'_> {
+    pub fn figures(&self, history: &History) -> Figures {
+        let mut broken = BTreeMap::new();
+        for found in &self.violations {
+            *broken.entry(found.promise).or_default() += 1;
+        }
+        Figures {
+            calls: history.ops.len(),
+            clients: history.clients.len(),
+            time: history.last_moment() - history.first_moment(),
+            moves: history.moves.len(),
+            chores: history.chores.clone(),
+            checked: self.checked.clone(),
+            broken,
+            costs: self.costs.clone(),
+        }
     }
 
     pub fn witnesses(&self, history: &History, out: &mut impl Write) -> Result {

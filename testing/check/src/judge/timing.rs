@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Fault, File, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Cost {
     pub times: u32,
     pub alone: u32,
@@ -37,45 +39,52 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         case.history.clients.keys().map(|&c| (c, trouble.killed_at(c))).collect();
     let last_moment = case.history.last_moment();
 
-    for op in &case.history.ops {
+    // A wait for a lock has its bound only while the lock is free.
+    for op in case.history.ops.iter().filter(|op| !matches!(op.call, Call::AwaitLock(_))) {
         let promise = if op.call.is_sync() { Promise::Bounded } else { Promise::NoHang };
         verdict.count(promise);
-        let end = op.end.min(killed[&op.client()]).min(last_moment).max(op.begin);
-        let took = (end - op.begin).saturating_sub(2 * case.history.clock_error);
+        let begin = op.begin + op.call.lag();
+        let end = op.end.min(killed[&op.client()]).min(last_moment).max(begin);
+        let took = (end - begin).saturating_sub(2 * case.history.clock_error);
         if op.end != NEVER {
             charge(case, op, took, verdict);
         }
         if took <= trouble.allowance {
             continue;
         }
-        let stops = |fault: &Fault| is_outage(fault) || trouble.silences(fault, op.client());
-        let unreachable = trouble.time_under(op.begin, end, stops);
-        let faults = trouble.during(op.begin, end).count().max(1) as Time;
+        let clients = case.history.clients.values();
         let rivals = match (&op.call, op.call.writes()) {
-            (Call::SyncAll, _) => case.history.clients.keys().copied().collect(),
+            (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
+            (Call::Plant(_), _) => clients.filter(|c| c.buffers_names).map(|c| c.number).collect(),
             (_, Some(file)) => writers.get(&file).cloned().unwrap_or_default(),
             _ => Vec::new(),
         };
-        let rivals = rivals.iter().filter(|&&rival| rival != op.client());
-        let silent = rivals.filter(|&&rival| may_hold_out(case, rival, op.begin, end)).count();
-        let leases = if silent > 0 { faults } else { 0 };
-        let bound = unreachable + faults * trouble.allowance + leases * trouble.write_lease;
-        if took > bound {
-            let seconds = |time: Time| time as f64 / SECOND as f64;
-            let why = format!(
-                "a call took {:.2} s; its bound is {:.2} s (U = {:.2} s, k = {faults}, w = {})",
-                seconds(took),
-                seconds(bound),
-                seconds(unreachable),
-                silent.min(1),
-            );
-            verdict.broken(promise, why, &[op]);
+        let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
+        let silent = rivals.any(|&rival| may_hold_out(case, rival, begin, end));
+        if let Some(why) = overdue(case, op.client(), begin, end, silent) {
+            verdict.broken(promise, format!("a call {why}"), &[op]);
         }
     }
 }
 
-fn is_outage(fault: &Fault) -> bool {
-    matches!(fault.effect, Effect::Outage | Effect::StoreFull)
+/// Says by how much, if a client's wait between two moments passed the bound.
+pub fn overdue(
+    case: &Case,
+    client: u32,
+    from: Time,
+    to: Time,
+    silent_rival: bool,
+) -> Option<String> {
+    let trouble = &case.trouble;
+    let took = to.saturating_sub(from + 2 * case.history.clock_error);
+    let stops = |fault: &Fault| fault.is_outage() || trouble.silences(fault, client);
+    let unreachable = trouble.time_under(from, to, stops);
+    let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
+    let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;
+    let [took_s, bound_s, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
+    (took > bound).then(|| {
+        format!("took {took_s:.2} s; its bound is {bound_s:.2} s (U = {u:.2} s, k = {k}, w = {w})")
+    })
 }
 
 /// Whether the client may be silent and still have its write lease at some time in this span.
@@ -83,18 +92,11 @@ fn may_hold_out(case: &Case, client: u32, from: Time, to: Time) -> bool {
     let trouble = &case.trouble;
     let mut silences = trouble.during(0, to).filter(|fault| trouble.silences(fault, client));
     silences.any(|silence| {
-        if !trouble.kills(silence, client) {
-            return from <= silence.end.saturating_add(trouble.allowance);
+        if trouble.kills(silence, client) {
+            from <= trouble.lease_end(silence, to) && trouble.killed_at(client) == silence.begin
+        } else {
+            from <= silence.end.saturating_add(trouble.allowance)
         }
-        // The dead never come back. A lease does not run during an outage, and starts again
-        // after a takeover.
-        let mut ends = silence.begin + trouble.write_lease;
-        for fault in trouble.during(silence.begin, to) {
-            if fault.begin <= ends && (is_outage(fault) || fault.effect == Effect::Takeover) {
-                ends = ends.max(fault.end.saturating_add(trouble.allowance + trouble.write_lease));
-            }
-        }
-        from <= ends && case.trouble.killed_at(client) == silence.begin
     })
 }
 
@@ -114,11 +116,8 @@ fn charge(case: &Case, op: &Op, took: Time, verdict: &mut Verdict) {
     let longest = match op.call {
         Call::Sync(_) => &mut cost.sync,
         Call::ReadAsset(_) => &mut cost.cached_read,
-        Call::SyncAll | Call::Put(_) | Call::Advance(..) | Call::Claim(_) | Call::Tangle => {
-            &mut cost.change
-        }
-        _ if op.call.writes().is_some() => &mut cost.change,
-        _ => &mut cost.other,
+        _ if op.call.only_reads() => &mut cost.other,
+        _ => &mut cost.change,
     };
     *longest = took.max(*longest);
 }

@@ -36,23 +36,55 @@ impl<'h> Trouble<'h> {
 
     /// Whether the fault keeps this client from answering anybody.
     pub fn silences(&self, fault: &Fault, client: u32) -> bool {
+        self.freezes(fault, client)
+            || fault.effect == Effect::CutOff(self.history.clients[&client].seat)
+            || self.revokes(fault, client)
+    }
+
+    /// Whether the fault may keep this client from running at all.
+    pub fn freezes(&self, fault: &Fault, client: u32) -> bool {
         fault.effect == Effect::Silent(self.history.clients[&client].seat)
             || fault.effect == Effect::Stall
             || self.kills(fault, client)
     }
 
+    pub fn revokes(&self, fault: &Fault, client: u32) -> bool {
+        let client = &self.history.clients[&client];
+        fault.effect == Effect::Revoked(client.seat) && client.started < fault.begin
+    }
+
+    /// By when a client that fell silent with this fault, and stayed so, has lost its write lease.
+    /// A lease does not run during an outage, and starts again after a takeover.
+    pub fn lease_end(&self, silence: &Fault, known_by: Time) -> Time {
+        let mut ends = silence.begin + self.write_lease;
+        for fault in self.during(silence.begin, known_by) {
+            if fault.begin <= ends && (fault.is_outage() || fault.effect == Effect::Takeover) {
+                ends = ends.max(fault.end.saturating_add(self.allowance + self.write_lease));
+            }
+        }
+        ends
+    }
+
+    pub fn store_was_full(&self, from: Time, to: Time) -> bool {
+        self.during(from, to).any(|fault| fault.effect == Effect::StoreFull)
+    }
+
     /// Whether the client may have been unable to hand its buffered writes to a reader.
     pub fn hindered(&self, client: u32, from: Time, to: Time) -> bool {
-        let hindered = Effect::Hindered(self.history.clients[&client].seat);
-        self.during(from, to).any(|fault| {
-            self.silences(fault, client) || [hindered, Effect::StoreFull].contains(&fault.effect)
-        })
+        let seat = self.history.clients[&client].seat;
+        let hindrances = [Effect::Hindered(seat), Effect::Evicted(seat), Effect::StoreFull];
+        self.during(from, to)
+            .any(|fault| self.silences(fault, client) || hindrances.contains(&fault.effect))
     }
 
     /// Whether the client may rightly have lost its write lease. A lease runs from the last
     /// renewal, which may be half a lease old, so a silence of half a lease is enough.
     pub fn may_have_expired(&self, client: u32, from: Time, to: Time) -> bool {
+        let evicted = Effect::Evicted(self.history.clients[&client].seat);
         self.killed_at(client) <= to
+            || self
+                .during(from, to)
+                .any(|fault| fault.effect == evicted || self.revokes(fault, client))
             || self.during(from, to).filter(|fault| self.silences(fault, client)).any(|last| {
                 let end = last.end.min(to);
                 let since = end.saturating_sub(self.write_lease);

@@ -1,6 +1,6 @@
 //! One thread of a client: it turns a [`Call`] into file operations, and records both ends.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::tree::{self, RECORD, SLOT, in_shot, stamp_of, stamped};
-use super::{Access, Handle, Recorder};
-use crate::history::{Call, File, FrameName, Key, LIFE, Line, Reply, Seat, Stamp, now};
+use super::{Access, Flavour, Handle, LockKind, Recorder, Rename, names};
+use crate::history::{Call, File, FrameName, Key, LIFE, Line, Reply, Seat, Shot, Stamp, now};
 
 pub struct Actor<'a> {
     recorder: &'a Recorder<'a>,
@@ -18,6 +18,9 @@ pub struct Actor<'a> {
     writing: HashMap<File, Box<dyn Handle>>,
     /// Kept open for a while, so that reads find the kernel's cache as it was left.
     reading: HashMap<File, Box<dyn Handle>>,
+    /// Those of `writing` that were opened with `O_SYNC`.
+    synchronous: HashSet<File>,
+    gripped: HashMap<FrameName, Box<dyn Handle>>,
     locked: Option<Box<dyn Handle>>,
 }
 
@@ -25,8 +28,9 @@ impl<'a> Actor<'a> {
     pub(super) fn new(recorder: &'a Recorder<'a>, number: u8) -> Self {
         let options = recorder.options;
         let seed = options.seed << 32 ^ u64::from(options.client) << 8 ^ u64::from(number);
-        let (writing, reading) = Default::default();
-        Actor { recorder, number, rng: Rng::with_seed(seed), writing, reading, locked: None }
+        let (rng, (writing, reading, synchronous, gripped, locked)) =
+            (Rng::with_seed(seed), Default::default());
+        Actor { recorder, number, rng, writing, reading, synchronous, gripped, locked }
     }
 
     pub fn play(mut self, role: fn(&mut Actor)) {
@@ -48,6 +52,15 @@ impl<'a> Actor<'a> {
         self.recorder.options.cheat
     }
 
+    pub fn buffers_names(&self) -> bool {
+        self.recorder.options.flavour == Flavour::BufferNames
+    }
+
+    /// The names in a directory, unrecorded.
+    pub fn find(&self, path: &str) -> Vec<String> {
+        self.recorder.fs.list(path).expect("a quiet file system can be listed")
+    }
+
     /// Waits up to so long, and says whether to go on.
     pub fn pause(&mut self, millis: u64) -> bool {
         std::thread::sleep(Duration::from_micros(self.rng.u64(..=millis * 1000)));
@@ -67,7 +80,22 @@ impl<'a> Actor<'a> {
         self.writing.contains_key(&file)
     }
 
+    /// A call that promises what `fsync` does is recorded with one that lasts as long as itself.
     pub fn call(&mut self, call: Call) -> Reply {
+        let sync = self.syncs(&call).map(Call::Sync);
+        let closes = matches!(call, Call::Close(_));
+        let sync_before = sync.as_ref().filter(|_| closes).map(|sync| self.begin(sync));
+        let stamp = self.begin(&call);
+        let sync_after = sync.as_ref().filter(|_| !closes).map(|sync| self.begin(sync));
+        let reply = self.perform(stamp, &call);
+        let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));
+        for stamp in [Some(stamp), sync_before, sync_after].into_iter().flatten() {
+            self.recorder.writer.write(&Line::End(stamp, now(), reply.clone()));
+        }
+        reply
+    }
+
+    fn begin(&self, call: &Call) -> Stamp {
         let (stamp, writer) = (self.new_stamp(), &self.recorder.writer);
         let begin = Line::Begin(stamp, self.number, now(), call.clone());
         if call.only_reads() {
@@ -75,10 +103,20 @@ impl<'a> Actor<'a> {
         } else {
             writer.write_through(&begin)
         }
-        let reply = self.perform(stamp, &call);
-        let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));
-        writer.write(&Line::End(stamp, now(), reply.clone()));
-        reply
+        stamp
+    }
+
+    /// The file that this call makes durable without being a sync.
+    fn syncs(&self, call: &Call) -> Option<File> {
+        let flavour = self.recorder.options.flavour;
+        call.writes().filter(|file| match call {
+            Call::Close(_) => flavour == Flavour::SyncClose,
+            Call::Write(File::Mapped(..), _) => true,
+            Call::Write(..) | Call::Append(_) | Call::Fill(_) => {
+                flavour == Flavour::NoLoop || self.synchronous.contains(file)
+            }
+            _ => false,
+        })
     }
 
     pub fn did(&mut self, call: Call) -> bool {
@@ -92,19 +130,28 @@ impl<'a> Actor<'a> {
             Call::Open(file) => {
                 let access = match file {
                     File::Frame(_) => Access::Create,
-                    File::Log(..) => Access::Append,
-                    File::Cells(..) | File::Cut(_) => Access::Write,
+                    File::Log(..) | File::Scroll => Access::Append,
+                    File::Cells(..) | File::Cut(_) | File::Mapped(..) => Access::Write,
                 };
-                self.writing.insert(file, fs.open(&file.path(), access)?);
+                let synchronous = self.one_in(10);
+                self.writing.insert(file, fs.open_with(&file.path(), access, synchronous)?);
+                self.synchronous.remove(&file);
+                self.synchronous.extend(synchronous.then_some(file));
                 Ok(Reply::Done)
             }
             Call::Close(file) => self.writing.remove(&file).expect("it is open").close().map(done),
             Call::Write(file, ref slots) => {
                 let bytes: Vec<u8> =
                     slots.clone().flat_map(|slot| stamped(stamp, slot, SLOT)).collect();
-                self.writing[&file].write(u64::from(slots.start) * SLOT as u64, &bytes).map(done)
+                let (handle, offset) = (&self.writing[&file], u64::from(slots.start) * SLOT as u64);
+                match file {
+                    File::Mapped(..) => handle.store(offset, &bytes).map(done),
+                    _ => handle.write(offset, &bytes).map(done),
+                }
             }
-            Call::Append(file) => self.writing[&file].append(&stamped(stamp, 0, RECORD)).map(done),
+            Call::Append(file) => {
+                self.writing[&file].append(&stamped(stamp, 0, file.record())).map(done)
+            }
             Call::Truncate(file) => self.writing[&file].truncate().map(done),
             Call::Fill(frame) => {
                 self.writing[&File::Frame(frame)].write(0, &tree::frame_bytes(frame)).map(done)
@@ -114,17 +161,19 @@ impl<'a> Actor<'a> {
             }
             Call::Sync(file) => self.writing[&file].sync().map(done),
             Call::SyncAll => fs.sync_all().map(done),
-            Call::Read(file, slot) => {
-                let bytes =
-                    self.read(file, |handle| handle.read(u64::from(slot) * SLOT as u64, SLOT))?;
+            Call::Read(file, slot) | Call::Peek(file, slot) => {
+                let offset = u64::from(slot) * SLOT as u64;
+                let bytes = self.read(file, |handle| match call {
+                    Call::Peek(..) => handle.peek(offset, SLOT),
+                    _ => handle.read(offset, SLOT),
+                })?;
                 let hole = bytes.iter().all(|&byte| byte == 0);
                 Ok(if hole { Reply::Absent } else { Reply::Value(stamp_of(&bytes, slot, SLOT)) })
             }
             Call::Tail(file, from) => {
-                let bytes = self.read(file, |handle| read_to_end(handle, from * RECORD as u64))?;
-                Ok(Reply::Records(
-                    bytes.chunks(RECORD).map(|bytes| stamp_of(bytes, 0, RECORD)).collect(),
-                ))
+                let len = file.record();
+                let bytes = self.read(file, |handle| read_to_end(handle, from * len as u64))?;
+                Ok(Reply::Records(bytes.chunks(len).map(|bytes| stamp_of(bytes, 0, len)).collect()))
             }
             Call::Stat(file) => {
                 let by_path = self.rng.bool();
@@ -141,7 +190,7 @@ impl<'a> Actor<'a> {
                 let path = |hop| FrameName(frame, hop).path();
                 let step = &LIFE[usize::from(step)];
                 match (step.removes, step.adds) {
-                    (Some(from), Some(to)) => fs.rename(&path(from), &path(to)),
+                    (Some(from), Some(to)) => fs.rename(&path(from), &path(to), Rename::Replace),
                     (None, Some(to)) => fs.link(&path(to - 1), &path(to)),
                     (from, None) => fs.unlink(&path(from.expect("every step does something"))),
                 }
@@ -152,45 +201,54 @@ impl<'a> Actor<'a> {
                 // Long enough, now and then, for the frame to be unlinked while it is open.
                 let linger = if self.one_in(100) { 400 } else { 0 };
                 self.pause(linger);
-                let (bytes, expected) = (read_to_end(&*handle, 0)?, tree::frame_bytes(name.0));
-                let backdated = handle.stat()?.mtime == tree::BACKDATE;
-                Ok(Reply::Frame {
-                    intact: expected.starts_with(&bytes),
-                    whole: bytes == expected,
-                    backdated,
-                })
+                read_frame(&*handle, name)
             }),
+            Call::Grip(name) => if_there(fs.open(&name.path(), Access::Read), |handle| {
+                self.gripped.insert(name, handle);
+                Ok(Reply::Done)
+            }),
+            Call::Reread(name) => {
+                read_frame(&*self.gripped.remove(&name).expect("it is open"), name)
+            }
             Call::List(shot) => {
                 let names = fs.list(&in_shot(shot, "frames"))?;
                 Ok(Reply::Names(names.iter().map(|name| FrameName::parse(name)).collect()))
             }
-            Call::Claim(name) => {
-                let path = in_shot((name % 251) as u8, &format!("claims/{name}"));
-                let made = if self.rng.bool() {
-                    fs.mkdir(&path)
-                } else {
-                    fs.open(&path, Access::Create).map(drop)
-                };
-                match made {
-                    Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Reply::Taken),
-                    made => made.map(done),
-                }
+            Call::Claim(name) => names::claim(fs, name, stamp, &mut self.rng),
+            Call::Plant(spot) => names::plant(fs, spot, stamp),
+            Call::Look(spot) => names::look(fs, spot),
+            Call::Survey(batch) => names::survey(fs, batch),
+            Call::SyncDir(batch) => fs.sync_dir(&tree::batch_path(batch)).map(done),
+            Call::Dig(nest) => names::dig(fs, nest),
+            Call::Settle(nest) => names::settle(fs, nest, stamp),
+            Call::Raze(nest) => names::raze(fs, nest),
+            Call::Jostle(name, true) => {
+                fs.symlink("-", &tree::in_crowd("passing", name.0)).map(done)
             }
-            Call::Lock(shot) => {
+            Call::Jostle(name, false) => fs.unlink(&tree::in_crowd("passing", name.0)).map(done),
+            Call::Roll => names::roll(fs),
+            Call::Inode(shot) => Ok(Reply::Value(Stamp(fs.stat(&in_shot(shot, "asset"))?.inode))),
+            Call::Lock(shot) | Call::AwaitLock(shot) => {
                 let handle = fs.open(&in_shot(shot, "lock"), Access::Write)?;
-                self.locked = handle.try_lock()?.then_some(handle);
-                Ok(if self.locked.is_some() { Reply::Done } else { Reply::Taken })
+                match handle.lock(lock_kind(shot), matches!(call, Call::AwaitLock(_))) {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Reply::Taken),
+                    locked => locked?,
+                }
+                self.locked = Some(handle);
+                Ok(Reply::Done)
             }
-            Call::Unlock(_) => self.locked.take().expect("it is locked").unlock().map(done),
+            Call::Unlock(shot) => {
+                self.locked.take().expect("it is locked").unlock(lock_kind(shot)).map(done)
+            }
             Call::Tangle => {
                 let (rest, inside) = tree::KNOTS[self.rng.usize(..2)];
                 let (from, to) = if self.rng.bool() { (rest, inside) } else { (inside, rest) };
-                match fs.rename(from, to) {
+                match fs.rename(from, to, Rename::Replace) {
                     Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(Reply::Taken),
                     renamed => if_there(renamed, |()| Ok(Reply::Done)),
                 }
             }
-            Call::Census => {
+            Call::Census | Call::Reorient => {
                 let places = tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest, inside]);
                 Ok(Reply::Count(places.filter(|path| fs.stat(path).is_ok()).count() as u32))
             }
@@ -233,7 +291,14 @@ impl<'a> Actor<'a> {
                 handle.close()?;
             }
         }
-        fs.rename(&draft, &key.path())
+        if self.one_in(3) {
+            match fs.rename(&draft, &key.path(), Rename::Exchange) {
+                // Nothing has been published yet.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                exchanged => return exchanged.and_then(|()| fs.unlink(&draft)),
+            }
+        }
+        fs.rename(&draft, &key.path(), Rename::Replace)
     }
 
     fn get(&self, key: Key) -> io::Result<Reply> {
@@ -256,7 +321,17 @@ impl<'a> Actor<'a> {
     }
 }
 
-fn if_there<T>(
+fn lock_kind(shot: Shot) -> LockKind {
+    if shot < 3 { LockKind::Whole } else { LockKind::Range }
+}
+
+fn read_frame(handle: &dyn Handle, name: FrameName) -> io::Result<Reply> {
+    let (bytes, expected) = (read_to_end(handle, 0)?, tree::frame_bytes(name.0));
+    let backdated = handle.stat()?.mtime == tree::BACKDATE;
+    Ok(Reply::Frame { intact: expected.starts_with(&bytes), whole: bytes == expected, backdated })
+}
+
+pub fn if_there<T>(
     found: io::Result<T>,
     then: impl FnOnce(T) -> io::Result<Reply>,
 ) -> io::Result<Reply> {
@@ -266,7 +341,7 @@ fn if_there<T>(
     }
 }
 
-fn read_to_end(handle: &dyn Handle, from: u64) -> io::Result<Vec<u8>> {
+pub fn read_to_end(handle: &dyn Handle, from: u64) -> io::Result<Vec<u8>> {
     const CHUNK: usize = 64 << 10;
     let mut bytes = Vec::new();
     loop {

@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_client::{Client, File, Host, Options, Paths, RealHost};
-use baton_protocol::{AttrChange, Inode, Lock, LockKind, LockMode, Timestamp, XattrMode};
+use baton_client::{Client, File, Host, Options, Paths, RealHost, RenameMode};
+use baton_protocol::{AttrChange, Inode, Lock, LockMode, Timestamp, XattrMode};
 use bytes::Bytes;
 use tokio::runtime::{self, Runtime};
 
 use super::cheat::{self, Replaying};
-use super::{Access, Attributes, FileSystem, Handle, XATTR};
+use super::{Access, Attributes, FileSystem, Flavour, Handle, LockKind, Rename, XATTR};
 use crate::history::Reply;
 
 pub struct Library {
@@ -24,25 +24,30 @@ struct Open {
     runtime: runtime::Handle,
     client: Client,
     file: File,
+    synchronous: bool,
+    lock_owner: u64,
 }
 
 impl Library {
-    pub fn connect(servers: &[String], name: String, cheat: bool) -> anyhow::Result<Library> {
+    pub fn connect(options: &super::Options, name: String) -> anyhow::Result<Library> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         // A fault may have taken every server just now.
         let deadline = Instant::now() + Duration::from_secs(120);
         let host: Arc<dyn Host> = loop {
-            match runtime.block_on(RealHost::connect(servers)) {
+            match runtime.block_on(RealHost::connect(&options.servers)) {
                 Err(_) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(200))
                 }
                 connected => break connected?,
             }
         };
-        let world = if cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
-        let client =
-            runtime.block_on(async { Client::new(world, Options { name, ..Options::default() }) });
+        let world =
+            if options.cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
+        let buffer_names = options.flavour == Flavour::BufferNames;
+        let write_through = options.flavour == Flavour::NoLoop;
+        let options = Options { name, buffer_names, write_through, ..Options::default() };
+        let client = runtime.block_on(async { Client::new(world, options) });
         Ok(Library { runtime, host, paths: client.paths(), client })
     }
 
@@ -63,11 +68,17 @@ fn wait<T>(
 }
 
 fn attributes(inode: &Inode) -> Attributes {
-    Attributes { size: inode.size, mtime: inode.mtime.0, owner: (inode.uid, inode.gid) }
+    let owner = (inode.uid, inode.gid);
+    Attributes { inode: inode.ino.0, size: inode.size, mtime: inode.mtime.0, owner }
 }
 
 impl FileSystem for Library {
-    fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>> {
+    fn open_with(
+        &self,
+        path: &str,
+        access: Access,
+        synchronous: bool,
+    ) -> io::Result<Box<dyn Handle>> {
         let file = match access {
             Access::Create => self.wait(self.paths.create_new(path)),
             Access::Read => self.wait(self.paths.open(path, baton_client::Access::Read)),
@@ -79,6 +90,8 @@ impl FileSystem for Library {
             runtime: self.runtime.handle().clone(),
             client: self.client.clone(),
             file,
+            synchronous,
+            lock_owner: fastrand::u64(..),
         }))
     }
 
@@ -98,8 +111,17 @@ impl FileSystem for Library {
         self.wait(self.paths.mkdir(path)).map(drop)
     }
 
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.wait(self.paths.rename(from, to))
+    fn rmdir(&self, path: &str) -> io::Result<()> {
+        self.wait(self.paths.rmdir(path))
+    }
+
+    fn rename(&self, from: &str, to: &str, how: Rename) -> io::Result<()> {
+        let mode = match how {
+            Rename::Replace => RenameMode::Replace,
+            Rename::NoReplace => RenameMode::NoReplace,
+            Rename::Exchange => RenameMode::Exchange,
+        };
+        self.wait(self.paths.rename_with(from, to, mode))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -132,6 +154,10 @@ impl FileSystem for Library {
         Ok(inode.xattrs.iter().find(|(name, _)| name == XATTR).map(|(_, value)| value.to_vec()))
     }
 
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        self.wait(self.client.sync_file(self.wait(self.paths.resolve(path))?.id))
+    }
+
     fn sync_all(&self) -> io::Result<()> {
         self.wait(self.client.sync_all())
     }
@@ -147,9 +173,17 @@ impl Open {
         wait(&self.runtime, self.client.setattr(self.file.id(), change)).map(drop)
     }
 
-    fn lock(&self, mode: LockMode) -> io::Result<()> {
-        let lock = Lock { kind: LockKind::Flock, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
-        wait(&self.runtime, self.file.lock(lock, false))
+    fn set_lock(&self, kind: LockKind, mode: LockMode, waiting: bool) -> io::Result<()> {
+        let (kind, first, last) = match kind {
+            LockKind::Whole => (baton_protocol::LockKind::Flock, 0, u64::MAX),
+            LockKind::Range => (baton_protocol::LockKind::Range, 15, 30),
+        };
+        let lock = Lock { kind, mode, owner: self.lock_owner, pid: 1, first, last };
+        wait(&self.runtime, self.file.lock(lock, waiting))
+    }
+
+    fn wrote(&self) -> io::Result<()> {
+        if self.synchronous { self.sync() } else { Ok(()) }
     }
 }
 
@@ -159,11 +193,13 @@ impl Handle for Open {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        wait(&self.runtime, self.file.write(offset, Bytes::copy_from_slice(bytes)))
+        wait(&self.runtime, self.file.write(offset, Bytes::copy_from_slice(bytes)))?;
+        self.wrote()
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        wait(&self.runtime, self.file.append(Bytes::copy_from_slice(bytes))).map(drop)
+        wait(&self.runtime, self.file.append(Bytes::copy_from_slice(bytes)))?;
+        self.wrote()
     }
 
     fn truncate(&self) -> io::Result<()> {
@@ -174,6 +210,10 @@ impl Handle for Open {
         self.change(AttrChange { mtime: Some(Timestamp(mtime)), ..AttrChange::default() })
     }
 
+    fn chown(&self, (user, group): (u32, u32)) -> io::Result<()> {
+        self.change(AttrChange { uid: Some(user), gid: Some(group), ..AttrChange::default() })
+    }
+
     fn stat(&self) -> io::Result<Attributes> {
         wait(&self.runtime, self.file.attr()).map(|attr| attributes(&attr.value))
     }
@@ -182,15 +222,12 @@ impl Handle for Open {
         wait(&self.runtime, self.file.sync())
     }
 
-    fn try_lock(&self) -> io::Result<bool> {
-        match self.lock(LockMode::Exclusive) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
-            locked => locked.map(|()| true),
-        }
+    fn lock(&self, kind: LockKind, wait: bool) -> io::Result<()> {
+        self.set_lock(kind, LockMode::Exclusive, wait)
     }
 
-    fn unlock(&self) -> io::Result<()> {
-        self.lock(LockMode::Unlock)
+    fn unlock(&self, kind: LockKind) -> io::Result<()> {
+        self.set_lock(kind, LockMode::Unlock, false)
     }
 
     fn close(self: Box<Self>) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod actor;
 mod cheat;
 mod library;
 mod mounted;
+mod names;
 mod roles;
 pub mod tree;
 
@@ -16,7 +17,7 @@ use anyhow::{Context, Result};
 
 use crate::history::{Client, Line, Reply, Seat, Through, Writer, now};
 use actor::Actor;
-pub use tree::RECORD;
+pub use tree::CROWD;
 
 const XATTR: &str = "user.stamp";
 
@@ -29,7 +30,31 @@ pub enum Access {
     Create,
 }
 
+#[derive(Clone, Copy)]
+pub enum Rename {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+/// `flock`, or a range of an open file description. The two do not see each other.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LockKind {
+    Whole,
+    Range,
+}
+
+/// The options of a mount that change what it promises.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Flavour {
+    Plain,
+    BufferNames,
+    SyncClose,
+    NoLoop,
+}
+
 pub struct Attributes {
+    pub inode: u64,
     pub size: u64,
     pub mtime: i64,
     pub owner: (u32, u32),
@@ -37,11 +62,21 @@ pub struct Attributes {
 
 /// Paths start at the file system's root.
 pub trait FileSystem: Sync {
-    fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>>;
+    fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>> {
+        self.open_with(path, access, false)
+    }
+    /// `synchronous` is `O_SYNC` or `O_DSYNC`.
+    fn open_with(
+        &self,
+        path: &str,
+        access: Access,
+        synchronous: bool,
+    ) -> io::Result<Box<dyn Handle>>;
     fn stat(&self, path: &str) -> io::Result<Attributes>;
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
     fn mkdir(&self, path: &str) -> io::Result<()>;
-    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn rmdir(&self, path: &str) -> io::Result<()>;
+    fn rename(&self, from: &str, to: &str, how: Rename) -> io::Result<()>;
     fn link(&self, from: &str, to: &str) -> io::Result<()>;
     fn unlink(&self, path: &str) -> io::Result<()>;
     fn symlink(&self, target: &str, path: &str) -> io::Result<()>;
@@ -49,6 +84,7 @@ pub trait FileSystem: Sync {
     fn chown(&self, path: &str, owner: (u32, u32)) -> io::Result<()>;
     fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()>;
     fn xattr(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
+    fn sync_dir(&self, path: &str) -> io::Result<()>;
     fn sync_all(&self) -> io::Result<()>;
     /// Answers [`Call::Overrun`](crate::history::Call::Overrun), if this client is able to cheat.
     fn overrun(&self, _path: &str) -> Reply {
@@ -60,13 +96,23 @@ pub trait Handle {
     /// Short only at the end of the file.
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Reads through a mapping, where there are such things.
+    fn peek(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.read(offset, len)
+    }
+    /// Stores into a mapping, and calls `msync`.
+    fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(offset, bytes).and_then(|()| self.sync())
+    }
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self) -> io::Result<()>;
     fn set_mtime(&self, mtime: i64) -> io::Result<()>;
+    fn chown(&self, owner: (u32, u32)) -> io::Result<()>;
     fn stat(&self) -> io::Result<Attributes>;
     fn sync(&self) -> io::Result<()>;
-    fn try_lock(&self) -> io::Result<bool>;
-    fn unlock(&self) -> io::Result<()>;
+    /// Without `wait`, a conflict is [`io::ErrorKind::WouldBlock`].
+    fn lock(&self, kind: LockKind, wait: bool) -> io::Result<()>;
+    fn unlock(&self, kind: LockKind) -> io::Result<()>;
     fn close(self: Box<Self>) -> io::Result<()>;
 }
 
@@ -92,6 +138,9 @@ pub struct Options {
     /// Use the library, with these servers
     #[arg(long, value_delimiter = ',')]
     servers: Vec<String>,
+    /// The option that the mount was given, or that the library is to take
+    #[arg(long, value_enum, default_value = "plain")]
+    flavour: Flavour,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -126,17 +175,21 @@ pub fn record(options: &Options) -> Result<()> {
     let name = format!("client-{}", options.client);
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
         Some(root) => (Box::new(mounted::Mounted::new(root)?), Through::Mount),
-        None => (
-            Box::new(library::Library::connect(&options.servers, name.clone(), options.cheat)?),
-            Through::Library,
-        ),
+        None => (Box::new(library::Library::connect(options, name.clone())?), Through::Library),
     };
     if options.part == Part::Prepare {
         return tree::prepare(&*fs, options.seats).context("cannot make the tree");
     }
     let writer = Writer::open(&options.history, &name, options.durable)?;
     let (number, seat) = (options.client, options.seat);
-    writer.write_through(&Line::Client(Client { number, seat, through, started: now() }));
+    let buffers_names = options.flavour == Flavour::BufferNames;
+    writer.write_through(&Line::Client(Client {
+        number,
+        seat,
+        through,
+        started: now(),
+        buffers_names,
+    }));
     let recorder =
         &Recorder { fs: &*fs, options, writer, serial: 1.into(), stopping: false.into() };
     if options.part == Part::Audit {

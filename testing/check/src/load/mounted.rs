@@ -1,15 +1,19 @@
 //! Plain system calls, on any file system.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
-use rustix::fs::XattrFlags;
+use memmap2::{Mmap, MmapMut};
+use nix::fcntl::FcntlArg::{F_OFD_SETLK, F_OFD_SETLKW};
+use nix::fcntl::fcntl;
+use rustix::fs::{CWD, RenameFlags, XattrFlags};
 
-use super::{Access, Attributes, FileSystem, Handle, XATTR};
+use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR};
 
 pub struct Mounted {
     root: PathBuf,
@@ -26,15 +30,24 @@ impl Mounted {
 
 fn attributes(metadata: fs::Metadata) -> Attributes {
     let mtime = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
-    Attributes { size: metadata.len(), mtime, owner: (metadata.uid(), metadata.gid()) }
+    let owner = (metadata.uid(), metadata.gid());
+    Attributes { inode: metadata.ino(), size: metadata.len(), mtime, owner }
 }
 
 impl FileSystem for Mounted {
-    fn open(&self, path: &str, access: Access) -> io::Result<Box<dyn Handle>> {
+    fn open_with(
+        &self,
+        path: &str,
+        access: Access,
+        synchronous: bool,
+    ) -> io::Result<Box<dyn Handle>> {
         let mut options = File::options();
         options.read(true).write(access != Access::Read);
         options.append(access == Access::Append).create_new(access == Access::Create);
-        Ok(Box::new(options.open(self.root.join(path))?))
+        if synchronous {
+            options.custom_flags(if fastrand::bool() { libc::O_SYNC } else { libc::O_DSYNC });
+        }
+        Ok(Box::new(Opened { file: options.open(self.root.join(path))?, mapping: OnceCell::new() }))
     }
 
     fn stat(&self, path: &str) -> io::Result<Attributes> {
@@ -50,8 +63,17 @@ impl FileSystem for Mounted {
         fs::create_dir(self.root.join(path))
     }
 
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+    fn rmdir(&self, path: &str) -> io::Result<()> {
+        fs::remove_dir(self.root.join(path))
+    }
+
+    fn rename(&self, from: &str, to: &str, how: Rename) -> io::Result<()> {
+        let flags = match how {
+            Rename::Replace => RenameFlags::empty(),
+            Rename::NoReplace => RenameFlags::NOREPLACE,
+            Rename::Exchange => RenameFlags::EXCHANGE,
+        };
+        Ok(rustix::fs::renameat_with(CWD, self.root.join(from), CWD, self.root.join(to), flags)?)
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -86,56 +108,109 @@ impl FileSystem for Mounted {
         }
     }
 
+    fn sync_dir(&self, path: &str) -> io::Result<()> {
+        File::open(self.root.join(path))?.sync_all()
+    }
+
     fn sync_all(&self) -> io::Result<()> {
         Ok(rustix::fs::syncfs(&self.root_handle)?)
     }
 }
 
-impl Handle for File {
+struct Opened {
+    file: File,
+    mapping: OnceCell<Mmap>,
+}
+
+/// Copies through a pipe, so that a page which cannot be had is an error and not a signal.
+fn copy(from: &[u8], to: &mut [u8]) -> io::Result<()> {
+    let (mut out, mut into) = io::pipe()?;
+    into.write_all(from).and_then(|()| out.read_exact(to)).map_err(|error| {
+        let faulted = error.raw_os_error() == Some(libc::EFAULT);
+        if faulted { io::Error::from_raw_os_error(libc::EIO) } else { error }
+    })
+}
+
+fn range(kind: i32) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: 0, l_start: 10, l_len: 10, l_pid: 0 }
+}
+
+impl Handle for Opened {
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; len];
-        let read = self.read_at(&mut bytes, offset)?;
+        let read = self.file.read_at(&mut bytes, offset)?;
         bytes.truncate(read);
         Ok(bytes)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
+    }
+
+    #[allow(unsafe_code)]
+    fn peek(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mapping = match self.mapping.get() {
+            Some(mapping) => mapping,
+            None => {
+                // SAFETY: only the kernel ever touches the mapped bytes, in `copy`.
+                let mapping = unsafe { Mmap::map(&self.file) }?;
+                self.mapping.get_or_init(|| mapping)
+            }
+        };
+        let mut bytes = vec![0; len];
+        copy(&mapping[offset as usize..][..len], &mut bytes).map(|()| bytes)
+    }
+
+    #[allow(unsafe_code)]
+    fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // SAFETY: as in `peek`.
+        let mut mapping = unsafe { MmapMut::map_mut(&self.file) }?;
+        copy(bytes, &mut mapping[offset as usize..][..bytes.len()])?;
+        mapping.flush()
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        io::Write::write_all(&mut &*self, bytes)
+        (&self.file).write_all(bytes)
     }
 
     fn truncate(&self) -> io::Result<()> {
-        self.set_len(0)
+        self.file.set_len(0)
     }
 
     fn set_mtime(&self, mtime: i64) -> io::Result<()> {
-        self.set_modified(UNIX_EPOCH + Duration::from_nanos(mtime as u64))
+        self.file.set_modified(UNIX_EPOCH + Duration::from_nanos(mtime as u64))
+    }
+
+    fn chown(&self, (user, group): (u32, u32)) -> io::Result<()> {
+        std::os::unix::fs::fchown(&self.file, Some(user), Some(group))
     }
 
     fn stat(&self) -> io::Result<Attributes> {
-        self.metadata().map(attributes)
+        self.file.metadata().map(attributes)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_all()
+        if fastrand::bool() { self.file.sync_all() } else { self.file.sync_data() }
     }
 
-    fn try_lock(&self) -> io::Result<bool> {
-        match File::try_lock(self) {
-            Ok(()) => Ok(true),
-            Err(fs::TryLockError::WouldBlock) => Ok(false),
-            Err(fs::TryLockError::Error(error)) => Err(error),
+    fn lock(&self, kind: LockKind, wait: bool) -> io::Result<()> {
+        let exclusive = range(libc::F_WRLCK);
+        match (kind, wait) {
+            (LockKind::Whole, true) => self.file.lock(),
+            (LockKind::Whole, false) => Ok(self.file.try_lock()?),
+            (LockKind::Range, true) => Ok(fcntl(&self.file, F_OFD_SETLKW(&exclusive)).map(drop)?),
+            (LockKind::Range, false) => Ok(fcntl(&self.file, F_OFD_SETLK(&exclusive)).map(drop)?),
         }
     }
 
-    fn unlock(&self) -> io::Result<()> {
-        File::unlock(self)
+    fn unlock(&self, kind: LockKind) -> io::Result<()> {
+        match kind {
+            LockKind::Whole => self.file.unlock(),
+            LockKind::Range => Ok(fcntl(&self.file, F_OFD_SETLK(&range(libc::F_UNLCK))).map(drop)?),
+        }
     }
 
     fn close(self: Box<Self>) -> io::Result<()> {
-        Ok(nix::unistd::close(*self)?)
+        Ok(nix::unistd::close(self.file)?)
     }
 }

@@ -1,14 +1,15 @@
 //! What each thread of a client does. They are apart so that one blocked call stops no other kind.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use super::actor::Actor;
-use super::tree::{self, RECORD, SHOTS, WATCHED_SLOTS};
+use super::tree::{self, RECORD, SHOTS, SLOTS, WATCHED_SLOTS};
 use crate::history::{
-    Call, File, FrameName, LIFE, NAMES_PER_FRAME, Reply, SECOND, Shot, Stamp, now,
+    Call, File, FrameName, Key, LIFE, NAMES_PER_FRAME, Reply, SECOND, SPOTS_PER_BATCH, Shot, Spot,
+    Stamp, Time, now,
 };
 
-pub const ROLES: [fn(&mut Actor); 12] = [
+pub const ROLES: [fn(&mut Actor); 21] = [
     sync_own_logs,
     buffer_own_cells,
     write_shared_files,
@@ -21,6 +22,15 @@ pub const ROLES: [fn(&mut Actor); 12] = [
     compete,
     read_assets,
     sync_everything,
+    wait_for_locks,
+    unpack,
+    visit_batches,
+    contest_nests,
+    crowd,
+    hold_unlinked_frames,
+    append_together,
+    store_through_mapping,
+    read_mappings,
 ];
 
 fn any_shot(actor: &mut Actor) -> Shot {
@@ -38,6 +48,22 @@ fn any<T>(actor: &mut Actor, choices: impl IntoIterator<Item = T>) -> T {
     actor.rng.choice(choices).expect("there are choices")
 }
 
+/// Sleeps until the clock shows a whole period, as all other clients do, and gives its number.
+fn await_period(actor: &mut Actor, period: Time) -> Option<u64> {
+    let next = now() / period + 1;
+    while let Some(left) = (next * period).checked_sub(now()) {
+        std::thread::sleep(std::time::Duration::from_nanos(left.min(SECOND / 10)));
+        actor.pause(0).then_some(())?;
+    }
+    Some(next)
+}
+
+/// Whether this client makes names that the judge takes to be durable at once. One that buffers
+/// them makes only those of [`unpack`], so that it excuses nothing elsewhere.
+fn makes_names(actor: &Actor) -> bool {
+    !actor.buffers_names()
+}
+
 /// One write, then a sync and a close, each once in so many times.
 fn write(actor: &mut Actor, file: File, sync: u32, close: u32) {
     if !actor.has_open(file) && !actor.did(Call::Open(file)) {
@@ -45,9 +71,10 @@ fn write(actor: &mut Actor, file: File, sync: u32, close: u32) {
     }
     let slot = any(actor, WATCHED_SLOTS);
     let call = match file {
-        File::Log(..) => Call::Append(file),
+        File::Log(..) | File::Scroll => Call::Append(file),
+        File::Mapped(..) => Call::Write(file, slot..slot + 1),
         File::Cut(_) if actor.one_in(4) => Call::Truncate(file),
-        _ if actor.one_in(20) => Call::Write(file, 0..WATCHED_SLOTS[2] + 1),
+        _ if actor.one_in(20) => Call::Write(file, 0..SLOTS),
         _ => Call::Write(file, slot..slot + 1),
     };
     let fine = actor.did(call) && (!actor.one_in(sync) || actor.did(Call::Sync(file)));
@@ -104,7 +131,7 @@ fn read_files(actor: &mut Actor) {
 
 fn make_frames(actor: &mut Actor) {
     let mut living: Vec<(Stamp, u8)> = Vec::new();
-    while actor.pause(20) {
+    while makes_names(actor) && actor.pause(20) {
         if living.len() < 6 {
             let frame = actor.new_stamp();
             let file = File::Frame(frame);
@@ -146,7 +173,9 @@ fn publish(actor: &mut Actor) {
     while actor.pause(100) {
         let shot = busy_shot(actor);
         let key = any(actor, tree::keys(shot));
-        actor.call(Call::Put(key));
+        if makes_names(actor) || matches!(key, Key::Owner(_) | Key::Xattr(_)) {
+            actor.call(Call::Put(key));
+        }
     }
 }
 
@@ -165,8 +194,133 @@ fn compete(actor: &mut Actor) {
             actor.pause(60);
             actor.call(Call::Unlock(shot));
         }
-        actor.call(Call::Claim(now() / (SECOND / 10)));
-        actor.call(Call::Tangle);
+        if makes_names(actor) {
+            actor.call(Call::Claim(now() / (SECOND / 10)));
+        }
+        if actor.call(Call::Tangle) == Reply::Failed(libc::ESTALE) {
+            actor.call(Call::Reorient);
+        }
+    }
+}
+
+fn wait_for_locks(actor: &mut Actor) {
+    while actor.pause(500) {
+        let shot = busy_shot(actor);
+        if actor.did(Call::AwaitLock(shot)) {
+            actor.pause(60);
+            actor.call(Call::Unlock(shot));
+        }
+    }
+}
+
+/// Clients that buffer names fill a directory each second, alone or together.
+fn unpack(actor: &mut Actor) {
+    while let Some(batch) = await_period(actor, SECOND) {
+        if !actor.buffers_names() || actor.one_in(2) {
+            continue;
+        }
+        for number in 0..SPOTS_PER_BATCH {
+            let planted = actor.did(Call::Plant(Spot(batch, number)));
+            if planted && actor.one_in(8) {
+                actor.call(Call::SyncDir(batch));
+            }
+            actor.pause(120);
+        }
+    }
+}
+
+/// Seldom the newest directory, for the first visit ends the buffering there.
+fn visit_batches(actor: &mut Actor) {
+    while actor.pause(200) {
+        let age = if actor.one_in(20) { 0 } else { actor.rng.u64(1..40) };
+        let spot = Spot(now() / SECOND - age, actor.rng.u8(..SPOTS_PER_BATCH));
+        let call = match actor.rng.u8(..6) {
+            0 if age < 4 => Call::Plant(spot),
+            1 if age == 0 => Call::Plant(spot),
+            2 | 3 => Call::Survey(spot.0),
+            _ => Call::Look(spot),
+        };
+        actor.call(call);
+    }
+}
+
+/// One client makes a directory. In the next period some fill it while the others remove it.
+fn contest_nests(actor: &mut Actor) {
+    while let Some(nest) = await_period(actor, SECOND / 4) {
+        let settles = makes_names(actor) && actor.one_in(u32::from(actor.seats()));
+        if !settles {
+            actor.pause(3);
+        }
+        actor.call(if settles { Call::Settle(nest - 1) } else { Call::Raze(nest - 1) });
+        if nest % u64::from(actor.seats()) == u64::from(actor.seat()) {
+            actor.call(Call::Dig(nest));
+        }
+    }
+}
+
+/// Lists a directory while it grows, splits and churns.
+fn crowd(actor: &mut Actor) {
+    let mut mine = VecDeque::new();
+    while actor.pause(150) {
+        if actor.one_in(40) {
+            actor.call(Call::Roll);
+        } else if mine.len() > 400 {
+            actor.call(Call::Jostle(mine.pop_front().expect("it is not empty"), false));
+        } else if makes_names(actor) {
+            let name = actor.new_stamp();
+            mine.extend(actor.did(Call::Jostle(name, true)).then_some(name));
+        }
+    }
+}
+
+/// A frame is unlinked within a second or so. These are first read some 20 s later.
+fn hold_unlinked_frames(actor: &mut Actor) {
+    let mut held = Vec::<FrameName>::new();
+    while actor.pause(500) {
+        if held.len() == 80 {
+            let name = held.swap_remove(actor.rng.usize(..held.len()));
+            actor.call(Call::Reread(name));
+        }
+        let shot = any_shot(actor);
+        let Reply::Names(names) = actor.call(Call::List(shot)) else { continue };
+        let Some(name) = actor.rng.choice(names).filter(|name| !held.contains(name)) else {
+            continue;
+        };
+        held.extend(actor.did(Call::Grip(name)).then_some(name));
+    }
+    for name in held {
+        actor.call(Call::Reread(name));
+    }
+}
+
+fn append_together(actor: &mut Actor) {
+    while await_period(actor, 7 * SECOND).is_some() {
+        if actor.rng.bool() {
+            write(actor, File::Scroll, 2, 1);
+        }
+    }
+}
+
+fn store_through_mapping(actor: &mut Actor) {
+    while actor.pause(300) {
+        write(actor, tree::mapped(actor.seat()), 20, 20);
+    }
+}
+
+/// Never its own, where a store shows before it has gone anywhere.
+fn read_mappings(actor: &mut Actor) {
+    while actor.pause(20) {
+        let (seat, slot) = (actor.rng.u8(..actor.seats()), any(actor, WATCHED_SLOTS));
+        let file = tree::mapped(seat);
+        // Half are only ever mapped, since a `read` may refresh the pages.
+        let call = if seat % 2 == actor.seat() % 2 {
+            Call::Read(file, slot)
+        } else {
+            Call::Peek(file, slot)
+        };
+        if seat != actor.seat() {
+            actor.call(call);
+        }
     }
 }
 
@@ -174,6 +328,9 @@ fn read_assets(actor: &mut Actor) {
     while actor.pause(20) {
         let shot = any_shot(actor);
         actor.call(Call::ReadAsset(shot));
+        if actor.one_in(20) {
+            actor.call(Call::Inode(shot));
+        }
     }
 }
 
@@ -216,5 +373,19 @@ pub fn audit(actor: &mut Actor) {
         }
         actor.call(Call::ReadAsset(shot));
     }
+    for (seat, slot) in (0..actor.seats()).flat_map(|seat| WATCHED_SLOTS.map(|slot| (seat, slot))) {
+        actor.call(Call::Read(tree::mapped(seat), slot));
+    }
+    let batches = tree::shots().flat_map(|shot| actor.find(&tree::in_shot(shot, "batches")));
+    let batches: Vec<u64> = batches.filter_map(|name| name.parse().ok()).collect();
+    for batch in *batches.iter().min().unwrap_or(&1)..=*batches.iter().max().unwrap_or(&0) {
+        if let Reply::Records(spots) = actor.call(Call::Survey(batch)) {
+            for spot in spots {
+                actor.call(Call::Look(Spot(batch, spot.0 as u8)));
+            }
+        }
+    }
+    actor.call(Call::Tail(File::Scroll, 0));
+    actor.call(Call::Roll);
     actor.call(Call::Census);
 }

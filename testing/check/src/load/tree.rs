@@ -5,14 +5,18 @@ use std::io;
 use fastrand::Rng;
 
 use super::{Access, FileSystem};
-use crate::history::{File, FrameName, Key, Seat, Shot, Stamp};
+use crate::history::{Batch, File, FrameName, Key, Seat, Shot, Spot, Stamp};
 
 /// Some are nested, so that moves are too.
 pub const SHOTS: [&str; 6] = ["a", "b", "c", "a/d", "a/d/e", "b/f"];
 pub const SLOT: usize = 512;
 pub const RECORD: usize = 64;
-/// The slots that are read. A write of all slots up to the last is too large to travel inline.
-pub const WATCHED_SLOTS: [u32; 3] = [0, 9, 150];
+/// The slots that are read. The first two share a page.
+pub const WATCHED_SLOTS: [u32; 4] = [0, 1, 9, 150];
+/// A write of them all is too large to travel inline.
+pub const SLOTS: u32 = 151;
+/// How many names the large directory always has.
+pub const CROWD: u32 = 500;
 pub const ASSET: Stamp = Stamp(1);
 pub const ASSET_LEN: usize = 100_000;
 /// 2001, in nanoseconds.
@@ -36,6 +40,33 @@ pub fn files(shot: Shot, seats: Seat) -> impl Iterator<Item = File> {
     files.chain([File::Cut(shot)])
 }
 
+/// Each seat has one.
+pub fn mapped(seat: Seat) -> File {
+    File::Mapped(seat % SHOTS.len() as Shot, seat)
+}
+
+/// The shot for something that is numbered by the clock.
+pub fn shot_of(number: u64) -> Shot {
+    (number % SHOTS.len() as u64) as Shot
+}
+
+pub fn batch_path(batch: Batch) -> String {
+    in_shot(shot_of(batch), &format!("batches/{batch}"))
+}
+
+pub const CROWD_PATH: &str = "b/crowd";
+
+/// Long, so that a few thousand make the directory split.
+pub fn in_crowd(kind: &str, number: u64) -> String {
+    format!("{CROWD_PATH}/{kind}{number:0200}")
+}
+
+impl Spot {
+    pub fn path(self) -> String {
+        format!("{}/{}", batch_path(self.0), self.1)
+    }
+}
+
 pub fn keys(shot: Shot) -> [Key; 4] {
     [Key::Published(shot), Key::Link(shot), Key::Owner(shot), Key::Xattr(shot)]
 }
@@ -47,8 +78,15 @@ impl File {
             File::Cells(shot, seat) => in_shot(shot, &format!("cells-{}", of(seat))),
             File::Log(shot, seat) => in_shot(shot, &format!("log-{}", of(seat))),
             File::Cut(shot) => in_shot(shot, "cut"),
+            File::Mapped(shot, seat) => in_shot(shot, &format!("mapped-{seat}")),
+            File::Scroll => in_shot(2, "scroll"),
             File::Frame(frame) => FrameName(frame, 0).path(),
         }
+    }
+
+    /// The length of each record, if it is a log.
+    pub fn record(self) -> usize {
+        if self == File::Scroll { 512 << 10 } else { RECORD }
     }
 }
 
@@ -106,10 +144,10 @@ pub fn frame_bytes(frame: Stamp) -> Vec<u8> {
 pub fn prepare(fs: &dyn FileSystem, seats: Seat) -> io::Result<()> {
     for shot in shots() {
         fs.mkdir(SHOTS[usize::from(shot)])?;
-        for dir in ["frames", "claims", "drafts"] {
+        for dir in ["frames", "claims", "drafts", "batches", "nests"] {
             fs.mkdir(&in_shot(shot, dir))?;
         }
-        let others = ["attributes", "lock", "overrun"].map(|name| in_shot(shot, name));
+        let others = ["attributes", "lock", "overrun", "linked"].map(|name| in_shot(shot, name));
         for path in files(shot, seats).map(File::path).chain(others) {
             fs.open(&path, Access::Create)?.close()?;
         }
@@ -117,6 +155,14 @@ pub fn prepare(fs: &dyn FileSystem, seats: Seat) -> io::Result<()> {
         asset.write(0, &stamped(ASSET, 0, ASSET_LEN))?;
         asset.close()?;
     }
+    fs.open(&File::Scroll.path(), Access::Create)?.close()?;
+    for seat in 0..seats {
+        let file = fs.open(&mapped(seat).path(), Access::Create)?;
+        file.write(0, &vec![0; SLOTS as usize * SLOT])?;
+        file.close()?;
+    }
+    fs.mkdir(CROWD_PATH)?;
+    (0..CROWD).try_for_each(|number| fs.symlink("-", &in_crowd("always", number.into())))?;
     KNOTS.iter().try_for_each(|(rest, _)| fs.mkdir(rest))?;
     fs.sync_all()
 }

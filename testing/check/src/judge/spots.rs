@@ -1,0 +1,133 @@
+//! Names that are made once, by clients that may buffer them.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{Case, Verdict};
+use crate::history::{Batch, Call, NEVER, Op, Reply, SPOTS_PER_BATCH, Spot, Stamp, Time};
+use crate::promise::Promise;
+
+/// A call that made the name, or may have.
+struct Planted<'h> {
+    plant: &'h Op,
+    /// The sync that first vouched for the name.
+    sync: Option<&'h Op>,
+    /// From when the name must be seen, and from when all of the file.
+    name_due: Time,
+    all_due: Time,
+    /// Whether only its own client may know of it for a while.
+    private: bool,
+    /// Whether the name may rightly have been dropped, so that another could win it.
+    may_be_lost: bool,
+}
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let mut spots = BTreeMap::<Spot, (Vec<&Op>, Vec<(&Op, Reply)>)>::new();
+    let mut dir_syncs = HashMap::<(u32, Batch), Vec<&Op>>::new();
+    for op in &case.history.ops {
+        match (&op.call, &op.reply) {
+            (&Call::Plant(spot), _) => spots.entry(spot).or_default().0.push(op),
+            (&Call::SyncDir(batch), _) => {
+                dir_syncs.entry((op.client(), batch)).or_default().push(op)
+            }
+            (_, None | Some(Reply::Failed(_))) => {}
+            (&Call::Look(spot), Some(seen)) => {
+                spots.entry(spot).or_default().1.push((op, seen.clone()))
+            }
+            (&Call::Survey(batch), Some(reply)) => {
+                let listed = if let Reply::Records(listed) = reply { &listed[..] } else { &[] };
+                for number in 0..SPOTS_PER_BATCH {
+                    let times = listed.iter().filter(|name| name.0 == u64::from(number)).count();
+                    let seen = [Reply::Absent, Reply::Done].get(times).cloned();
+                    let seen = seen.unwrap_or(Reply::Value(Stamp::GARBAGE));
+                    spots.entry(Spot(batch, number)).or_default().1.push((op, seen));
+                }
+            }
+            _ => {}
+        }
+    }
+    for (spot, (plants, mut sightings)) in spots {
+        let (losers, winners): (Vec<&Op>, Vec<&Op>) =
+            plants.iter().partition(|plant| plant.reply == Some(Reply::Taken));
+        let syncs =
+            |plant: &Op| dir_syncs.get(&(plant.client(), spot.0)).map_or(&[][..], Vec::as_slice);
+        let winners: Vec<_> =
+            winners.iter().map(|plant| settle(case, spot, plant, syncs(plant))).collect();
+        sightings.extend(losers.iter().map(|&loser| (loser, Reply::Done)));
+        sightings.sort_by_key(|(op, _)| op.begin);
+        check_spot(spot, &winners, &sightings, verdict);
+    }
+}
+
+fn settle<'h>(case: &Case<'h>, spot: Spot, plant: &'h Op, dir_syncs: &[&'h Op]) -> Planted<'h> {
+    let (trouble, client) = (&case.trouble, plant.client());
+    let sync_all = case.fates.next_sync_all(plant);
+    let until = sync_all.map_or(case.history.last_moment(), |(sync, _)| sync.end);
+    let at_risk = !plant.done() || trouble.hindered(client, plant.begin, until);
+    let buffered = case.history.clients[&client].buffers_names && !spot.is_renamed();
+
+    let sync_all = sync_all.filter(|&(_, vouches)| vouches && plant.done()).map(|(sync, _)| sync);
+    let sync_dir = dir_syncs.iter().copied().find(|sync| sync.begin > plant.end);
+    let sync_dir = sync_dir.filter(|sync| sync.done() && plant.done());
+    let sync = [sync_all, sync_dir].into_iter().flatten().min_by_key(|sync| sync.end);
+    let due_by = |sync: Option<&Op>| sync.map_or(NEVER, |sync| sync.end);
+    let lossy = trouble.may_have_expired(client, plant.begin, until)
+        || trouble.store_was_full(plant.begin, until);
+    Planted {
+        plant,
+        sync,
+        name_due: if at_risk && buffered { due_by(sync) } else { plant.done_by() },
+        all_due: if at_risk { due_by(sync_all) } else { plant.end },
+        private: at_risk,
+        may_be_lost: !plant.done() || buffered && lossy && sync.is_none(),
+    }
+}
+
+fn check_spot<'h>(
+    spot: Spot,
+    winners: &[Planted<'h>],
+    sightings: &[(&'h Op, Reply)],
+    verdict: &mut Verdict<'h>,
+) {
+    let certain: Vec<_> =
+        winners.iter().filter(|winner| !winner.may_be_lost).map(|w| w.plant).collect();
+    if certain.len() > 1 {
+        verdict.broken(Promise::Buffered, "two clients made the same name", &certain);
+    }
+    let mut first_seen: Option<&Op> = None;
+    for (look, seen) in sightings {
+        let mut begun = winners.iter().filter(|winner| winner.plant.begin <= look.end);
+        let private = begun.clone().any(|w| w.private && w.plant.client() == look.client());
+        let broken_by = |winner: &&Planted| match seen {
+            Reply::Absent => winner.name_due < look.begin,
+            Reply::Value(stamp) => winner.all_due < look.begin && *stamp != winner.plant.stamp,
+            _ => winner.all_due < look.begin && matches!(look.call, Call::Look(_)),
+        };
+        let invented = match seen {
+            Reply::Absent => false,
+            Reply::Value(stamp) => !begun.clone().any(|winner| winner.plant.stamp == *stamp),
+            _ => begun.clone().next().is_none(),
+        };
+        if invented || begun.clone().next().is_some() {
+            verdict.count(Promise::Buffered);
+        }
+        if invented {
+            verdict.broken(Promise::Buffered, format!("nobody made {spot:?} so"), &[look]);
+        } else if let Some(winner) = begun.find(broken_by) {
+            let witness: Vec<_> = winner.sync.into_iter().chain([winner.plant, look]).collect();
+            verdict.broken(
+                Promise::Buffered,
+                format!("{spot:?} is missing or incomplete"),
+                &witness,
+            );
+        } else if *seen == Reply::Absent
+            && let Some(earlier) = first_seen.filter(|seen| seen.end < look.begin)
+        {
+            let witness: Vec<_> = winners.iter().map(|w| w.plant).chain([earlier, look]).collect();
+            verdict.broken(Promise::Buffered, format!("{spot:?} was seen, and then not"), &witness);
+        }
+        if *seen != Reply::Absent && !private && first_seen.is_none_or(|first| look.end < first.end)
+        {
+            first_seen = Some(look);
+        }
+    }
+}

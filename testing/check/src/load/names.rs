@@ -1,0 +1,124 @@
+//! The calls that race for names, each made of a few file operations.
+
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+
+use fastrand::Rng;
+
+use super::actor::{if_there, read_to_end};
+use super::tree::{self, BACKDATE, in_shot, shot_of, stamped};
+use super::{Access, FileSystem, Rename};
+use crate::history::{Batch, Reply, Spot, Stamp};
+
+fn won(made: io::Result<()>) -> io::Result<Reply> {
+    match made {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Reply::Taken),
+        made => made.map(|()| Reply::Done),
+    }
+}
+
+/// Gives a draft the name, unless that is taken.
+fn promote(fs: &dyn FileSystem, draft: &str, path: &str) -> io::Result<Reply> {
+    let reply = won(fs.rename(draft, path, Rename::NoReplace))?;
+    if reply == Reply::Taken {
+        fs.unlink(draft)?;
+    }
+    Ok(reply)
+}
+
+pub fn claim(fs: &dyn FileSystem, name: u64, stamp: Stamp, rng: &mut Rng) -> io::Result<Reply> {
+    let path = in_shot((name % 251) as u8, &format!("claims/{name}"));
+    match rng.u8(..5) {
+        0 => won(fs.mkdir(&path)),
+        1 => won(fs.open(&path, Access::Create).map(drop)),
+        2 => won(fs.symlink("-", &path)),
+        3 => won(fs.link(&in_shot(rng.u8(..), "linked"), &path)),
+        _ => {
+            let draft = in_shot(rng.u8(..), &format!("drafts/{}", stamp.0));
+            fs.symlink("-", &draft)?;
+            promote(fs, &draft, &path)
+        }
+    }
+}
+
+/// Some travel inline, and some as blocks.
+fn contents(stamp: Stamp) -> Vec<u8> {
+    stamped(stamp, 0, if stamp.serial().is_multiple_of(8) { 20_000 } else { 100 })
+}
+
+pub fn plant(fs: &dyn FileSystem, spot: Spot, stamp: Stamp) -> io::Result<Reply> {
+    let unpack = |path: &str| {
+        let file = fs.open(path, Access::Create)?;
+        file.write(0, &contents(stamp))?;
+        file.chown((stamp.client(), stamp.serial()))?;
+        file.set_mtime(BACKDATE)?;
+        file.close()
+    };
+    let dir = tree::batch_path(spot.0);
+    if fs.stat(&dir).is_err() {
+        won(fs.mkdir(&dir))?;
+    }
+    if spot.is_symlink() {
+        won(fs.symlink(&stamp.0.to_string(), &spot.path()))
+    } else if spot.is_renamed() {
+        let draft = format!("{dir}/draft-{}", stamp.0);
+        unpack(&draft)?;
+        promote(fs, &draft, &spot.path())
+    } else {
+        won(unpack(&spot.path()))
+    }
+}
+
+pub fn look(fs: &dyn FileSystem, spot: Spot) -> io::Result<Reply> {
+    if spot.is_symlink() {
+        return if_there(fs.read_link(&spot.path()), |target| {
+            Ok(Reply::Value(target.parse().map_or(Stamp::GARBAGE, Stamp)))
+        });
+    }
+    if_there(fs.open(&spot.path(), Access::Read), |file| {
+        let (bytes, stat) = (read_to_end(&*file, 0)?, file.stat()?);
+        let Some(first) = bytes.first_chunk() else { return Ok(Reply::Done) };
+        let stamp = Stamp(u64::from_le_bytes(*first));
+        let finished = stat.owner == (stamp.client(), stamp.serial()) && stat.mtime == BACKDATE;
+        Ok(match contents(stamp) {
+            all if !all.starts_with(&bytes) => Reply::Value(Stamp::GARBAGE),
+            all if all == bytes && finished => Reply::Value(stamp),
+            _ => Reply::Done,
+        })
+    })
+}
+
+pub fn survey(fs: &dyn FileSystem, batch: Batch) -> io::Result<Reply> {
+    if_there(fs.list(&tree::batch_path(batch)), |names| {
+        Ok(Reply::Records(names.iter().filter_map(|name| name.parse().ok()).map(Stamp).collect()))
+    })
+}
+
+fn nest_path(nest: u64) -> String {
+    in_shot(shot_of(nest), &format!("nests/{nest}"))
+}
+
+/// Born elsewhere, so that removing it spans shards.
+pub fn dig(fs: &dyn FileSystem, nest: u64) -> io::Result<Reply> {
+    let draft = in_shot(shot_of(nest / 7), &format!("drafts/nest-{nest}"));
+    fs.mkdir(&draft)?;
+    fs.rename(&draft, &nest_path(nest), Rename::Replace).map(|()| Reply::Done)
+}
+
+pub fn settle(fs: &dyn FileSystem, nest: u64, stamp: Stamp) -> io::Result<Reply> {
+    if_there(fs.symlink("-", &format!("{}/{}", nest_path(nest), stamp.0)), |()| Ok(Reply::Done))
+}
+
+pub fn raze(fs: &dyn FileSystem, nest: u64) -> io::Result<Reply> {
+    match fs.rmdir(&nest_path(nest)) {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(Reply::Taken),
+        removed => if_there(removed, |()| Ok(Reply::Done)),
+    }
+}
+
+pub fn roll(fs: &dyn FileSystem) -> io::Result<Reply> {
+    let names = fs.list(tree::CROWD_PATH)?;
+    let twice = names.iter().collect::<HashSet<_>>().len() < names.len();
+    let always = names.iter().filter(|name| name.starts_with("always")).count();
+    Ok(Reply::Count(if twice { 0 } else { always as u32 }))
+}
