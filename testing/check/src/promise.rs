@@ -117,7 +117,7 @@ impl Promise {
                  is refused it, or waits for it beyond the bound.",
             ),
             Promise::Revoked => {
-                ("revoked", "Seconds after its credential is revoked, a client is served no more.")
+                ("revoked", "Seconds after its credential is revoked, every call on a mount fails.")
             }
             Promise::NoFailure => (
                 "no failure",

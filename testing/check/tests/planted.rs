@@ -195,6 +195,18 @@ fn a_loss_is_reported_once_even_if_its_handle_was_closed() {
 }
 
 #[test]
+fn a_write_that_is_durable_at_once_need_not_report_an_earlier_loss() {
+    let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(ANN, 10, Close(CELLS), Done);
+    let mut story = story.under(Effect::Evicted(ANN), 100, 200).and(ANN, 9000, Open(CELLS), Done);
+    story.long(ANN, 9010, 9020, Write(CELLS, 0..1), Done);
+    let fails_after_sync_at = |when| {
+        story.and(ANN, when, Sync(CELLS), Done).and(ANN, 9050, Sync(CELLS), Failed(libc::EIO))
+    };
+    fails_after_sync_at(9011).is_lawful();
+    fails_after_sync_at(9030).breaks(Promise::NoFailure);
+}
+
+#[test]
 fn an_unsynced_write_is_seen_unless_its_own_client_is_in_trouble() {
     let (story, old, new) = overwritten();
     let stale = story.and_reads(BOB, 200, old);
@@ -524,5 +536,8 @@ fn a_revoked_client_is_served_no_more_and_an_evicted_one_carries_on() {
     gets(3000, Absent).under(Effect::Revoked(ANN), 0, 9000).is_lawful();
     gets(5000, Failed(libc::EACCES)).under(Effect::Revoked(ANN), 0, 9000).is_lawful();
     gets(5000, Absent).under(Effect::Revoked(ANN), 0, 9000).breaks(Promise::Revoked);
+    let mut waiting = Story::new().and(BOB, 9000, ReadAsset(0), Done);
+    waiting.begin(ANN, 100, Stat(CELLS));
+    waiting.under(Effect::Revoked(ANN), 0, 9000).breaks(Promise::Revoked);
     gets(5000, Failed(libc::EIO)).under(Effect::Evicted(ANN), 0, 10).breaks(Promise::NoFailure);
 }

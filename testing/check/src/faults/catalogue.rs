@@ -94,7 +94,7 @@ pub const FAULTS: &[Fault] = {
         fault("mute-client", Client, |s| s.cut_client(Way::Out, s.past_takeover())),
         on_rados(fault("client-from-store", Client, |s| s.cut_client_from_store())),
         fault("evict-client", Client, |s| s.evict()),
-        fault("revoke-credential", Everything, |s| s.revoke()),
+        Fault { target: Everything, ..on_mount("revoke-credential", |s| s.revoke()) },
         fault("client-mute-to-owner", Client, |s| s.cut_from_owner(Way::Out)),
         fault("client-from-owner", Client, |s| s.cut_from_owner(Way::Both)),
         fault("client-deaf-to-owner", Client, |s| s.cut_from_owner(Way::In)),

@@ -382,7 +382,24 @@ impl<'a> Cluster<'a> {
         names.iter().for_each(|name| self.kill(name));
     }
 
+    /// A server refuses to start while no monitor answers, and its systemd unit then tries again.
+    pub fn retry_starts(&self) -> Result<()> {
+        for server in &self.servers {
+            let refused =
+                self.exit_status(&server.name).is_some_and(|status| status.code() == Some(1)) && {
+                    let log =
+                        fs::read_to_string(self.dir.join(format!("log/{}.log", server.name)))?;
+                    log.lines().last().is_some_and(|last| last.contains("cannot reach Ceph"))
+                };
+            if refused && self.running.lock().expect("no panics").remove(&server.name).is_some() {
+                self.start_server(server)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn check_alive(&self) -> Result<()> {
+        self.retry_starts()?;
         for (name, child) in self.running.lock().expect("no panics").iter_mut() {
             if let Some(status) = child.try_wait()? {
                 anyhow::bail!("{name} died unasked ({status}); see log/{name}.log");

@@ -285,7 +285,8 @@ impl<'a> Strike<'a> {
     }
 
     pub fn revoke(&self) -> Result<()> {
-        let (cluster, (seat, host)) = (self.cluster, self.a_seat());
+        let (cluster, seat) = (self.cluster, self.a_mount());
+        let host = &cluster.seats[usize::from(seat)];
         self.noted(Effect::Revoked(seat), &format!("seat {seat}"), || {
             cluster.baton(PATIENCE, &["credential", "revoke", &cluster.store.url(), &host.name])?;
             wait(self.past_takeover())?;

@@ -17,6 +17,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             && (op.done() || op.in_doubt() && op.reply != Some(Reply::Failed(libc::ESTALE)))
     };
     let tangles: Vec<_> = case.history.ops.iter().filter(may_have_moved).collect();
+    let mut busy_until = HashMap::new();
     let mut gripped = HashMap::new();
     let mut planted = HashMap::new();
     let mut synced = HashMap::<u32, Time>::new();
@@ -25,7 +26,12 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     for op in &case.history.ops {
         verdict.count(Promise::NoFailure);
         let (client, actor) = (op.client(), op.actor);
+        let overlap = op.begin + 2 * case.history.clock_error;
+        let within_a_write =
+            busy_until.insert((client, actor), op.end) > Some(overlap) && op.done();
         let since = match (&op.call, op.call.writes()) {
+            // A write that is durable when it returns is not "the next fsync".
+            (Call::Sync(_), _) if within_a_write => op.begin,
             (Call::Open(file), _) => {
                 unsynced.entry((client, *file)).or_insert(op.begin);
                 *opened.entry((client, actor, *file)).insert_entry(op.begin).get()
@@ -65,6 +71,16 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             if !op.in_doubt() {
                 verdict.broken(Promise::Revoked, "a revoked client was served", &[op]);
             }
+        }
+        if let Some(revocation) = revocation
+            && op.end.min(case.trouble.killed_at(client)).min(revocation.end)
+                > op.begin.max(revocation.begin) + op.call.lag() + case.trouble.allowance
+        {
+            verdict.broken(
+                Promise::Revoked,
+                "a call on a revoked mount waited, and did not fail",
+                &[op],
+            );
         }
         let Some(Reply::Failed(errno)) = op.reply else { continue };
         let full = case.trouble.store_was_full(since, op.end);
