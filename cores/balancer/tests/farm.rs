@@ -100,7 +100,7 @@ impl Farm {
 
 #[test]
 fn shots_that_turn_hot_at_once_are_spread_in_half_a_minute_and_then_left_alone() {
-    for (seed, rate) in (0..8).zip([300.0, 16_000.0].into_iter().cycle()) {
+    for (seed, rate) in (0..20).zip([300.0, 16_000.0].into_iter().cycle()) {
         let mut farm = Farm::of(24, seed);
         (0..24).for_each(|number| farm.heat(shot(number), rate));
         let moves = farm.run(30).len();
@@ -112,7 +112,7 @@ fn shots_that_turn_hot_at_once_are_spread_in_half_a_minute_and_then_left_alone()
 
 #[test]
 fn shots_of_very_different_sizes_are_spread_too() {
-    for seed in 0..3 {
+    for seed in 0..10 {
         let mut farm = Farm::of(24, seed);
         (0..100)
             .for_each(|number| farm.heat(shot(number), 40_000.0 / (number + 1) as f64 + 2000.0));

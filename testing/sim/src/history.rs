@@ -178,11 +178,11 @@ impl History {
         self.may_have_expired(client, during.end) || !self.troubled(Victim::Room, during).is_zero()
     }
 
-    /// Whether the client's own troubles, and nobody else's, can explain a lost write lease. A
-    /// third of a lease is enough, since that is how often a client renews one.
+    /// Whether the client's own troubles, and nobody else's, can explain a lost write lease. It
+    /// renews four times in a lease, so even with backoff that takes half of one.
     pub fn may_have_expired(&self, client: usize, by: Duration) -> bool {
         self.evicted.contains(&client)
-            || self.troubled(Victim::Client(client), Duration::ZERO..by) >= self.leases.write / 3
+            || self.troubled(Victim::Client(client), Duration::ZERO..by) >= self.leases.write / 2
     }
 }
 
