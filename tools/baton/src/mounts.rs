@@ -1,6 +1,6 @@
 //! This machine's batonfs mounts, so that a command can be given a path inside one.
 //!
-//! Nothing here touches a mount: an operator asks about a file because its mount is stuck.
+//! Finding one never touches it: an operator asks about a file because its mount is stuck.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
@@ -39,6 +39,12 @@ pub fn leave_note(mountpoint: &Path, servers: &[String]) {
         let _ = std::fs::create_dir_all(NOTES);
         let _ = std::fs::write(Path::new(NOTES).join(mount.device), servers.join("\n"));
     }
+}
+
+/// The mount on this very directory, unless its process has died.
+pub fn working_at(mountpoint: &Path) -> Option<Mount> {
+    let Inside { mount, path } = find(mountpoint)?;
+    (path == mount.root && rustix::fs::statfs(mountpoint).is_ok()).then_some(mount)
 }
 
 pub fn find(path: &Path) -> Option<Inside> {

@@ -52,6 +52,10 @@ pub fn bytes(size: u64) -> String {
     ByteSize(size).to_string()
 }
 
+pub fn count(number: u64, one: &str, many: &str) -> String {
+    format!("{number} {}", if number == 1 { one } else { many })
+}
+
 /// Milliseconds, in whichever unit reads best.
 pub fn millis(time: Option<f64>) -> String {
     match time {

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 
 use crate::mounts;
-use crate::output::{self, Output, bytes};
+use crate::output::{self, Output, bytes, count};
 use crate::target::{self, Target};
 use crate::walk::{self, Named, Visitor};
 
@@ -98,13 +98,14 @@ pub async fn run(Args { path, target, output }: Args) -> Result<()> {
     let bytes_read = read_all(warming.to_read.take()).await?;
     let seconds = began.elapsed().as_secs_f64();
     let report = Report { bytes_read, seconds, ..warming.report.take() };
-    let Report { directories, files, .. } = report;
+    let directories = count(report.directories, "directory", "directories");
+    let files = count(report.files, "file", "files");
     output.print(&report, || {
         let data = match local {
             Some(_) => format!("This mount has read {} in {seconds:.1} s.", bytes(bytes_read)),
             None => "To fill a mount's cache with their data too, give a path inside it.".into(),
         };
-        format!("The servers have loaded {directories} directories and {files} files.\n{data}")
+        format!("The servers have loaded {directories} and {files}.\n{data}")
     });
     Ok(())
 }

@@ -50,6 +50,14 @@ fn fstab_mounts_and_plain_umount_flushes_and_ends_the_process() {
 }
 
 #[test]
+fn mounting_all_of_fstab_again_mounts_nothing_twice() {
+    let farm = Farm::start();
+    let again =
+        "mount --all --fstab $LOCAL/fstab; grep -c \" $EXTRA \" /proc/mounts; umount $EXTRA";
+    assert_eq!(farm.with_fstab("defaults", again).trim(), "1");
+}
+
+#[test]
 fn with_sync_close_a_closed_file_survives_its_mount() {
     let farm = Farm::start();
     farm.with_fstab("sync_close", "dd if=/bin/bash of=$EXTRA/work/f bs=4M; kill -9 $daemon");

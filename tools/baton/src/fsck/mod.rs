@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use self::tree::{Found, Links, Tree};
-use crate::output::{self, Output, bytes};
+use crate::output::{self, Output, bytes, count};
 use crate::target::Target;
 use crate::walk::{Named, walk};
 
@@ -181,13 +181,16 @@ fn in_words(Report { sound, counts, problems }: &Report) -> String {
     let lines = problems.iter().map(|Problem { subject, path, detail, .. }| {
         format!("{}: {detail}\n", path.as_ref().unwrap_or(subject).escape_debug())
     });
-    let Counts { subtrees, directories, files, blocks, objects, .. } = counts;
+    let subtrees = count(counts.subtrees, "subtree", "subtrees");
+    let directories = count(counts.directories, "directory", "directories");
+    let files = count(counts.files, "file", "files");
+    let blocks = count(counts.blocks, "block", "blocks");
+    let objects = count(counts.objects, "object", "objects");
     format!(
-        "{}Checked {subtrees} subtrees, {directories} directories, {files} files ({}), \
-         {blocks} blocks and {objects} objects of metadata.{}",
+        "{}Checked {subtrees}, {directories}, {files} ({}), {blocks} and {objects} of metadata.{}",
         lines.collect::<String>(),
         bytes(counts.bytes),
-        match (sound, objects) {
+        match (sound, counts.objects) {
             (true, 0) =>
                 " What was checked is sound; to check the metadata's store too, add --store.",
             (true, _) => " All is sound.",

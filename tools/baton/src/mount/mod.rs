@@ -91,6 +91,18 @@ pub fn arguments() -> Vec<OsString> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
+    if let Some(bare) = addresses.iter().find(|address| !address.contains(':')) {
+        bail!("`{bare}` has no port; write HOST:PORT, such as {bare}:7420");
+    }
+    if let Some(mount) = mounts::working_at(&args.mountpoint) {
+        // `mount -a` looks for its servers among the devices, where it finds only a loop device.
+        if args.background && mount.servers().is_some_and(|servers| servers == addresses) {
+            eprintln!("{} is mounted already.", args.mountpoint.display());
+            return Ok(());
+        }
+        bail!("batonfs is mounted on {} already; `umount` it first", args.mountpoint.display());
+    }
     if args.background && !background::is_the_daemon() {
         return background::start(&args.mountpoint, args.log.as_deref());
     }
@@ -102,7 +114,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
 
     let mountpoint = std::path::absolute(&args.mountpoint)?;
-    let addresses: Vec<String> = args.addresses.split(',').map(String::from).collect();
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
     let options = args.options(&mountpoint, dialer.rights())?;
