@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_client::Access;
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, Kind, codec};
+use baton_protocol::{BlockId, Error, Id, Kind, codec};
 use baton_shard::Suspects;
 
 use crate::check;
@@ -93,6 +93,12 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (_, Told::Nothing) => trace.count("calls: abandoned"),
             (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),
             (Ask::Read { .. }, Told::Cells(_)) => trace.count("calls: reads"),
+            (Ask::Create { .. }, _) if call.waited_for_nobody() => {
+                trace.count("calls: buffered creates")
+            }
+            (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
+                trace.count("calls: refused for want of room")
+            }
             (Ask::Rename { .. }, Told::Done) => trace.count("calls: renames"),
             (Ask::Stat { .. }, Told::Attr(attr)) if attr.nlink == 0 => {
                 trace.count("calls: stats of unlinked files")

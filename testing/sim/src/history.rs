@@ -110,6 +110,8 @@ pub struct History {
     /// never came. That breaks no promise, but it is what a user would feel.
     pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
+    /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
+    pub names_at_risk: bool,
 }
 
 impl Ask {
@@ -152,6 +154,10 @@ impl Call {
     pub fn succeeded(&self) -> bool {
         !matches!(self.told, Told::Failed(_) | Told::Nothing)
     }
+
+    pub fn waited_for_nobody(&self) -> bool {
+        self.end - self.start < Duration::from_micros(1)
+    }
 }
 
 impl History {
@@ -165,6 +171,17 @@ impl History {
             trouble.during.end.min(during.end).saturating_sub(start)
         };
         theirs.map(overlap).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Whether a create or a change of attributes may have returned before it was durable.
+    pub fn may_be_buffered(&self, call: &Call) -> bool {
+        let fits = matches!(
+            call.ask,
+            Ask::Create { directory: false, .. } | Ask::Utimens { .. } | Ask::Chgrp { .. }
+        );
+        // One that did wait may have waited only to learn of its own loss.
+        let in_doubt = || self.may_have_lost(call.client, call.start..call.end);
+        self.names_at_risk && fits && call.succeeded() && (call.waited_for_nobody() || in_doubt())
     }
 
     /// Whether the client could flush whenever it was asked to.

@@ -22,7 +22,7 @@ struct Arguments {
     /// Run this one seed instead, and print all that happens.
     #[arg(long, value_name = "SEED")]
     trace: Option<u64>,
-    /// Let clients buffer creates and attributes, and silence none of them.
+    /// Let clients buffer creates and attributes.
     #[arg(long)]
     buffer_names: bool,
 }

@@ -39,7 +39,7 @@ pub fn files(history: &History) -> impl Iterator<Item = File<'_>> {
         }
     }
     calls.into_values().map(move |calls| {
-        let changes = calls.iter().filter_map(|call| Change::of(call)).collect();
+        let changes = calls.iter().filter_map(|call| Change::of(history, call)).collect();
         let mut file = File { history, calls, changes };
         file.learn_from_reads();
         file.learn_from_syncs(&syncs_of_all);
@@ -60,7 +60,7 @@ pub fn seen(call: &Call) -> Vec<(u64, Cell)> {
 }
 
 impl<'a> Change<'a> {
-    fn of(call: &'a Call) -> Option<Change<'a>> {
+    fn of(history: &History, call: &'a Call) -> Option<Change<'a>> {
         let (cells, stamp, reach) = match (&call.ask, &call.told) {
             (Ask::Write { cells, stamp, .. }, _) => (cells.clone(), *stamp, cells.end),
             (Ask::Append { len, stamp, .. }, Told::Landed(at)) => (*at..at + len, *stamp, at + len),
@@ -72,7 +72,8 @@ impl<'a> Change<'a> {
             (Ask::Chgrp { gid, .. }, _) => (GROUP..GROUP + 1, *gid, 0),
             _ => return None,
         };
-        let unbuffered = call.ask.handle().is_none() && call.succeeded();
+        let unbuffered =
+            call.ask.handle().is_none() && call.succeeded() && !history.may_be_buffered(call);
         Some(Change {
             call,
             cells,
@@ -144,6 +145,7 @@ impl<'a> File<'a> {
             let synced = own.filter(|it| it.ask.is_sync() && it.succeeded() && shares_its_fate(it));
             let followers = self.changes[index + 1..].iter().filter(|later| {
                 later.stamp != 0
+                    && later.call.client == write.client
                     && later.call.ask.handle() == write.ask.handle()
                     && shares_its_fate(later.call)
             });

@@ -21,7 +21,9 @@ pub(super) fn check(history: &History) -> Verdict {
             Error::Refused(Refusal::Stale) if on_open_file => {
                 (expired(), "an open file vanished from under a client that was reachable")
             }
-            Error::StoreFull => (troubled(Victim::Room), "a call blamed a store that had room"),
+            Error::StoreFull | Error::Refused(Refusal::NoSpace) => {
+                (troubled(Victim::Room), "a call blamed a store that had room")
+            }
             Error::Store(_) => (
                 troubled(Victim::Store) || troubled(Victim::Client(call.client)),
                 "a call blamed a healthy store",

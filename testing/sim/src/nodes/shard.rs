@@ -13,7 +13,7 @@ use futures::channel::mpsc;
 use super::Cluster;
 use super::link::LinkEnd;
 use crate::trace;
-use crate::world::{Net, Pid, Store, Traffic, now, sleep, within, world};
+use crate::world::{Net, Pid, Room, Store, Traffic, now, sleep, within, world};
 
 pub struct Running {
     pub id: ShardId,
@@ -74,6 +74,7 @@ impl Running {
         let (mut effects, mut next) = (Vec::new(), None);
         let mut spins = 0;
         loop {
+            self.core.borrow_mut().set_store_full(world().store.room.get() == Room::OnlyToDelete);
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
                 self.step(input, &mut effects);

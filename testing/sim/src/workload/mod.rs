@@ -60,9 +60,7 @@ fn fair_weather() -> Weather {
     Weather { delay, spiky: dice.pick(&[0.0, 0.0, 0.02, 0.2]), spike: ms(40), lossy: 0.0 }
 }
 
-/// With `buffer_names`, clients buffer creates and attributes. The checkers hold each such call to
-/// be in force when it returns, which is promised only of a client that answers, so those runs
-/// leave out the faults that silence a client.
+/// With `buffer_names`, clients buffer creates and attributes, and unpack small trees.
 pub async fn run(buffer_names: bool) {
     let world = world();
     world.limit_steps(STEPS_MAX);

@@ -20,6 +20,8 @@ const LATE_MAX: Duration = secs(10);
 pub enum Room {
     Plenty,
     OnlyForMetadata,
+    /// As that, and shards keep what is left for deletions.
+    OnlyToDelete,
     None,
 }
 
@@ -169,7 +171,7 @@ impl Store {
     ) -> Result<(), StoreError> {
         let fits = match self.room.get() {
             Room::Plenty => true,
-            Room::OnlyForMetadata => !key.starts_with("data/"),
+            Room::OnlyForMetadata | Room::OnlyToDelete => !key.starts_with("data/"),
             Room::None => false,
         };
         let holds = match when {

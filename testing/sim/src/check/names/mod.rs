@@ -4,13 +4,14 @@
 //! The search is Wing and Gong's, with a memory of dead ends. A call that changes nothing is
 //! placed as soon as it agrees with the tree, which never rules an order out.
 
+mod births;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_client::Error;
-use baton_protocol::{Id, Ino, NameHash};
+use baton_protocol::{Error as Refusal, Id, Ino, NameHash};
 use rustc_hash::FxHashSet;
 use tree::{Answer, Edits, Step, Tree};
 
@@ -21,6 +22,8 @@ struct Op<'a> {
     call: &'a Call,
     step: Step,
     answer: Answer,
+    /// It has taken effect by then. With [`NEVER`], it need not at all.
+    end: Duration,
 }
 
 /// One choice of the next change, and what is needed to take it back.
@@ -39,10 +42,11 @@ struct Search<'a> {
 }
 
 pub(super) fn check(history: &History) -> Verdict {
-    let ops = ops(history);
+    let mut ops = ops(history);
+    births::allow_for_silence(history, &mut ops);
     let mut search = Search {
         unplaced: (0..ops.len()).collect(),
-        by_end: ops.iter().enumerate().map(|(index, op)| (op.call.end, index)).collect(),
+        by_end: ops.iter().enumerate().map(|(index, op)| (op.end, index)).collect(),
         tree: Tree::default(),
         fingerprint: 0,
         ops,
@@ -86,7 +90,7 @@ impl Search<'_> {
     }
 
     fn toggle(&mut self, index: usize) {
-        let key = (self.ops[index].call.end, index);
+        let key = (self.ops[index].end, index);
         if !(self.unplaced.remove(&index) && self.by_end.remove(&key)) {
             self.unplaced.insert(index);
             self.by_end.insert(key);
@@ -107,11 +111,24 @@ impl Search<'_> {
                 break;
             }
         }
-        let possible = |op: &Op| op.answer == Answer::Done && self.tree.edits(&op.step).is_some();
+        let possible = |op: &Op| {
+            op.answer == Answer::Done && self.tree.edits(&op.step).is_some() && self.matters(op)
+        };
         let mut untried: Vec<usize> =
             self.open().filter(|index| possible(&self.ops[*index])).collect();
-        untried.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].call.end));
+        untried.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].end));
         Choice { untried, placed, undo }
+    }
+
+    /// A create that may be lost can wait until something depends on it. Otherwise every dead end
+    /// would be tried again with every subset of those.
+    fn matters(&self, op: &Op) -> bool {
+        let (Step::Create(place, id), true) = (&op.step, op.end != op.call.end) else {
+            return true;
+        };
+        let mut others =
+            self.open().map(|index| &self.ops[index]).filter(|it| it.end == it.call.end);
+        others.any(|it| it.step.concerns(*place, *id) || self.tree.would_remove(&it.step, place.0))
     }
 
     fn take_back(&mut self, choice: Choice) {
@@ -150,12 +167,13 @@ fn ops(history: &History) -> Vec<Op<'_>> {
         let steps = steps(call, serial, &used, &foundlings);
         ops.extend(steps.into_iter().filter_map(|(step, answer)| {
             let answer = match &call.told {
+                Told::Failed(Error::Refused(Refusal::NoSpace)) => return None,
                 Told::Failed(Error::Refused(refusal)) => Answer::Refused(*refusal),
                 Told::Failed(_) => return None,
                 Told::Nothing if answer != Answer::Done => return None,
                 _ => answer,
             };
-            Some(Op { call, step, answer })
+            Some(Op { call, step, answer, end: call.end })
         }));
     }
     ops

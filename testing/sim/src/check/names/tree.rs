@@ -28,6 +28,24 @@ pub enum Step {
     },
 }
 
+impl Step {
+    pub fn places(&self) -> Vec<Place> {
+        match *self {
+            Step::Lookup(place)
+            | Step::Create(place, _)
+            | Step::Link(place, _)
+            | Step::Remove { place, .. } => vec![place],
+            Step::Rename { from, to, .. } => vec![from, to],
+            Step::Links(_) | Step::Parent(_) => Vec::new(),
+        }
+    }
+
+    pub fn concerns(&self, place: Place, file: Id) -> bool {
+        self.places().contains(&place)
+            || matches!(*self, Step::Links(id) | Step::Link(_, id) if id == file)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     Done,
@@ -93,6 +111,10 @@ impl Tree {
 
     fn is_inside(&self, dir: Id, outer: Id) -> bool {
         std::iter::successors(Some(dir), |dir| self.parent(*dir)).any(|dir| dir == outer)
+    }
+
+    pub fn would_remove(&self, step: &Step, dir: Id) -> bool {
+        matches!(*step, Step::Remove { place, .. } | Step::Rename { to: place, .. } if self.at(place) == Some(dir))
     }
 
     /// What a change would do now, if it would succeed.

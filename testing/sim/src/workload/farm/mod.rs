@@ -74,7 +74,7 @@ impl Farm {
         founder.client.shutdown().await.expect("nothing to lose");
         // If a move overtook its goodbye, it would be waited for like any dead reader.
         sleep(ms(100)).await;
-        let (cluster, mix, dirs) = (cluster.clone(), Mix::draw(cluster.settings.cell), dirs.into());
+        let (cluster, mix, dirs) = (cluster.clone(), Mix::draw(&cluster.settings), dirs.into());
         Farm {
             cluster,
             mix,

@@ -1,9 +1,11 @@
 //! Inflicts random faults, several at a time, and in the end heals them all.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use baton_protocol::Op;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_shard::{Effect, Event};
@@ -13,7 +15,9 @@ use super::Farm;
 use crate::faults::{Fault, both_ways};
 use crate::history::Victim;
 use crate::nodes::{Actor, Cluster};
-use crate::world::{Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world};
+use crate::world::{
+    Gate, Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, within, world,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -46,10 +50,11 @@ enum Kind {
 }
 
 impl Kind {
-    fn can_silence_a_client(self) -> bool {
+    fn can_cost_a_buffer(self) -> bool {
         use Kind::*;
         let cuts = [IsolateServer, CutClient, StallLink, UnsettleNetwork];
-        cuts.contains(&self) || [KillClient, PauseClient, SlowClient, Evict].contains(&self)
+        cuts.contains(&self)
+            || [KillClient, PauseClient, SlowClient, Evict, FillStore].contains(&self)
     }
 }
 
@@ -92,8 +97,9 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     ];
     let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
     let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
-    let mut kinds: Vec<_> = all.into_iter().filter(is_used).collect();
-    kinds.retain(|(kind, _)| !(farm.cluster.settings.buffer_names && kind.can_silence_a_client()));
+    let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
+    farm.cluster.history.borrow_mut().names_at_risk = farm.cluster.settings.buffer_names
+        && kinds.iter().any(|(kind, _)| kind.can_cost_a_buffer());
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
@@ -102,6 +108,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         in_force: RefCell::default(),
         overheard: overheard.clone(),
     });
+    let _refusals = count_refused_births();
     let _listening = Rule::watch(move |traffic| {
         if let Traffic::Up { client, message: message @ ToShard::Request(request), .. } = traffic
             && request.op.is_change()
@@ -119,6 +126,21 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     }
     join_all(faults).await;
     nemesis.cluster.clear_tripwires();
+}
+
+fn count_refused_births() -> Rule {
+    let mut births = BTreeSet::new();
+    Rule::watch(move |traffic| match traffic {
+        Traffic::Up { client, message: ToShard::Request(request), .. } => {
+            births.extend(matches!(request.op, Op::Register(_)).then_some((client, request.seq)));
+        }
+        Traffic::Down { client, message: ToClient::Reply(reply), .. }
+            if reply.outcome.is_err() && births.remove(&(client, reply.seq)) =>
+        {
+            world().trace.count("lease: buffered creates lost");
+        }
+        _ => {}
+    })
 }
 
 /// All, or what goes one way, or what goes the other.
@@ -153,13 +175,13 @@ impl Nemesis {
     }
 
     async fn inflict(self: Rc<Nemesis>, kind: Kind) {
-        let (dice, duration) = (&world().dice, self.how_long());
+        let duration = self.how_long();
         let alone = matches!(kind, Kind::FillStore | Kind::UnsettleStore | Kind::UnsettleNetwork);
         if alone && self.in_force.borrow().contains(&kind) {
             return;
         }
         self.in_force.borrow_mut().push(kind);
-        let actor = dice.pick(&self.farm.actors.borrow());
+        let actor = self.victim().await;
         let fault = match kind {
             Kind::Ambush => self.ambush().await,
             Kind::StopServer => {
@@ -173,6 +195,26 @@ impl Nemesis {
             fault.lasting(duration).await;
         }
         self.in_force.borrow_mut().retain(|other| *other != kind);
+    }
+
+    /// A buffered create is at risk only for a moment, so faults often lie in wait for one.
+    async fn victim(&self) -> Actor {
+        let (dice, mother, born) = (&world().dice, Rc::new(Cell::new(None)), Gate::default());
+        if self.cluster.settings.buffer_names && dice.chance(0.6) {
+            let (mother, seen) = (mother.clone(), born.clone());
+            let _watching = Rule::watch(move |traffic| {
+                if let Traffic::Up { client, message: ToShard::Request(request), .. } = traffic
+                    && matches!(request.op, Op::Register(_))
+                {
+                    mother.set(Some(client));
+                    seen.hold();
+                }
+            });
+            within(self.farm.mix.duration / 4, born.reached()).await;
+        }
+        let actors = self.farm.actors.borrow();
+        let aimed = actors.iter().find(|actor| Some(actor.number) == mother.get()).cloned();
+        aimed.unwrap_or_else(|| dice.pick(&actors))
     }
 
     fn begin(&self, kind: Kind, actor: &Actor, duration: Duration) -> Option<Fault> {
@@ -231,7 +273,11 @@ impl Nemesis {
             }
             Kind::StallStore => return Some(cluster.stall_store(duration)),
             Kind::FillStore => {
-                return Some(cluster.fill_store(dice.pick(&[Room::OnlyForMetadata, Room::None])));
+                return Some(cluster.fill_store(dice.pick(&[
+                    Room::OnlyForMetadata,
+                    Room::OnlyToDelete,
+                    Room::None,
+                ])));
             }
             Kind::UnsettleStore => {
                 return Some(cluster.unsettle_store(rough(world.store.weather.get())));

@@ -8,7 +8,7 @@ use baton_client::{Access, RenameMode};
 use baton_protocol::{Entry, Id, Kind, Lock, LockKind, LockMode, Name, Timestamp, WINDOW};
 
 use super::Farm;
-use crate::nodes::{Actor, Opened, name};
+use crate::nodes::{Actor, Opened, Settings, name};
 use crate::world::{ms, secs, sleep, within, world};
 
 const OPEN_MAX: usize = 3;
@@ -39,6 +39,7 @@ enum Verb {
     Unlink,
     Rmdir,
     Rename,
+    Unpack,
 }
 
 /// What the programs of one run do, and how fast.
@@ -55,7 +56,7 @@ pub struct Mix {
 }
 
 impl Mix {
-    pub fn draw(cell: u64) -> Mix {
+    pub fn draw(&Settings { cell, buffer_names, .. }: &Settings) -> Mix {
         use Verb::*;
         let dice = &world().dice;
         let mut verbs = vec![(Read, 6), (Stat, 3), (Open, 2), (Lookup, 2)];
@@ -90,6 +91,7 @@ impl Mix {
         let (data, names) = dice.pick(&[(0.7, 0.0), (0.15, 0.85), (0.6, 0.6)]);
         verbs.extend(on_data.into_iter().filter(|_| dice.chance(data)));
         verbs.extend(on_names.into_iter().filter(|_| dice.chance(names)));
+        verbs.extend(buffer_names.then_some((Unpack, 3)));
         let regions = [0, WINDOW / cell - 4, (1 << 33) / cell][..dice.pick(&[1, 1, 2, 3])].to_vec();
         let think = dice.pick(&[ms(5), ms(100), ms(500), ms(500), secs(2)]);
         let (names, impatience) = (dice.pick(&[2, 3, 5, 12]), dice.pick(&[0.0, 0.0, 0.0, 0.02]));
@@ -214,6 +216,15 @@ impl Program {
                     self.unpack_into(made.id).await?;
                 }
             }
+            Verb::Unpack => {
+                let name = crate::nodes::name(&format!("u{}", self.farm.cluster.serial()));
+                let mut dir = dir;
+                if dice.chance(0.7) {
+                    dir = actor.create(dir, &name, Kind::Directory).await.ok()?.id;
+                    self.add_dir(dir);
+                }
+                self.unpack_into(dir).await?;
+            }
             Verb::Link => actor.link(dir, &name, self.open.first()?.0).await.ok()?,
             Verb::Unlink => actor.unlink(dir, &name).await.ok()?,
             Verb::Rmdir => actor.rmdir(dir, &name).await.ok()?,
@@ -254,16 +265,23 @@ impl Program {
             if self.actor.lookup(dir, &name).await.ok()?.is_some() {
                 self.actor.unlink(dir, &name).await.ok()?;
             }
+            if dice.chance(0.2) {
+                self.actor.create(dir, &name, Kind::File).await.ok()?;
+                continue;
+            }
             let file = self.actor.create_open(dir, &name).await.ok()?;
             for _ in 0..dice.below(5) {
                 let verb = dice.pick(&[Write, Append, Utimens, Chgrp, Stat, Read]);
                 self.call_on(&file, Access::Write, verb).await?;
             }
+            if dice.chance(0.1) {
+                file.sync().await.ok()?;
+            }
             if dice.chance(0.2) {
                 self.actor.chgrp(dir).await.ok()?;
             }
             if dice.chance(0.3) {
-                sleep(dice.up_to(ms(10))).await;
+                sleep(dice.up_to(dice.pick(&[ms(10), ms(10), ms(10), secs(2)]))).await;
             }
         }
         Some(())
