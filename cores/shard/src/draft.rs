@@ -74,8 +74,11 @@ impl<'a> Draft<'a> {
         mut keys: Range<Key>,
         mut visit: impl FnMut(Key, &[u8]) -> Result<bool, Halt>,
     ) -> Result<(), Halt> {
+        let mut crossed = 0;
         while keys.start < keys.end {
-            let (page, next) = self.cache.page(home, keys.start)?;
+            let page = self.cache.page(home, keys.start);
+            let (page, next) = page.inspect_err(|_| self.cache.expect(home, &keys, crossed))?;
+            crossed += 1;
             let end = next.min(keys.end);
             let clean = page.from(keys.start).take_while(|(key, _)| *key < end);
             let dirty = self.own.dirty.range(home, keys.start..end);

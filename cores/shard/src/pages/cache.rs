@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::store::Version;
@@ -49,6 +50,8 @@ pub struct Cache {
     /// Leaves found missing, whose heads are being read again.
     vanished: BTreeMap<Id, LeafId>,
     damaged: BTreeMap<PageId, Tick>,
+    /// The leaf that the last scan stopped at, and those that it may want after that.
+    expected: Cell<Vec<PageId>>,
 }
 
 impl Cache {
@@ -87,8 +90,27 @@ impl Cache {
         }
     }
 
+    /// A scan has `crossed` so many leaves, and the next is missing. As many again are loaded with
+    /// it, so a long scan waits for the store only a few times, and a short one wastes nothing.
+    pub fn expect(&self, home: Id, keys: &Range<Key>, crossed: usize) {
+        let Ok((head, _)) = self.head(home) else { return };
+        let leaves = head.leaves.iter().skip(head.leaf_of(keys.start)).take(1 + crossed);
+        let wanted = leaves.take_while(|(least, _)| *least < keys.end).map(|(_, leaf)| leaf);
+        let missing = wanted.filter(|leaf| !self.leaves.contains_key(leaf));
+        let pages = missing.map(|leaf| PageId::leaf(home, *leaf));
+        self.expected.set(pages.filter(|page| !self.damaged.contains_key(page)).collect());
+    }
+
     /// Whether the page is on its way. If not, too many others are.
     pub fn load(&mut self, page: PageId, io: &mut Io) -> bool {
+        let expected = self.expected.take();
+        if expected.first() == Some(&page) {
+            expected.into_iter().for_each(|page| _ = self.load_one(page, io));
+        }
+        self.load_one(page, io)
+    }
+
+    fn load_one(&mut self, page: PageId, io: &mut Io) -> bool {
         if self.loading.len() < LOADS_IN_FLIGHT && !self.loading.contains_key(&page) {
             self.loading.insert(page, self.now);
             io.counters.pages_loaded += 1;

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use baton_client::RenameMode;
+use baton_client::{Access, RenameMode};
 use baton_protocol::Kind;
 use baton_protocol::store::StoreOp;
 use baton_shard::Limits;
 use baton_sim::audit;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, secs, sleep, world};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, Weather, ms, secs, sleep, world};
 
 use crate::stage::*;
 
@@ -121,4 +121,24 @@ fn a_sweep_takes_the_leaves_and_checkpoints_that_can_never_count_and_no_others()
             });
         }
     }
+}
+
+#[test]
+fn a_scan_of_many_cold_leaves_does_not_wait_for_them_one_by_one() {
+    let limits = Limits { page_bytes: 200, dirty_age: ms(50), ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let (writer, file) = stage.writer();
+        for cell in 0..100 {
+            file.write(20 * cell..20 * cell + 8).await.and(file.sync().await).unwrap();
+        }
+        writer.client.shutdown().await.unwrap();
+        sleep(ms(500)).await;
+        stage.move_to(B).await;
+
+        let (reader, store) = (stage.cluster.client(), Weather::calm(ms(5)));
+        let leaves = world().store.list("leaf/").len() as u32;
+        world().store.weather.set(store);
+        let took = timed(reader.open(stage.file, Access::Read).read(0..2000)).await;
+        assert!(leaves > 30 && took < 12 * 2 * store.longest(), "{leaves} leaves took {took:?}");
+    });
 }
