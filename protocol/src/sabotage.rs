@@ -27,6 +27,10 @@ pub const fn is_off(_: Defence) -> bool {
     false
 }
 
+// A release build that had the switch would not compile.
+#[cfg(not(debug_assertions))]
+const _: () = assert!(!is_off(Defence::Fence));
+
 #[cfg(all(feature = "sabotage", debug_assertions))]
 pub use switch::{is_off, without};
 

@@ -35,8 +35,10 @@ impl Client {
     pub async fn create(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
         let at = self.driver().host.wall();
         let born = self.driver().with(|core| core.create_buffered((dir, name), &new, false, at));
-        if let Some((entry, _)) = born {
-            return Ok(self.named(dir, name, entry, None).await);
+        if let Some((entry, _)) = born
+            && let Some(created) = self.born(dir, name, entry).await
+        {
+            return Ok(created);
         }
         let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
         let answer = self.driver().ask(Op::Create { dir, name: name.clone(), new, write }).await?;
@@ -54,7 +56,9 @@ impl Client {
         let born = self.driver().with(|core| core.create_buffered((dir, name), &new, true, at));
         if let Some((entry, Some(handle))) = born {
             let file = File::new(self.clone(), entry.id, handle);
-            return Ok((self.named(dir, name, entry, None).await, file));
+            if let Some(created) = self.born(dir, name, entry).await {
+                return Ok((created, file));
+            }
         }
         let op = Op::Create { dir, name: name.clone(), new, write: true };
         let (handle, answer) = self.driver().begin(|core, ticket| core.create_open(ticket, op));
@@ -73,6 +77,12 @@ impl Client {
         self.driver().settle(entry.id).await?;
         let answer = self.driver().ask(Op::Link { dir, name: name.clone(), entry }).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
+    }
+
+    /// `None` if the create had to wait after all, and was refused. It is then made the plain way.
+    async fn born(&self, dir: Id, name: &Name, entry: Entry) -> Option<Created> {
+        let created = self.named(dir, name, entry, None).await;
+        self.driver().with(|core| core.report_loss_of(entry.id)).is_ok().then_some(created)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.

@@ -175,13 +175,15 @@ impl History {
 
     /// Whether a create or a change of attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
-        let fits = matches!(
-            call.ask,
-            Ask::Create { directory: false, .. } | Ask::Utimens { .. } | Ask::Chgrp { .. }
-        );
-        // One that did wait may have waited only to learn of its own loss.
-        let in_doubt = || self.may_have_lost(call.client, call.start..call.end);
-        self.names_at_risk && fits && call.succeeded() && (call.waited_for_nobody() || in_doubt())
+        let fits = match call.ask {
+            Ask::Create { .. } => call.waited_for_nobody(),
+            // One that did wait may have waited only to read the attributes back.
+            Ask::Utimens { .. } | Ask::Chgrp { .. } => {
+                call.waited_for_nobody() || self.may_have_lost(call.client, call.start..call.end)
+            }
+            _ => false,
+        };
+        self.names_at_risk && fits && call.succeeded()
     }
 
     /// Whether the client could flush whenever it was asked to.

@@ -7,7 +7,7 @@ use baton_client::Error;
 use baton_protocol::Error as Refusal;
 
 use super::{Verdict, violation};
-use crate::history::{Ask, History, Told, Victim};
+use crate::history::{Ask, Call, History, Told, Victim};
 
 pub(super) fn check(history: &History) -> Verdict {
     a_lost_handle_stays_lost(history)?;
@@ -18,9 +18,10 @@ pub(super) fn check(history: &History) -> Verdict {
         let on_open_file = call.ask.handle().is_some() || call.ask.is_sync();
         let (allowed, what) = match error {
             Error::Lost => (expired(), "a client that was reachable lost its write lease"),
-            Error::Refused(Refusal::Stale) if on_open_file => {
-                (expired(), "an open file vanished from under a client that was reachable")
-            }
+            Error::Refused(Refusal::Stale) if on_open_file => (
+                expired() || found_no_room(history, call),
+                "an open file vanished from under a client that was reachable",
+            ),
             Error::StoreFull | Error::Refused(Refusal::NoSpace) => {
                 (troubled(Victim::Room), "a call blamed a store that had room")
             }
@@ -48,6 +49,15 @@ pub(super) fn check(history: &History) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the file's create was buffered, and may since have met a full store.
+fn found_no_room(history: &History, call: &Call) -> bool {
+    history.calls.iter().any(|create| {
+        matches!(create.told, Told::Entry(Some(entry)) if Some(entry.id) == call.ask.file())
+            && history.may_be_buffered(create)
+            && !history.troubled(Victim::Room, create.start..call.end).is_zero()
+    })
 }
 
 /// Otherwise its later writes would land on top of the gap.

@@ -1,5 +1,8 @@
 //! The checkers themselves, on histories that are written by hand and wrong in one way each.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use baton_client::{Error, RenameMode};
 use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_sim::check;
@@ -143,4 +146,38 @@ fn two_renames_that_make_a_cycle_are_caught_even_if_they_overlap() {
     is_caught(&cycle, "no order");
     (cycle.calls[3].end, cycle.calls[3].told) = (NEVER, Told::Nothing);
     check::all(&cycle).unwrap();
+}
+
+/// Client 1 buffers a create, and is in trouble during `silence`.
+fn after_a_buffered_create(
+    silence: Range<Duration>,
+    calls: impl IntoIterator<Item = (usize, Ask, Told)>,
+) -> History {
+    let (_, ask, told) = create(Id::ROOT, "new", Id::ROOT.file(Ino(3)));
+    let mut history = history([(1, ask, told)].into_iter().chain(calls));
+    (history.calls[1].end, history.names_at_risk) = (secs(2) + Duration::from_nanos(1), true);
+    history.troubles.push(Trouble { victim: Victim::Client(1), during: silence });
+    history
+}
+
+#[test]
+fn a_buffered_create_may_be_missed_only_in_silence_and_lost_only_with_the_lease() {
+    let missed =
+        |client| (client, Ask::Lookup { dir: Id::ROOT, name: name("new") }, Told::Entry(None));
+    let rival = || create(Id::ROOT, "new", Id::ROOT.file(Ino(4)));
+    let (brief, for_good) = (|| secs(3)..secs(6), || secs(3)..NEVER);
+    let late_rival = |silence, calls: Vec<_>| {
+        let mut history = after_a_buffered_create(silence, calls.into_iter().chain([rival()]));
+        history.calls.last_mut().unwrap().end = secs(25);
+        history
+    };
+
+    check::all(&after_a_buffered_create(brief(), [missed(2)])).unwrap();
+    is_caught(&after_a_buffered_create(brief(), [missed(1)]), "no order");
+    is_caught(&after_a_buffered_create(secs(10)..NEVER, [missed(2)]), "no order");
+
+    check::all(&late_rival(for_good(), vec![])).unwrap();
+    is_caught(&late_rival(brief(), vec![]), "no order");
+    is_caught(&after_a_buffered_create(for_good(), [rival()]), "no order");
+    is_caught(&late_rival(for_good(), vec![(1, Ask::SyncAll, Told::Done)]), "no order");
 }

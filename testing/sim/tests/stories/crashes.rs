@@ -1,15 +1,16 @@
 //! A server is killed, or frozen until it has been deposed, between every two effects of a move,
-//! a transaction, a checkpoint, a takeover and a collection.
+//! a transaction, a checkpoint, a takeover and a collection. So is a client, around its uploads.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use baton_client::{Access, RenameMode};
 use baton_protocol::{Kind, ShardId};
-use baton_shard::{Event, Limits};
+use baton_shard::{Event, Input, Limits};
 use baton_sim::audit;
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{ms, secs, sleep, world};
+use baton_sim::world::{Machine, Pid, Rule, Traffic, ms, secs, sleep, world};
 
 use crate::stage::*;
 
@@ -53,14 +54,19 @@ fn at_every_step(
 ) {
     for (&victim, kills) in victims.iter().flat_map(|victim| [(victim, true), (victim, false)]) {
         let falls = |&step: &u64| {
-            let story = story.clone();
-            tell_once(0, Settings { limits, ..Settings::default() }, async move |stage| {
-                let blow = Blow { step, kills, victim, fell: Rc::default() };
-                story(stage, blow.clone()).await;
-                blow.fell.get()
-            })
+            // An odd seed's audit reads everything from the store.
+            let fell = [0, 1].map(|seed| {
+                let story = story.clone();
+                tell_once(seed, Settings { limits, ..Settings::default() }, async move |stage| {
+                    let blow = Blow { step, kills, victim, fell: Rc::default() };
+                    story(stage, blow.clone()).await;
+                    blow.fell.get()
+                })
+            });
+            fell.contains(&true)
         };
         let steps = (0..).take_while(falls).count();
+        println!("{}: {steps} steps", std::thread::current().name().unwrap_or_default());
         assert!(steps >= 10, "only {steps} steps");
     }
 }
@@ -165,4 +171,99 @@ fn a_server_fails_at_every_step_of_compacting_and_collecting() {
         writer.open(stage.file, Access::Read).read(0..40).await.unwrap();
         assert!(blow.fell.get() || world().store.list("data/").len() < 5, "nothing was collected");
     });
+}
+
+#[test]
+fn either_side_fails_at_every_step_of_a_resignation() {
+    at_every_step(Limits::default(), &[None], async |stage, blow| {
+        let (writer, file) = stage.writer();
+        file.append(1).await.and(file.sync().await).unwrap();
+        let reader = stage.cluster.client();
+        reader.stat(stage.file).await.unwrap();
+        stage.cluster.events.take();
+        stage.cluster.trouble(Victim::Service)();
+        stage.cluster.host(A).tell(Input::Resign);
+        let succeeding = async {
+            while stage.cluster.count_events(|event| matches!(event, Event::Serving { .. })) == 0 {
+                sleep(ms(10)).await;
+            }
+            writer.chgrp(stage.file).await.unwrap();
+            reader.stat(stage.file).await.unwrap();
+        };
+        blow.during(&stage, &[A], succeeding).await;
+    });
+}
+
+#[test]
+fn a_server_fails_at_every_step_of_reaping_a_removed_tree() {
+    at_every_step(eager(), &[None], async |stage, blow| {
+        let client = stage.cluster.client();
+        let dir = client.create(stage.shot, &name("scratch"), Kind::Directory).await.unwrap().id;
+        let names = ["a", "b", "c", "d"].map(name);
+        for name in &names {
+            let file = client.create_open(dir, name).await.unwrap();
+            file.write(0..40).await.and(file.sync().await).unwrap();
+        }
+        sleep(ms(200)).await;
+        for name in &names {
+            client.unlink(dir, name).await.unwrap();
+        }
+        client.rmdir(stage.shot, &name("scratch")).await.unwrap();
+        client.client.shutdown().await.unwrap();
+        let remains = || {
+            let keys = world().store.list("").into_iter();
+            keys.filter(|(key, _)| key.contains(&dir.to_string())).count()
+        };
+        sleep(WRITE_LEASE + secs(1)).await;
+        assert!(remains() > 5, "blocks, leaves and a head");
+        blow.during(&stage, &[A], sleep(secs(2))).await;
+        audit::nothing_is_left_behind(&stage.cluster).await;
+        assert_eq!(remains(), 0);
+    });
+}
+
+#[test]
+fn a_writer_or_the_collector_dies_at_every_step_of_a_collection() {
+    for hits_the_writer in [true, false] {
+        let falls = |&step: &u32| {
+            tell_once(0, Settings::default(), async move |stage| {
+                let ((writer, file), sweeper) = (stage.writer(), stage.cluster.client());
+                let victim = if hits_the_writer { writer.clone() } else { sweeper.clone() };
+                let (cluster, target, mut steps) = (stage.cluster.clone(), victim.clone(), 0);
+                let blow = Rule::watch(move |traffic| {
+                    let by = match traffic {
+                        Traffic::Up { client, .. } | Traffic::Down { client, .. } => {
+                            Machine::Client(client)
+                        }
+                        Traffic::Store { by, .. } | Traffic::Stored { by, .. } => by,
+                        Traffic::Peer { .. } => return,
+                    };
+                    steps += u32::from(by == target.machine());
+                    if by == target.machine() && steps == step + 1 {
+                        let (cluster, target) = (cluster.clone(), target.clone());
+                        Pid::DIRECTOR.detach(async move { cluster.kill_client(&target) });
+                    }
+                });
+                let writing = writer.spawn(async move |_| {
+                    for cells in [0..40, 0..40, 20..60] {
+                        file.write(cells).await.and(file.sync().await).unwrap();
+                    }
+                });
+                let sweeping = sweeper.spawn(async move |sweeper| {
+                    for _ in 0..12 {
+                        audit::sweep(&sweeper).await;
+                        sleep(ms(1)).await;
+                    }
+                });
+                futures::join!(writing, sweeping);
+                drop(blow);
+                let fell = !victim.pid.is_alive();
+                audit::nothing_is_left_behind(&stage.cluster).await;
+                fell
+            })
+        };
+        let steps = (0..).take_while(falls).count();
+        println!("{}: {steps} steps", std::thread::current().name().unwrap_or_default());
+        assert!(steps >= 10, "only {steps} steps");
+    }
 }

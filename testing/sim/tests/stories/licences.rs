@@ -1,12 +1,10 @@
-//! Buffered creates, when their client does fall silent. Random runs cover the case that it does not.
-//!
-//! Calls that may be lost go straight to the library: the history's checkers know of no lost names.
+//! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
 use baton_client::{Client, Error, File};
 use baton_protocol::message::ToShard;
 use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, name};
-use baton_sim::world::{Gate, Rule, ms, now, secs, sleep, within};
+use baton_sim::world::{Gate, Room, Rule, ms, now, secs, sleep, within};
 
 use crate::stage::*;
 
@@ -148,5 +146,28 @@ fn no_licence_is_given_in_a_directory_whose_names_another_client_caches() {
         }
         tar.sync_all().await.unwrap();
         assert!(births.get() > 0, "but it is where nobody does");
+    });
+}
+
+#[test]
+fn a_create_that_has_heard_its_own_refusal_does_not_succeed() {
+    tell(async |stage| {
+        // With so small a cache, a create soon has to ask for the attributes of what it has made.
+        let tar = stage.cluster.client_with(0, |options| {
+            (options.buffer_names, options.cached_facts) = (true, 8);
+        });
+        let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+        let full = stage.cluster.fill_store(Room::OnlyToDelete);
+        let mut buffered = 0;
+        let refused = loop {
+            let (name, began) = (name(&format!("file{buffered}")), now());
+            let outcome = tar.client.create(dir, &name, NewInode::default()).await;
+            if now() > began {
+                break outcome.map(drop);
+            }
+            buffered += 1;
+        };
+        assert_eq!((buffered > 0, refused), (true, Err(baton_protocol::Error::NoSpace.into())));
+        full.heal();
     });
 }

@@ -12,6 +12,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let rare = [
         "calls: losses reported",
         "garbage: blocks swept",
+        "garbage: leaves swept",
         "lease: holds expired",
         "lease: readers waited out",
         "move: dropped before the export",
@@ -42,8 +43,9 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
 #[test]
 fn random_runs_with_buffered_names_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    if let Some((seed, why)) = Campaign::run(0..200, threads, true, |_, _| {}).failures.pop_first()
-    {
+    let campaign = Campaign::run(0..200, threads, true, |_, _| {});
+    assert!(campaign.counts.contains_key("lease: buffered creates lost"));
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --buffer-names --trace {seed}"
         );

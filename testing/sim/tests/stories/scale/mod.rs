@@ -1,13 +1,16 @@
 //! The three failures that appear only at scale, with as many clients as a render farm has.
 //! Times are virtual: they show what waits for what, and nothing of CPU.
 
+mod storm;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::{Id, Kind, ShardId};
+use baton_protocol::store::StoreOp;
+use baton_protocol::{Kind, ShardId};
 use baton_shard::{Effect, Event};
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Rule, Traffic, ms, now, secs, sleep, world};
@@ -16,19 +19,19 @@ use futures::future::join_all;
 use crate::stage::*;
 
 #[derive(Clone, Default)]
-struct Waits(Rc<RefCell<Vec<Duration>>>);
+pub struct Waits(Rc<RefCell<Vec<Duration>>>);
 
 impl Waits {
-    async fn time(&self, work: impl Future) {
+    pub async fn time(&self, work: impl Future) {
         let took = timed(work).await;
         self.0.borrow_mut().push(took);
     }
 
-    fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.0.borrow().len()
     }
 
-    fn percentile(&self, percent: usize) -> Duration {
+    pub fn percentile(&self, percent: usize) -> Duration {
         let mut waits = self.0.borrow_mut();
         waits.sort_unstable();
         waits[(waits.len() - 1) * percent / 100]
@@ -51,7 +54,20 @@ enum Twist {
     SomeFrozen,
     /// The exporter and the importer by turns, a little further into each move.
     ServersKilled,
+    /// A, the exporter, or B, the importer, at one of the [`STEPS`] of the first move.
+    Killed(ShardId, &'static str),
 }
+
+const STEPS: [&str; 8] = [
+    "offer",
+    "accept",
+    "logging the export",
+    "bundle",
+    "importing",
+    "logging the import",
+    "imported",
+    "moved",
+];
 
 /// Returns the 99th percentile of `fsync`, the longest, and the longest pause.
 fn flush_move(twist: Twist) -> [Duration; 3] {
@@ -104,10 +120,16 @@ fn flush_move(twist: Twist) -> [Duration; 3] {
             if twist == Twist::ServersKilled && round % 2 == 0 {
                 kill_during_move(&stage, round);
             }
+            if let (Twist::Killed(victim, step), 0) = (twist, round) {
+                kill_at(&stage, victim, step);
+            }
             stage.move_to(to).await;
             sleep(secs(2)).await;
         }
         programs.await;
+        if let Twist::Killed(..) = twist {
+            assert_eq!(world().trace.counted("fault: server killed"), 1, "{twist:?}");
+        }
         let figures = [waits.percentile(99), waits.percentile(100), longest_pause(&stage)];
         println!(
             "flush-move, {twist:?}: {} syncs; p99, longest, pause: {figures:.1?}",
@@ -115,6 +137,29 @@ fn flush_move(twist: Twist) -> [Duration; 3] {
         );
         figures
     })
+}
+
+fn kill_at(stage: &Stage, victim: ShardId, step: &'static str) {
+    let (cluster, shot) = (stage.cluster.clone(), stage.shot);
+    stage.cluster.set_tripwire(move |running, effect| {
+        let reached = match effect {
+            Effect::Peer { message, .. } => message.kind(),
+            Effect::Report(Event::Imported { .. }) => "importing",
+            Effect::Report(Event::Moved { .. }) => "moved",
+            Effect::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("log/") => {
+                match (running.id, running.status().subtrees.contains(&shot)) {
+                    (A, false) => "logging the export",
+                    (B, true) => "logging the import",
+                    _ => return true,
+                }
+            }
+            _ => return true,
+        };
+        if reached == step {
+            cluster.kill_server(cluster.host(victim).server).heal_after(secs(20));
+        }
+        reached != step
+    });
 }
 
 fn kill_during_move(stage: &Stage, round: usize) {
@@ -145,6 +190,46 @@ fn flush_move_2000_clients_and_half_of_them_sync() {
 fn flush_move_while_the_exporter_or_the_importer_is_killed() {
     let [_, longest, _] = flush_move(Twist::ServersKilled);
     assert!(longest < 2 * READ_LEASE + secs(2));
+}
+
+#[test]
+#[ignore = "a minute of CPU; scripts/campaign runs it"]
+fn flush_move_while_either_side_is_killed_at_each_step() {
+    for (victim, step) in STEPS.into_iter().flat_map(|step| [(A, step), (B, step)]) {
+        let [_, longest, _] = flush_move(Twist::Killed(victim, step));
+        assert!(longest < READ_LEASE + secs(2), "{victim} at {step}");
+    }
+}
+
+#[test]
+fn a_move_carries_and_reads_nothing_of_20000_cold_files() {
+    tell_once(0, Settings::default(), async |stage| {
+        let cost = async |to| {
+            let pages = Tally::of(|traffic| {
+                matches!(traffic, Traffic::Store { op: StoreOp::Get { key } | StoreOp::Put { key, .. }, .. }
+                    if key.starts_with("dir/") || key.starts_with("leaf/"))
+            });
+            stage.cluster.events.take();
+            stage.move_to(to).await;
+            sleep(ms(100)).await;
+            let is_heavy = |event: &Event| matches!(event, Event::Moved { bytes: 20_000.., .. });
+            assert_eq!(stage.cluster.count_events(is_heavy), 0, "a byte for each file");
+            (longest_pause(&stage), pages.get())
+        };
+        sleep(secs(30)).await;
+        let ((empty, _), client) = (cost(B).await, stage.cluster.client());
+        for number in 0..200 {
+            let dir = name(&format!("take{number}"));
+            let dir = client.create(stage.shot, &dir, Kind::Directory).await.unwrap().id;
+            let names: Vec<_> = (0..100).map(|number| name(&format!("f{number}"))).collect();
+            join_all(names.iter().map(|name| client.create(dir, name, Kind::File))).await;
+        }
+        client.client.shutdown().await.unwrap();
+        sleep(secs(30)).await;
+        let (full, pages) = cost(A).await;
+        println!("cold files: a pause of {empty:.1?} with none, and of {full:.1?} with 20,000");
+        assert!(pages == 0 && full < empty * 3 / 2, "{pages} pages");
+    });
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -218,100 +303,4 @@ fn fanout_to_3000_readers_of_whom_30_lag() {
     {
         assert!(fanout(laggards) < ONE_LEASE, "{laggards:?}");
     }
-}
-
-/// Returns the messages for each call, and the 99th percentile of a call.
-fn storm(duration: Duration, moves_per_minute: u32) -> (f64, Duration) {
-    const SERVERS: u64 = 24;
-    tell_once(
-        0,
-        Settings { servers: SERVERS as usize, ..Settings::default() },
-        async move |stage| {
-            let (dice, founder) = (&world().dice, stage.cluster.client());
-            let mkdir = async |dir, text: String| {
-                founder.create(dir, &name(&text), Kind::Directory).await.unwrap().id
-            };
-            let (mut dirs, mut shots) = (Vec::new(), Vec::<Rc<Vec<Id>>>::new());
-            for server in 0..SERVERS {
-                let sequence = mkdir(Id::ROOT, format!("sequence{server}")).await;
-                stage.operator.client.move_dir(sequence, ShardId(server as u16)).await.unwrap();
-                dirs.push(sequence);
-                for shot in 0..2 {
-                    let shot = mkdir(sequence, format!("shot{shot}")).await;
-                    let mut files = Vec::new();
-                    for number in 0..40 {
-                        files.push(
-                            founder
-                                .create(shot, &name(&format!("f{number}")), Kind::File)
-                                .await
-                                .unwrap()
-                                .id,
-                        );
-                    }
-                    dirs.push(shot);
-                    shots.push(files.into());
-                }
-            }
-            founder.client.shutdown().await.unwrap();
-
-            let (waits, start) = (Waits::default(), now() + secs(3));
-            let programs = join_all((0..4300).map(|number| {
-                let (files, waits) = (shots[number % shots.len()].clone(), waits.clone());
-                stage.cluster.client().spawn(async move |client| {
-                    let dice = &world().dice;
-                    while now() < start + duration {
-                        let (file, access) = (
-                            dice.pick(&files),
-                            dice.weighted(&[(Access::Read, 9), (Access::Write, 1)]),
-                        );
-                        let call = async {
-                            let file = client.open(file, access);
-                            match access {
-                                Access::Read => file.read(0..2).await.map(drop).unwrap(),
-                                Access::Write => {
-                                    file.write(0..2).await.and(file.sync().await).unwrap()
-                                }
-                            }
-                        };
-                        if now() < start {
-                            call.await
-                        } else {
-                            waits.time(call).await
-                        }
-                        sleep(dice.up_to(secs(2))).await;
-                    }
-                })
-            }));
-            sleep(start - now()).await;
-            let messages = Tally::messages();
-            while moves_per_minute > 0 && now() < start + duration {
-                stage.cluster.wish(dice.pick(&dirs), ShardId(dice.below(SERVERS) as u16));
-                sleep(secs(60) / moves_per_minute).await;
-            }
-            programs.await;
-
-            let (per_call, p99) =
-                (messages.get() as f64 / waits.count() as f64, waits.percentile(99));
-            let subtrees: usize =
-                stage.cluster.running().iter().map(|it| it.status().subtrees.len()).sum();
-            let moves = world().trace.counted("move: completed") - SERVERS - 2;
-            println!(
-                "storm, {moves} moves: {} calls, {per_call:.3} messages each, p99 {p99:.1?}, {subtrees} subtrees",
-                waits.count()
-            );
-            assert!(subtrees <= dirs.len() + 5);
-            (per_call, p99)
-        },
-    )
-}
-
-/// `STORM_SECONDS=600` makes it the whole ten minutes, and `STORM_MOVES` sets the moves a minute.
-#[test]
-fn storm_of_60_moves_a_minute_under_4300_clients() {
-    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let duration = secs(setting("STORM_SECONDS", 20).into());
-    let calm = std::thread::spawn(move || storm(duration, 0));
-    let ((messages, p99), (calm_messages, calm_p99)) =
-        (storm(duration, setting("STORM_MOVES", 60)), calm.join().unwrap());
-    assert!(messages <= 1.1 * calm_messages && p99 <= calm_p99 * 3 / 2);
 }
