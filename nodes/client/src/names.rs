@@ -82,7 +82,7 @@ impl Client {
     /// `None` if the create had to wait after all, and was refused. It is then made the plain way.
     async fn born(&self, dir: Id, name: &Name, entry: Entry) -> Option<Created> {
         let created = self.named(dir, name, entry, None).await;
-        self.driver().with(|core| core.report_loss_of(entry.id)).is_ok().then_some(created)
+        (!self.driver().with(|core| core.was_refused(entry.id))).then_some(created)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.

@@ -105,6 +105,16 @@ impl Cluster {
         self.fault("fault: links broken", Victim::Client(actor.number), || {}).heal_after(ms(300));
     }
 
+    /// Its links break at once, and for a moment it can make no others.
+    pub fn blink(&self, actor: &Actor, duration: Duration) {
+        let (client, servers) = (actor.machine(), self.servers().collect::<Vec<_>>());
+        self.break_links(Duration::ZERO, |_, client| client == actor.number);
+        servers.iter().for_each(|server| world().net.cut(*server, client));
+        let mend = move || servers.iter().for_each(|server| world().net.mend(*server, client));
+        self.fault("fault: client away for a moment", Victim::Client(actor.number), mend)
+            .heal_after(duration);
+    }
+
     pub fn evict(&self, actor: &Actor) {
         self.running().iter().for_each(|host| host.tell(Input::Evict(session_of(actor.number))));
         // A paused server gets to it at any time.

@@ -175,9 +175,11 @@ impl History {
 
     /// Whether a create or a change of attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
+        // One that did wait may have waited only to read the attributes back.
         let fits = match call.ask {
-            Ask::Create { .. } => call.waited_for_nobody(),
-            // One that did wait may have waited only to read the attributes back.
+            Ask::Create { directory: false, .. } => {
+                call.waited_for_nobody() || self.may_have_expired(call.client, call.end)
+            }
             Ask::Utimens { .. } | Ask::Chgrp { .. } => {
                 call.waited_for_nobody() || self.may_have_lost(call.client, call.start..call.end)
             }
@@ -189,7 +191,23 @@ impl History {
     /// Whether the client could flush whenever it was asked to.
     pub fn answered(&self, client: usize, during: Range<Duration>) -> bool {
         let calm = |victim| self.troubled(victim, during.clone()).is_zero();
-        calm(Victim::Client(client)) && calm(Victim::Store) && calm(Victim::Room)
+        !self.was_silent(client, during.clone()) && calm(Victim::Store) && calm(Victim::Room)
+    }
+
+    /// Whether a shard may have heard nothing from the client for a read lease. It renews twice in
+    /// one, so a trouble of a quarter is too short for that, unless servers are changing too.
+    pub fn was_silent(&self, client: usize, during: Range<Duration>) -> bool {
+        let (read, own) = (self.leases.read, Victim::Client(client));
+        let lately = during.start.saturating_sub(read)..during.end;
+        let is_upheaval = |it: &Trouble| {
+            !matches!(it.victim, Victim::Client(_))
+                && it.during.start < lately.end
+                && it.during.end.saturating_add(read) > lately.start
+        };
+        !self.troubled(own, during).is_zero()
+            && (self.troubled(own, lately.clone()) > read / 4
+                || self.may_have_expired(client, lately.end)
+                || self.troubles.iter().any(is_upheaval))
     }
 
     /// Whether writes that the client had in its buffer may rightly have been dropped.

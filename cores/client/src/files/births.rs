@@ -76,6 +76,12 @@ impl Core {
         Some((entry, Some(handle)))
     }
 
+    /// Whether the shard has refused a file that has only just been born. A lost lease does not
+    /// count, since it may have been lost after the birth.
+    pub fn was_refused(&self, id: Id) -> bool {
+        matches!(self.files.unreported.get(&id), Some(Error::Refused(_)))
+    }
+
     /// Makes the change ride in the next flush, if a licence allows that.
     pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
         let Core { session, files } = self;

@@ -171,3 +171,28 @@ fn a_create_that_has_heard_its_own_refusal_does_not_succeed() {
         full.heal();
     });
 }
+
+#[test]
+fn a_create_is_not_made_again_because_its_client_slept_through_the_answer() {
+    tell(async |stage| {
+        let tar = stage.cluster.client_with(0, |options| {
+            (options.buffer_names, options.cached_facts) = (true, 8);
+        });
+        let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+        let unpacking = tar.spawn(async move |tar| {
+            let began = now();
+            for number in (0..).take_while(|_| now() - began < ms(1)) {
+                tar.create_open(dir, &name(&format!("file{number}"))).await.unwrap();
+            }
+        });
+        sleep(ms(1) / 2).await;
+        stage.cluster.pause_client(&tar).lasting(2 * WRITE_LEASE).await;
+        // It hears of its expiry before the create has the attributes that it is to return.
+        stage.blame(&tar);
+        let for_attributes = |it: &ToShard| matches!(it, ToShard::Request(it) if matches!(it.op, Op::GetAttr { .. }));
+        let unheard = Rule::lose(sent_by(&tar, None, for_attributes));
+        sleep(secs(3)).await;
+        drop(unheard);
+        unpacking.await;
+    });
+}

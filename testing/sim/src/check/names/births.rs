@@ -8,7 +8,7 @@ use baton_protocol::Id;
 
 use super::Op;
 use super::tree::{Answer, Place, Step};
-use crate::history::{Ask, Call, History, NEVER, Victim};
+use crate::history::{Ask, Call, History, NEVER};
 
 pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
     let mut excused = vec![false; ops.len()];
@@ -42,7 +42,7 @@ pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
 }
 
 fn is_silent(history: &History, create: &Call, by: Duration) -> bool {
-    !history.troubled(Victim::Client(create.client), create.start..by).is_zero()
+    history.was_silent(create.client, create.start..by)
 }
 
 /// A loss is reported only once, so no sync vouches for anything after one has failed.

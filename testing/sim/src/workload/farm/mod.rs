@@ -40,6 +40,7 @@ pub async fn run(cluster: &Cluster) {
         Pid::DIRECTOR.spawn(farm.clone().move_subtrees(until)),
         Pid::DIRECTOR.spawn(farm.clone().sweep(until)),
         Pid::DIRECTOR.spawn(farm.clone().misbehave(until)),
+        Pid::DIRECTOR.spawn(farm.clone().keep_a_log(until)),
     ];
     nemesis::run(&farm, until).await;
 
@@ -140,6 +141,28 @@ impl Farm {
         while now() < until {
             sleep(dice.up_to(self.mix.duration / 2)).await;
             audit::sweep(&sweeper).await;
+        }
+    }
+
+    /// A slow writer has a file to itself, so that only its link tells a shard that it lives. Just
+    /// after a write it is away for a moment, the file moves, and somebody looks.
+    async fn keep_a_log(self: Rc<Farm>, until: Duration) {
+        let (dice, cluster, lease) =
+            (&world().dice, &self.cluster, self.cluster.settings.leases.read);
+        if !dice.chance(0.15) {
+            return;
+        }
+        let (writer, tail) = (cluster.client(), cluster.client());
+        let Ok(log) = writer.create_open(self.any_dir(), &name("log")).await else { return };
+        while now() < until {
+            sleep(lease + dice.up_to(lease)).await;
+            drop(log.append(1).await);
+            if dice.chance(0.7) {
+                cluster.blink(&writer, dice.up_to(lease / 8));
+            }
+            cluster.wish(log.id.home(), self.any_shard());
+            sleep(dice.spread(ms(1), lease / 8)).await;
+            drop(tail.stat(log.id).await);
         }
     }
 

@@ -36,6 +36,8 @@ enum Kind {
     PauseClient,
     SlowClient,
     BreakLinks,
+    /// A client is away for much less than a lease, which excuses nothing, while files move.
+    Blink,
     /// One direction of one link stands still from a chosen kind of message on, and a move follows.
     StallLink,
     /// One write to the store is long on its way, and its sender carries on or is replaced.
@@ -54,7 +56,7 @@ impl Kind {
         use Kind::*;
         let cuts = [IsolateServer, CutClient, StallLink, UnsettleNetwork];
         cuts.contains(&self)
-            || [KillClient, PauseClient, SlowClient, Evict, FillStore].contains(&self)
+            || [KillClient, PauseClient, SlowClient, Blink, Evict, FillStore].contains(&self)
     }
 }
 
@@ -85,6 +87,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (PauseClient, 4),
         (SlowClient, 3),
         (BreakLinks, 4),
+        (Blink, 8),
         (StallLink, 10),
         (StallWrite, 4),
         (Evict, 1),
@@ -311,6 +314,13 @@ impl Nemesis {
                 ));
             }
             Kind::BreakLinks => cluster.break_client_links(actor, |_| dice.chance(0.7)),
+            Kind::Blink => {
+                cluster.blink(actor, dice.up_to(cluster.settings.leases.read / 8));
+                self.farm
+                    .hot
+                    .iter()
+                    .for_each(|it| cluster.wish(it.id.home(), self.farm.any_shard()));
+            }
             Kind::Evict => cluster.evict(actor),
             Kind::Replay => self.replay(),
             Kind::JumpClock => {
