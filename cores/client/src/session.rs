@@ -233,6 +233,9 @@ impl Core {
             && !is_off(Defence::BrokenLinksDropTheCache)
         {
             self.session.cache.unlinked(link);
+            // A file may move while we cannot be told, and its importer will wait for us only
+            // a read lease from when we were last heard. A flush finds it.
+            self.files.seal_all(&mut self.session);
         }
     }
 

@@ -287,7 +287,7 @@ impl Shard {
             self.start_what_is_due();
             self.forget_old_nudges();
             self.forget_early_letters();
-            self.readers.forget_departed(now);
+            self.readers.forget_departed(now, self.served);
             self.listings.forget_old(now);
             self.readers.sweep(now);
         }

@@ -319,9 +319,13 @@ impl Files {
             self.update_one(session, id, |_, _| {});
         }
         if !self.stalled.is_empty() && std::mem::take(&mut self.any_unsealed) {
-            for id in self.files.keys().copied().collect::<Vec<_>>() {
-                self.update_one(session, id, |file, session| file.seal(session));
-            }
+            self.seal_all(session);
+        }
+    }
+
+    pub fn seal_all(&mut self, session: &mut Session) {
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            self.update_one(session, id, |file, session| file.seal(session));
         }
     }
 

@@ -283,11 +283,12 @@ impl Readers {
         }
     }
 
-    /// Forgets readers that can no longer be caching anything.
-    pub fn forget_departed(&mut self, now: Tick) {
+    /// Forgets readers that can no longer be caching anything, nor be owed a wait for their buffers.
+    pub fn forget_departed(&mut self, now: Tick, served: Served) {
         let patience = self.lease * AWAITED_LEASES;
         let departed = self.all.extract_if(|_, reader| match reader.link {
             Link::Up(_) => false,
+            _ if served.since(reader.heard) < self.lease => false,
             Link::Awaited(_) => now >= reader.lease_until + patience,
             Link::Broken => now >= reader.lease_until + self.lease,
         });

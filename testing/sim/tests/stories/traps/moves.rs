@@ -211,3 +211,21 @@ fn trap_23_moves_deadlock_with_renames() {
         assert!(world().trace.counted("move: completed") > 50);
     });
 }
+
+/// The importer knew the writer once, by a link whose lease is long over.
+#[test]
+fn a_writer_that_is_away_for_a_moment_during_a_move_is_still_waited_for() {
+    tell(async |stage| {
+        let ((writer, file), reader) = (stage.writer(), stage.cluster.client());
+        writer.stat(stage.anchors[2]).await.unwrap();
+        sleep(6 * READ_LEASE).await;
+        file.append(1).await.and(file.sync().await).unwrap();
+        sleep(READ_LEASE * 3 / 2).await;
+
+        file.append(1).await.unwrap();
+        stage.cluster.blink(&writer, READ_LEASE / 5);
+        stage.move_to(B).await;
+        let took = timed(reader.stat(stage.file)).await;
+        assert!(took < READ_LEASE * 2 / 5, "it waited for its timer to flush: {took:?}");
+    });
+}
