@@ -69,7 +69,8 @@ fn campaign(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -
         began.elapsed()
     );
     if let Some(seed) = campaign.failures.keys().next() {
-        println!("To see why, run again with --trace {seed}");
+        let flag = if buffer_names { " --buffer-names" } else { "" };
+        println!("To see why, run again with{flag} --trace {seed}");
     }
     failed == 0
 }

@@ -1,11 +1,12 @@
 //! Busy subtrees, nested and opposing, that keep moving between 24 servers under 4,300 clients.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::Access;
 use baton_protocol::{Id, Kind, ShardId};
-use baton_shard::{Effect, Event, Status};
+use baton_shard::{Effect, Event, Limits, Status};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{Rule, Traffic, ms, now, secs, sleep, world};
@@ -147,7 +148,6 @@ fn storm(duration: Duration, moves_per_minute: u32) -> Figures {
     })
 }
 
-/// The first is without moves.
 fn storms<const N: usize>(duration: Duration, rates: [u32; N]) -> [Figures; N] {
     let runs = rates.map(|rate| std::thread::spawn(move || storm(duration, rate)));
     runs.map(|run| run.join().unwrap())
@@ -169,14 +169,20 @@ fn of_60_moves_a_minute_for_20_seconds() {
 #[ignore = "several minutes; scripts/campaign runs it"]
 fn of_60_moves_a_minute_for_10_minutes() {
     let [calm, stormy] = storms(secs(600), [0, 60]);
-    println!("calm: {:?}\nstormy: {:?}", calm.weights, stormy.weights);
+    let (halfway, end) = (stormy.weights[4], stormy.weights[9]);
+    println!("storm: halfway {halfway:?}, at the end {end:?}, without moves {:?}", calm.weights[9]);
     assert!(stormy.is_as_good_as(&calm));
+    // In the first minutes each shard is still meeting sessions, and each shot is leaving home.
+    let is_flat = |of: fn(Weight) -> u64| of(end) <= of(halfway) * 5 / 4;
+    assert!(is_flat(|it| it.subtrees) && is_flat(|it| it.capabilities));
+    assert!(is_flat(|it| it.checkpoint_bytes));
+    assert!(end.log_records <= SERVERS * Limits::default().log_records);
 }
 
 #[test]
 #[ignore = "it measures; scripts/campaign runs it"]
 fn of_ever_more_moves_degrades_in_the_end() {
-    let rates = [0, 60, 240, 600, 1200, 2400, 6000];
+    let rates = [0, 60, 120, 240, 1200, 6000];
     let runs = storms(secs(20), rates);
     let last = rates.iter().zip(&runs).take_while(|(_, run)| run.is_as_good_as(&runs[0])).last();
     let (last, _) = last.unwrap();
@@ -205,7 +211,7 @@ fn a_stalled_importer_causes_no_flood_and_no_growing_queue() {
             matches!(traffic, Traffic::Peer { from: ROOT, to } if to == importer)
                 && exporter.status().counters.exports > exports
         });
-        let bundles = Rc::new(std::cell::Cell::new(0));
+        let bundles = Rc::new(Cell::new(0));
         let sent = bundles.clone();
         cluster.set_tripwire(move |_, effect| {
             let is_bundle =

@@ -225,7 +225,11 @@ fn a_writer_that_is_away_for_a_moment_during_a_move_is_still_waited_for() {
         file.append(1).await.unwrap();
         stage.cluster.blink(&writer, READ_LEASE / 5);
         stage.move_to(B).await;
-        let took = timed(reader.stat(stage.file)).await;
-        assert!(took < READ_LEASE * 2 / 5, "it waited for its timer to flush: {took:?}");
+        let flushes = Tally::of(sent_by(&writer, Some(B), is_flush));
+        let (seen, ()) = futures::join!(reader.stat(stage.file), async {
+            sleep(READ_LEASE / 3).await;
+            assert_eq!(flushes.get(), 1, "it must not wait for its timer to be heard there");
+        });
+        assert_eq!(seen.unwrap().size, 6);
     });
 }
