@@ -63,6 +63,11 @@ intent would stay: participants do not ask again.
 lease. If its link had just broken, the importer filed when it was last heard under the broken link alone, and took it for silent
 while it was dialling again. That time now belongs to the session.
 
+**A slow store could cost a healthy client its writes.** If the log works but pages cannot be written, flushes wait while the
+shard's clock runs. A client with 600 dirty files filled its link's 128 places with them, had none left to renew the other files'
+holds, and lost those. Keeping places for renewals would not do, since a renewal can wait for a page too. So while a link is
+half full of waiting requests, any word from its client renews all its holds.
+
 ## Left out
 The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page
 versions in the bundle.

@@ -119,6 +119,7 @@ impl Shard {
     }
 
     pub(crate) fn start_what_is_due(&mut self) {
+        self.renew_crowded_out();
         let holds = self.state.own.holds.keys().filter(|(id, of)| self.has_expired(*id, *of));
         let expired: Vec<_> = holds.map(|(id, session)| Chore::Expire(*id, *session)).collect();
         self.start_chores(expired.into_iter());

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::message::{Cap, ToClient};
+use baton_protocol::message::{Cap, IN_FLIGHT_MAX, ToClient};
 use baton_protocol::{
     Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, Release, SessionId, Tick, Token,
 };
@@ -32,6 +32,13 @@ pub struct Hold {
 impl Hold {
     pub fn new(token: Token) -> Hold {
         Hold { token, grant: None, locks: Vec::new(), heard: Served::default() }
+    }
+
+    /// Nothing undoes an eviction.
+    pub fn renew(&mut self, heard: Served) {
+        if self.heard != Served::default() {
+            self.heard = self.heard.max(heard);
+        }
     }
 
     pub fn buffers(&self) -> bool {
@@ -216,6 +223,19 @@ impl Shard {
         for (waiter, _) in self.nudges.lock_waiters.remove(&id).into_iter().flatten() {
             if let Some(reader) = self.readers.get_mut(waiter) {
                 reader.send(ToClient::Unlocked { id }, &mut self.io);
+            }
+        }
+    }
+
+    /// A client whose link is full of requests that we keep waiting has no room to renew its other
+    /// holds. That is our doing, so whatever it says counts for all of them.
+    pub(crate) fn renew_crowded_out(&mut self) {
+        for ((_, session), hold) in &mut self.state.own.holds {
+            if self.served.since(hold.heard) > self.config.leases.write / 4
+                && let Some(reader) = self.readers.latest(*session)
+                && reader.in_flight.len() >= IN_FLIGHT_MAX / 2
+            {
+                hold.renew(reader.heard);
             }
         }
     }

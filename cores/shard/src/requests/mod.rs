@@ -13,7 +13,7 @@ use crate::completions::Call;
 use crate::draft::Draft;
 use crate::facts::Facts;
 use crate::readers::ReaderId;
-use crate::state::{Served, Stamp};
+use crate::state::Stamp;
 use crate::waiting::{Halt, Wait};
 
 /// Bounds the count of requests by directory that is kept for the balancer.
@@ -63,9 +63,8 @@ impl Shard {
         if let Some(token) = request.op.token()
             && let Some(hold) = self.state.own.holds.get_mut(&(target, session))
             && hold.token == token
-            && hold.heard != Served::default()
         {
-            hold.heard = self.served;
+            hold.renew(self.served);
         }
         if reader.in_flight.len() >= IN_FLIGHT_MAX || reader.in_flight.contains(&request.seq) {
             return None;

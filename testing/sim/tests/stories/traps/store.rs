@@ -1,10 +1,11 @@
+use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{AttrChange, Op};
 use baton_shard::{Claim, Event, Limits};
 use baton_sim::audit;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
-use baton_sim::nodes::{Rogue, Settings};
+use baton_sim::nodes::{Rogue, Settings, name};
 use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, within, world};
 
 use crate::stage::*;
@@ -75,4 +76,30 @@ fn trap_20_a_collector_that_goes_by_age_deletes_live_data() {
             assert_eq!(synced.is_ok(), survives);
         });
     }
+}
+
+/// The log works, so the shard's clock runs. But the flushes wait, and leave no room on the link.
+#[test]
+fn a_store_that_takes_no_pages_expires_nobody_however_many_files_are_waiting() {
+    let limits = Limits { dirty_bytes: 64 << 10, ..Limits::default() };
+    tell_once(0, Settings { limits, ..Settings::default() }, async |stage| {
+        let (writer, pages, mut files) = (stage.cluster.client(), Gate::default(), Vec::new());
+        for number in 0..600 {
+            files.push(writer.create_open(stage.shot, &name(&format!("f{number}"))).await.unwrap());
+        }
+        let over = stage.cluster.trouble(Victim::Store);
+        let _stuck = Rule::hold(
+            &pages,
+            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("dir/")),
+        );
+        for file in &files {
+            file.write(0..4).await.unwrap();
+        }
+        sleep(2 * WRITE_LEASE).await;
+        assert!(stage.cluster.host(A).status().waiting >= IN_FLIGHT_MAX as u64);
+        pages.open();
+        over();
+        writer.sync_all().await.unwrap();
+        assert_eq!(world().trace.counted("lease: holds expired"), 0);
+    });
 }
