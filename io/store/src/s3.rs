@@ -5,11 +5,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    UpdateVersion,
 };
 
 use crate::lanes::Lanes;
@@ -54,6 +55,12 @@ impl S3 {
                     name.trim().to_lowercase().parse().map_err(|e| format!("{file}: {e}"))?;
                 builder = builder.with_config(name, value.trim());
             }
+        }
+        let setting = |key| builder.get_config_value(&key).unwrap_or_default();
+        if setting(AmazonS3ConfigKey::Endpoint).starts_with("http://")
+            && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false"
+        {
+            return Err("the endpoint is plain HTTP; use https, or set AWS_ALLOW_HTTP=true".into());
         }
         // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };

@@ -25,7 +25,7 @@ pub enum ConnectError {
     #[error(transparent)]
     Cluster(#[from] baton_net::Error),
     #[error("clients read and write file data in the store themselves, but: {0}")]
-    Store(#[from] baton_store::OpenError),
+    Store(baton_store::OpenError),
 }
 
 impl RealHost {
@@ -36,7 +36,8 @@ impl RealHost {
 
     /// For a dialer with a credential other than the one that `BATON_CREDENTIAL` names.
     pub async fn through(dialer: Dialer) -> Result<Arc<RealHost>, ConnectError> {
-        let store = baton_store::open(&dialer.cluster().data_url).await?;
+        let store =
+            baton_store::open(&dialer.cluster().data_url).await.map_err(ConnectError::Store)?;
         Ok(RealHost::new(dialer, store))
     }
 

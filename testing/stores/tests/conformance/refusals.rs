@@ -9,12 +9,15 @@ use crate::CEPH;
 
 #[tokio::test]
 async fn a_wrong_url_gets_one_line_that_says_what_to_do() {
+    let plain_http = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&plain_http, "AWS_ENDPOINT=http://127.0.0.1:1").unwrap();
     let cases = [
         (String::new(), "use /a/directory, rados://POOL or s3://BUCKET/PREFIX"),
         ("ftp://film".into(), "unknown scheme"),
         ("rados:/film".into(), "a slash is missing"),
         ("s3://".into(), "names no pool or bucket"),
         ("s3://film?region=1".into(), "the only option is conf=FILE"),
+        (format!("s3://film?conf={}", plain_http.path().display()), "AWS_ALLOW_HTTP=true"),
         ("/no/such/place".into(), "run `baton format /no/such/place`"),
         ("rados://film?conf=/no/such/file".into(), "set CEPH_CONF"),
         (CEPH.rados_url("film"), "ceph osd pool create film"),
