@@ -13,7 +13,7 @@ use super::{Answered, Write};
 use crate::extents::Extents;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Answer, Effect, Error};
+use crate::{Answer, Effect, Error, Stale};
 
 /// The most writes that go through in one flush.
 const GROUP_MAX: usize = 256;
@@ -271,6 +271,11 @@ impl File {
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
             self.loss = Some(error.clone());
+            // It has been shown these writes, and no shard will revoke what it never heard of.
+            session
+                .cache
+                .stale
+                .extend(session.config.has_upper_cache.then_some(Stale::Inode(self.id)));
             self.fail_waiting_writes(session, &error);
         }
         let (buffer, dropped) = (std::mem::take(&mut self.buffer), self.batches.split_off(from));

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_protocol::message::Request;
 use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
 
 use self::ownership::Hints;
@@ -19,6 +20,7 @@ pub use self::ownership::{Ownership, Subtrees};
 use crate::chores::Chore;
 use crate::peer::Message;
 use crate::readers::Roll;
+use crate::requests::Admitted;
 use crate::resignation::Resignation;
 use crate::state::{Consignment, Edit, Stamp};
 use crate::waiting::{Halt, Wait, Work};
@@ -64,15 +66,40 @@ pub struct Handoff {
 impl Shard {
     /// Where to send a request for an id that is not ours, or `None` to wait for news.
     pub(crate) fn route(&self, id: Id) -> Option<(Id, ShardId)> {
-        let mut expected = self.handoff.expected.values();
         let outbox = self.state.outbox.iter().filter(|(_, (_, it))| it.region.contains(&id));
         let (subtree, shard) = match outbox.max_by_key(|(_, (number, _))| *number) {
-            _ if expected.any(|(dir, until)| id.is_under(dir) && self.now.tick < *until) => None,
+            _ if self.expects(id) => None,
             Some((to, (_, it))) => Some((it.region.root, *to)),
             None => self.handoff.hints.guess(id),
         }?;
         // A hint that is older than our own map may cover ids that are ours.
         Some((subtree.max(self.state.ownership.boundary(id)), shard))
+    }
+
+    fn expects(&self, id: Id) -> bool {
+        let mut expected = self.handoff.expected.values();
+        expected.any(|(dir, until)| id.is_under(dir) && self.now.tick < *until)
+    }
+
+    /// As [`Shard::route`], but the news may never come: the owner may be cut off from us and not
+    /// from the client, whose holds it is timing. So an old request tries each shard in turn.
+    pub(crate) fn direct(&self, admitted: &Admitted) -> Option<(Id, ShardId)> {
+        let Request { seq, age, ref op, .. } = admitted.request;
+        let (id, waited) = (op.target(), self.now.tick - admitted.since);
+        let is_old = age > 0 || waited > self.config.leases.read / 2;
+        let is_known = || {
+            let boundary = self.state.ownership.boundary(id);
+            self.expects(id)
+                || self.state.outbox.values().any(|(_, it)| it.region.contains(&id))
+                || self.handoff.hints.guess(id).is_some_and(|(subtree, _)| subtree >= boundary)
+        };
+        if !is_old || is_known() {
+            return self.route(id);
+        }
+        let others: Vec<_> =
+            self.handoff.peers.iter().filter(|it| **it != self.config.id).collect();
+        let turn = seq.0.wrapping_add(age.into()).checked_rem(others.len() as u64)?;
+        Some((id.nursery(), *others[turn as usize]))
     }
 
     pub(crate) fn map(&self) -> Vec<(Id, ShardId)> {

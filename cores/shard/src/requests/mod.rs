@@ -90,7 +90,7 @@ impl Shard {
         }
         let Request { seq, ref op, .. } = admitted.request;
         if !self.state.ownership.owns(op.target()) {
-            let (subtree, shard) = self.route(op.target()).ok_or(Wait::Move)?;
+            let (subtree, shard) = self.direct(admitted).ok_or(Wait::Move)?;
             let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
             reader.settle(seq);
             reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.io);

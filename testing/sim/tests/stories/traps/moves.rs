@@ -8,7 +8,7 @@ use baton_shard::{Effect, Event};
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, now, secs, sleep, world};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, ms, now, secs, sleep, within, world};
 use futures::future::join_all;
 
 use crate::stage::*;
@@ -231,5 +231,28 @@ fn a_writer_that_is_away_for_a_moment_during_a_move_is_still_waited_for() {
             assert_eq!(flushes.get(), 1, "it must not wait for its timer to be heard there");
         });
         assert_eq!(seen.unwrap().size, 6);
+    });
+}
+
+/// A shard that has just started knows only what its peers can tell it.
+#[test]
+fn a_shard_that_cannot_hear_the_owner_does_not_keep_its_writers_until_they_expire() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.append(1).await.and(file.sync().await).unwrap();
+        let notices = Rule::lose(sent_to(&writer, None, |it| {
+            matches!(it, ToClient::Moved { .. } | ToClient::Adopted { .. })
+        }));
+        stage.move_to(B).await;
+        sleep(ms(20)).await;
+        let over = stage.cluster.trouble(Victim::Service);
+        let deaf = Rule::lose(|it| matches!(it, Traffic::Peer { to: A, .. }));
+        stage.cluster.kill_server(stage.server_of(A)).heal();
+        drop(notices);
+
+        let synced = within(WRITE_LEASE / 2, async { file.append(1).await.and(file.sync().await) });
+        assert_eq!(synced.await, Some(Ok(())));
+        drop(deaf);
+        over();
     });
 }

@@ -1,3 +1,4 @@
+use baton_client::Error;
 use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{AttrChange, Op};
@@ -6,7 +7,7 @@ use baton_sim::audit;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings, name};
-use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, within, world};
+use baton_sim::world::{Gate, Room, Rule, Traffic, ms, secs, sleep, within, world};
 
 use crate::stage::*;
 
@@ -101,5 +102,20 @@ fn a_store_that_takes_no_pages_expires_nobody_however_many_files_are_waiting() {
         over();
         writer.sync_all().await.unwrap();
         assert_eq!(world().trace.counted("lease: holds expired"), 0);
+    });
+}
+
+#[test]
+fn the_kernel_forgets_the_size_of_a_write_that_found_no_room() {
+    tell_with(Settings { mounts: 1.0, ..Settings::default() }, async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let full = stage.cluster.fill_store(Room::OnlyForMetadata);
+        file.write(0..100).await.unwrap();
+        assert_eq!(writer.stat(stage.file).await.unwrap().size, 100);
+        assert_eq!(file.sync().await, Err(Error::StoreFull));
+        full.heal();
+        sleep(ms(50)).await;
+        assert_eq!(writer.stat(stage.file).await.unwrap().size, 4);
     });
 }
