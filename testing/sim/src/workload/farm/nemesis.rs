@@ -28,6 +28,8 @@ enum Kind {
     Ambush,
     KillAllServers,
     CutPeers,
+    /// A shard hears no other, while the wardens notice nothing.
+    DeafenShard,
     CutServerFromStore,
     IsolateServer,
     CutClient,
@@ -42,6 +44,8 @@ enum Kind {
     StallLink,
     /// One write to the store is long on its way, and its sender carries on or is replaced.
     StallWrite,
+    /// All writes of pages or of checkpoints are, while the log works.
+    StallWrites,
     Evict,
     Replay,
     JumpClock,
@@ -79,6 +83,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (Ambush, 6),
         (KillAllServers, 1),
         (CutPeers, 3),
+        (DeafenShard, 3),
         (CutServerFromStore, 3),
         (IsolateServer, 2),
         (CutClient, 4),
@@ -90,6 +95,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (Blink, 8),
         (StallLink, 10),
         (StallWrite, 4),
+        (StallWrites, 2),
         (Evict, 1),
         (Replay, 4),
         (JumpClock, 2),
@@ -242,6 +248,25 @@ impl Nemesis {
                     "fault: server cut from peers",
                     Victim::Service,
                     some_ways(server, some_servers()),
+                ));
+            }
+            Kind::DeafenShard => {
+                let deaf = self.farm.any_shard();
+                let is_to_it =
+                    move |it: Traffic| matches!(it, Traffic::Peer { to, .. } if to == deaf);
+                return Some(cluster.hold(
+                    "fault: shard hears no other",
+                    Victim::Service,
+                    is_to_it,
+                ));
+            }
+            Kind::StallWrites => {
+                let prefix = dice.pick(&["dir/", "leaf/", "snap/"]);
+                let is_such = move |it: Traffic| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with(prefix));
+                return Some(cluster.hold(
+                    "fault: all writes of a kind stalled",
+                    Victim::Store,
+                    is_such,
                 ));
             }
             Kind::CutServerFromStore => {
