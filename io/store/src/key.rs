@@ -18,6 +18,10 @@ pub fn is_block(key: &str) -> bool {
     key.starts_with(BLOCKS)
 }
 
+pub fn is_log(key: &str) -> bool {
+    key.starts_with("log/")
+}
+
 /// Block keys come from clients, so a key must never lead out of the store.
 pub fn check(key: &str) -> Result<(), StoreError> {
     let is_word = |word: &str| {

@@ -27,7 +27,7 @@ impl Lanes {
         let trims = matches!(op, StoreOp::Delete { .. });
         let lane = match key {
             _ if key::is_block(key) => &self.blocks,
-            _ if key.starts_with("log/") && !trims => &self.log,
+            _ if key::is_log(key) && !trims => &self.log,
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
             _ if key.starts_with("pulse/") || key.starts_with("shard/") => &self.log,
             _ => &self.pages,

@@ -66,6 +66,8 @@ functions! {
     fn write_op_assert_exists(Handle);
     fn write_op_assert_version(Handle, u64);
     fn write_op_write_full(Handle, Text, usize);
+    fn write_op_setxattr(Handle, Text, Text, usize);
+    fn write_op_truncate(Handle, u64);
     fn write_op_remove(Handle);
     fn aio_write_op_operate(Handle, Handle, Handle, Text, *mut c_void, c_int) -> c_int;
     fn release_write_op(Handle);
@@ -73,6 +75,9 @@ functions! {
     fn create_read_op() -> Handle;
     fn read_op_stat(Handle, *mut u64, *mut c_void, *mut c_int);
     fn read_op_read(Handle, u64, usize, *mut c_char, *mut usize, *mut c_int);
+    fn read_op_getxattrs(Handle, *mut Handle, *mut c_int);
+    fn getxattrs_next(Handle, *mut Text, *mut Text, *mut usize) -> c_int;
+    fn getxattrs_end(Handle);
     fn aio_read_op_operate(Handle, Handle, Handle, Text, c_int) -> c_int;
     fn release_read_op(Handle);
 }

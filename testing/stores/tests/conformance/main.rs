@@ -39,6 +39,7 @@ on_every_store!(
     what_is_put_can_be_read_and_deleted,
     a_range_ends_where_the_object_does,
     large_and_empty_objects_come_back_whole,
+    a_log_record_reads_the_same_whatever_its_length,
     a_key_may_begin_another,
     a_bad_key_is_refused,
     a_condition_that_fails_changes_nothing,

@@ -43,6 +43,19 @@ pub async fn large_and_empty_objects_come_back_whole(store: Handle) {
     assert!(middle == noise[1 << 20..10 << 20]);
 }
 
+/// RADOS keeps the short ones elsewhere.
+pub async fn a_log_record_reads_the_same_whatever_its_length(store: Handle) {
+    for (round, len) in [10, 4097, 0, 4096, 70_000, 1, 0].into_iter().enumerate() {
+        let body = Bytes::from_iter((0..len).map(|at| (at + round) as u8));
+        for (key, when) in [(&*format!("log/0/{round}"), Absent), ("log/1/0", Always)] {
+            store.put(key, body.clone(), when).await.unwrap();
+            assert_eq!(store.body(key).await, body);
+            assert_eq!(store.range(key, 3, 5).await.unwrap(), body[len.min(3)..len.min(8)]);
+            assert_eq!(store.list(key).await, [(key.to_owned(), len as u64)]);
+        }
+    }
+}
+
 pub async fn a_key_may_begin_another(store: Handle) {
     let keys = ["log/1", "log/1/2", "log/1/2/3"];
     for key in keys {
