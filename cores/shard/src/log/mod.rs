@@ -127,6 +127,8 @@ impl Log {
             None => Some(if self.open.is_empty() { self.heartbeat_due } else { Tick(0) }),
             Some(_) if self.open.is_empty() || self.in_flight.len() as u64 == PIPELINE => None,
             Some(_) if self.latest.0 - self.durable.0 > OVERLAP_EDITS => None,
+            // A timer is a millisecond late, which a lone client would pay after each `close`.
+            Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
             Some(last) => Some(last.started + spacing),
         }
     }
