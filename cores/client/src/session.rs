@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Reply, ToClient};
+use baton_protocol::message::{Cap, Listing, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
@@ -126,6 +127,12 @@ impl Core {
     /// Called before asking for a file's layout: whether to ask for its neighbours' data as well.
     pub fn wants_neighbours(&mut self, id: Id) -> bool {
         self.session.cache.wants_neighbours(id)
+    }
+
+    /// Called when a read must wait for the store. May return the file's neighbours, as a hint of
+    /// what will be read next. It may be out of date.
+    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
+        self.session.cache.had_to_fetch(id)
     }
 
     /// Asks a shard. Requests that name a hold are the core's own business.

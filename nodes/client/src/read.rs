@@ -70,6 +70,9 @@ impl File {
             let view = self.whole_view(range.clone(), missing.is_some()).await?;
             let pieces = self.claim(&view);
             self.read_ahead(&view);
+            if pieces.iter().any(|piece| matches!(piece, Piece::Stripe(Stripe::Coming(..), _))) {
+                self.fetch_neighbours();
+            }
             match gather(pieces).await {
                 Ok(pieces) => return Ok(pieces),
                 Err(Fault::Failed(error)) => return Err(error),
@@ -181,6 +184,13 @@ impl File {
         }
         pieces.extend((position < view.range.end).then(|| Piece::Zeros(view.range.end - position)));
         pieces
+    }
+
+    fn fetch_neighbours(&self) {
+        let driver = self.client.driver();
+        if let Some(listing) = driver.with(|core| core.had_to_fetch(self.id)) {
+            driver.blocks.fetch_small_files(driver, &listing);
+        }
     }
 
     fn read_ahead(&self, read: &View) {

@@ -26,6 +26,15 @@ pub(super) struct Home {
     inodes: BTreeMap<Id, Option<CachedInode>>,
     /// Small files whose data was asked for one by one, until it was asked for all of them.
     read_singly: Option<u64>,
+    fetched: Fetched,
+}
+
+/// The files here whose blocks a reader has had to wait for.
+#[derive(Clone, Copy)]
+enum Fetched {
+    None,
+    One(Id),
+    Several,
 }
 
 struct CachedName {
@@ -54,7 +63,15 @@ impl CachedInode {
 impl Home {
     pub fn new(sponsor: Sponsor, used: Tick) -> Home {
         let (names, inodes) = Default::default();
-        Home { sponsor, used, listing: None, names, inodes, read_singly: Some(0) }
+        Home {
+            sponsor,
+            used,
+            listing: None,
+            names,
+            inodes,
+            read_singly: Some(0),
+            fetched: Fetched::None,
+        }
     }
 
     pub fn is_listed(&self) -> bool {
@@ -104,6 +121,18 @@ impl Home {
         self.read_singly
             .take_if(|read| *read * REQUEST_BYTES >= bytes.min(Listing::DATA_MAX))
             .is_some()
+    }
+
+    /// Returns the listing once, for the second file that had to be fetched.
+    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
+        let listing = self.listing.as_ref()?;
+        let before = self.fetched;
+        self.fetched = match before {
+            Fetched::None => Fetched::One(id),
+            Fetched::One(first) if first == id => before,
+            _ => Fetched::Several,
+        };
+        matches!(before, Fetched::One(first) if first != id).then(|| listing.clone())
     }
 
     /// Stops short at a gap. From the start it wants none, since asking then mends them all.

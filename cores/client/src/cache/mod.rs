@@ -4,9 +4,10 @@
 mod home;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::message::Cap;
+use baton_protocol::message::{Cap, Listing};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
 use rustc_hash::FxHashMap;
@@ -125,6 +126,10 @@ impl Cache {
         self.homes.get_mut(&id.home()).is_some_and(|home| home.wants_neighbours(id))
     }
 
+    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
+        self.homes.get_mut(&id.home())?.had_to_fetch(id)
+    }
+
     /// Lease or no lease.
     pub fn has_inode(&mut self, id: Id) -> bool {
         self.homes.get_mut(&id.home()).is_some_and(|home| home.inode(id).is_some())
@@ -183,7 +188,7 @@ impl Cache {
         let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
         home.learn_name(name, Some(entry));
         home.learn_inode(entry.id, &attr, None, NEVER);
-        if let Some(parent) = home.inode(dir).map(|it| std::sync::Arc::make_mut(&mut it.attr)) {
+        if let Some(parent) = home.inode(dir).map(|it| Arc::make_mut(&mut it.attr)) {
             parent.mtime = parent.mtime.raised_to(attr.mtime);
             parent.ctime = parent.ctime.raised_to(attr.mtime);
         }
@@ -207,7 +212,7 @@ impl Cache {
         let cached = self.homes.get_mut(&id.home()).and_then(|home| home.inode(id));
         if let Some(cached) = cached.filter(|cached| cached.attr.data_version + 1 == version) {
             cached.layout.apply(extents);
-            std::sync::Arc::make_mut(&mut cached.attr).data_version = version;
+            Arc::make_mut(&mut cached.attr).data_version = version;
             self.weight += 1 + extents::weight(extents);
         }
     }

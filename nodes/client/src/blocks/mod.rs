@@ -9,12 +9,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use baton_protocol::message::Listing;
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, block};
+use baton_protocol::{BlockId, Id, Source, block};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{Shared, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
@@ -28,6 +29,12 @@ const STRIPE_COST: usize = 160;
 /// A block up to this size is fetched whole, whatever is read of it: one request for all of it
 /// takes about as long as two for a tile each.
 const SMALL_BLOCK: u32 = 1 << 20;
+/// A directory's small files are fetched on a guess only if they take up no more than this, nor
+/// more than this part of the memory that is still free. So a guess never evicts anything.
+const GUESS_MAX: usize = 16 << 20;
+const GUESS_SHARE: usize = 16;
+/// More would stand in the way of what a reader is waiting for.
+const GUESSES_IN_FLIGHT: usize = 2;
 
 /// Bounded, and cheap to clone. Clients that share one fetch each stripe once between them.
 #[derive(Clone)]
@@ -131,6 +138,33 @@ impl BlockCache {
             driver.host.spawn(fetched.map(|result| drop(sender.send(result))).boxed());
         }
         claimed
+    }
+
+    /// In the background, if there is plenty of room.
+    pub(crate) fn fetch_small_files(&self, driver: &Arc<Driver>, listing: &Listing) {
+        let mut blocks: Vec<Block> = Vec::new();
+        for (id, inode, layout) in &listing.files {
+            let extents = layout.iter().filter(|_| inode.size <= SMALL_BLOCK.into());
+            for extent in extents.flat_map(|layout| &layout.extents) {
+                if let Source::Block { block, block_len: len @ ..=SMALL_BLOCK, .. } = extent.source
+                {
+                    blocks.push((*id, block, len));
+                }
+            }
+        }
+        let bytes: usize = blocks.iter().map(|(_, _, len)| *len as usize).sum();
+        let free = self.capacity.saturating_sub(self.memory.lock().bytes);
+        if bytes > GUESS_MAX.min(free / GUESS_SHARE) {
+            return;
+        }
+        let fetcher = driver.clone();
+        let fetch = move |of: Block| {
+            let stripes = fetcher.blocks.claim(&fetcher, of, block::stripes(0..of.2.into()));
+            join_all(stripes.into_iter().map(Stripe::bytes)).map(drop)
+        };
+        driver
+            .host
+            .spawn(stream::iter(blocks).for_each_concurrent(GUESSES_IN_FLIGHT, fetch).boxed());
     }
 }
 
