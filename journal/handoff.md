@@ -66,7 +66,9 @@ while it was dialling again. That time now belongs to the session.
 **A slow store could cost a healthy client its writes.** If the log works but pages cannot be written, flushes wait while the
 shard's clock runs. A client with 600 dirty files filled its link's 128 places with them, had none left to renew the other files'
 holds, and lost those. Keeping places for renewals would not do, since a renewal can wait for a page too. So while a link is
-half full of waiting requests, any word from its client renews all its holds.
+half full of waiting requests, any word from its client renews all its holds. The same stall reaped an unlinked file that
+the client had open and could not pin; time in which changes wait no longer counts towards that. Random runs had found neither: their
+stores fail as a whole or one write at a time, and their clients keep few files open.
 
 ## Left out
 The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page

@@ -53,6 +53,8 @@ impl Chore {
 #[derive(Default)]
 pub struct Chores {
     started: BTreeSet<Chore>,
+    /// When it last looked for what is due.
+    looked: Served,
     /// Where the round of dirty directories goes on.
     next_dirty: Option<Id>,
     /// The garbage as it was at this stamp, to be deleted once the log is durable that far.
@@ -124,6 +126,12 @@ impl Shard {
         let expired: Vec<_> = holds.map(|(id, session)| Chore::Expire(*id, *session)).collect();
         self.start_chores(expired.into_iter());
 
+        // Nobody can take a hold while changes wait, so that time does not count against an orphan.
+        let since = std::mem::replace(&mut self.chores.looked, self.served);
+        if self.may_change().is_err() {
+            let orphaned = self.state.own.orphans.values_mut();
+            orphaned.for_each(|at| *at = at.rebased(since, self.served));
+        }
         let orphans = self.state.own.orphans.keys().filter(|id| self.may_reap(**id));
         let unwanted: Vec<_> = orphans.take(4 * ROUND).map(|id| Chore::Reap(*id)).collect();
         self.start_chores(unwanted.into_iter());

@@ -1,4 +1,4 @@
-use baton_client::Error;
+use baton_client::{Access, Error};
 use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{AttrChange, Op};
@@ -81,13 +81,15 @@ fn trap_20_a_collector_that_goes_by_age_deletes_live_data() {
 
 /// The log works, so the shard's clock runs. But the flushes wait, and leave no room on the link.
 #[test]
-fn a_store_that_takes_no_pages_expires_nobody_however_many_files_are_waiting() {
+fn a_store_that_takes_no_pages_costs_a_client_with_many_files_only_time() {
     let limits = Limits { dirty_bytes: 64 << 10, ..Limits::default() };
     tell_once(0, Settings { limits, ..Settings::default() }, async |stage| {
         let (writer, pages, mut files) = (stage.cluster.client(), Gate::default(), Vec::new());
         for number in 0..600 {
             files.push(writer.create_open(stage.shot, &name(&format!("f{number}"))).await.unwrap());
         }
+        let unlinked = writer.open(stage.file, Access::Read);
+        unlinked.read(0..4).await.unwrap();
         let over = stage.cluster.trouble(Victim::Store);
         let _stuck = Rule::hold(
             &pages,
@@ -96,11 +98,15 @@ fn a_store_that_takes_no_pages_expires_nobody_however_many_files_are_waiting() {
         for file in &files {
             file.write(0..4).await.unwrap();
         }
+        sleep(ms(800)).await;
+        stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
         sleep(2 * WRITE_LEASE).await;
         assert!(stage.cluster.host(A).status().waiting >= IN_FLIGHT_MAX as u64);
         pages.open();
         over();
         writer.sync_all().await.unwrap();
+        sleep(READ_LEASE).await;
+        assert_eq!(unlinked.read(0..4).await.unwrap().len(), 4);
         assert_eq!(world().trace.counted("lease: holds expired"), 0);
     });
 }
