@@ -68,7 +68,7 @@ shard's clock runs. A client with 600 dirty files filled its link's 128 places w
 holds, and lost those. Keeping places for renewals would not do, since a renewal can wait for a page too. So while a link is
 half full of waiting requests, any word from its client renews all its holds. The same stall reaped an unlinked file that
 the client had open and could not pin; time in which changes wait no longer counts towards that. Random runs had found neither: their
-stores fail as a whole or one write at a time, and their clients keep few files open.
+stores failed as a whole or one write at a time, and their clients keep few files open.
 
 ## Left out
 The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page
