@@ -195,15 +195,24 @@ fn a_loss_is_reported_once_even_if_its_handle_was_closed() {
 }
 
 #[test]
-fn a_write_that_is_durable_at_once_need_not_report_an_earlier_loss() {
-    let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(ANN, 10, Close(CELLS), Done);
-    let mut story = story.under(Effect::Evicted(ANN), 100, 200).and(ANN, 9000, Open(CELLS), Done);
-    story.long(ANN, 9010, 9020, Write(CELLS, 0..1), Done);
-    let fails_after_sync_at = |when| {
-        story.and(ANN, when, Sync(CELLS), Done).and(ANN, 9050, Sync(CELLS), Failed(libc::EIO))
+fn a_synchronous_write_vouches_as_fsync_does_and_may_report_an_earlier_loss() {
+    let synchronous = |story: &Story, when, reply: Reply| {
+        let mut story = story.and(ANN, when, Open(CELLS), Done);
+        let write = story.begin(ANN, when + 10, Write(CELLS, 0..1));
+        let sync = story.begin(ANN, when + 11, Sync(CELLS));
+        story.lines.push(Line::Implies(write, sync));
+        story.lines.extend([write, sync].map(|call| Line::End(call, at(when + 20), reply.clone())));
+        (story, write)
     };
-    fails_after_sync_at(9011).is_lawful();
-    fails_after_sync_at(9030).breaks(Promise::NoFailure);
+    let (story, write) = synchronous(&Story::new(), 0, Done);
+    let story = story.under(Effect::Killed(ANN), 50, 50);
+    story.and_reads(BOB, 100, write).is_lawful();
+    story.and(BOB, 100, Read(CELLS, 0), Absent).breaks(Promise::Durable);
+
+    let evicted = Story::new().and(ANN, 0, Open(CELLS), Done).under(Effect::Evicted(ANN), 100, 200);
+    synchronous(&evicted, 9000, Failed(libc::EIO)).0.is_lawful();
+    let reported = evicted.and(ANN, 8000, Sync(CELLS), Failed(libc::EIO));
+    synchronous(&reported, 9000, Failed(libc::EIO)).0.breaks(Promise::NoFailure);
 }
 
 #[test]

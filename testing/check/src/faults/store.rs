@@ -1,6 +1,6 @@
 //! The store under the cluster, and what can go wrong with it.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -88,8 +88,8 @@ impl Store {
         ))
     }
 
-    /// The numbers of a shard's log records. Record 0 is never trimmed, and is left out.
-    pub fn log(&self, shard: u64) -> Result<Option<RangeInclusive<u64>>> {
+    /// The numbers of a shard's log records.
+    pub fn log(&self, shard: u64) -> Result<BTreeSet<u64>> {
         let names = shell(&match self.kind {
             Kind::Directory => format!("cd '{}'; find log -type f || true", self.url()),
             Kind::Rados => {
@@ -100,8 +100,7 @@ impl Store {
         let number = |name: &str| {
             u64::from_str_radix(name.strip_prefix(&folder)?.trim_end_matches('+'), 16).ok()
         };
-        let numbers = names.lines().filter_map(number).filter(|&number| number > 0);
-        Ok(numbers.clone().min().zip(numbers.max()).map(|(oldest, newest)| oldest..=newest))
+        Ok(names.lines().filter_map(number).collect())
     }
 
     /// Waits until every daemon is in again and writes go through.

@@ -202,7 +202,7 @@ impl<'a> Strike<'a> {
         self.lose_servers(&victims, || self.pause(&names, length))
     }
 
-    /// The place where it would append next is free again when it wakes. Only a busy log is
+    /// When it wakes, the records after its own last are gone. Only a busy log is
     /// trimmed soon, so one shot is kept on its shard meanwhile.
     pub fn pause_until_trimmed(&self) -> Result<()> {
         let (cluster, victims) = (self.cluster, self.victims(1));
@@ -215,14 +215,18 @@ impl<'a> Strike<'a> {
             shard = place.and_then(|place| place["shard"].as_u64());
             shard.is_some()
         })?;
-        let log = || cluster.store.log(shard?).ok()?;
+        let log = || cluster.store.log(shard?).ok().filter(|log| !log.is_empty());
         self.lose_servers(&victims, || {
             cluster.signal(name, Signal::STOP);
-            wait(Duration::from_secs(1))?;
-            let mut newest = log().map(|log| *log.end());
-            wait(Duration::from_secs(34))?;
+            wait(Duration::from_secs(10))?;
+            let mut newest = log().and_then(|log| log.last().copied());
+            wait(Duration::from_secs(25))?;
+            // Fences stay for ever, so it is enough that most of the stretch has gone.
             wait_for("its log to be trimmed", || {
-                log().is_some_and(|log| log.start() > newest.get_or_insert(*log.end()))
+                log().is_some_and(|log| {
+                    let newest = *newest.get_or_insert(*log.last().expect("it is not empty"));
+                    log.range(newest.saturating_sub(50)..=newest).count() < 10
+                })
             })?;
             cluster.signal(name, Signal::CONT);
             Ok(())

@@ -7,7 +7,7 @@ mod call;
 mod fault;
 mod writer;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub enum Line {
     Client(Client),
     /// Written before the call is made, so that a killed client leaves no call unrecorded.
     Begin(Stamp, u8, Time, Call),
+    /// A call and the `Sync` that it implies, both begun.
+    Implies(Stamp, Stamp),
     End(Stamp, Time, Reply),
     /// Written before the fault is caused.
     Fault {
@@ -92,6 +94,8 @@ pub struct Op {
     pub end: Time,
     pub call: Call,
     pub reply: Option<Reply>,
+    /// A `Sync` that was never called. It lasts as long as a call that promises the same.
+    pub implied: bool,
 }
 
 impl Op {
@@ -134,6 +138,8 @@ pub struct History {
     pub clients: BTreeMap<u32, Client>,
     /// In the order in which they began.
     pub ops: Vec<Op>,
+    /// The calls that imply a `Sync`.
+    pub durable: HashSet<Stamp>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
@@ -168,7 +174,19 @@ impl History {
                 Line::Begin(stamp, actor, at, call) => {
                     pending.insert(stamp, history.ops.len());
                     let begin = at - clock_error - call.lag();
-                    history.ops.push(Op { stamp, actor, begin, end: NEVER, call, reply: None });
+                    history.ops.push(Op {
+                        stamp,
+                        actor,
+                        begin,
+                        end: NEVER,
+                        call,
+                        reply: None,
+                        implied: false,
+                    });
+                }
+                Line::Implies(call, sync) => {
+                    history.durable.insert(call);
+                    history.ops[*pending.get(&sync).context("no such sync")?].implied = true;
                 }
                 Line::End(stamp, at, reply) => {
                     let index = pending.remove(&stamp).context("a reply has no call")?;

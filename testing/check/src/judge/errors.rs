@@ -2,118 +2,126 @@
 
 use std::collections::HashMap;
 
+use libc::{EIO, ENOENT, ENOSPC, ESTALE};
+
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, Fault, Op, Reply, Through, Time};
+use crate::history::{Batch, Call, Effect, Fault, File, FrameName, Op, Reply, Through, Time};
 use crate::promise::Promise;
 
-pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
-    // When the oldest thing began that an error could be about.
-    let mut opened = HashMap::new();
-    let mut unsynced = HashMap::<_, Time>::new();
-    let mut locked = HashMap::new();
-    let mut reoriented = HashMap::new();
-    let may_have_moved = |op: &&Op| {
-        op.call == Call::Tangle
-            && (op.done() || op.in_doubt() && op.reply != Some(Reply::Failed(libc::ESTALE)))
-    };
-    let tangles: Vec<_> = case.history.ops.iter().filter(may_have_moved).collect();
-    let mut busy_until = HashMap::new();
-    let mut gripped = HashMap::new();
-    let mut planted = HashMap::new();
-    let mut synced = HashMap::<u32, Time>::new();
-    let revokes = |fault: &&Fault| matches!(fault.effect, Effect::Revoked(_));
-    let revocations: Vec<_> = case.history.faults.iter().filter(revokes).collect();
-    for op in &case.history.ops {
-        verdict.count(Promise::NoFailure);
-        let (client, actor) = (op.client(), op.actor);
-        let overlap = op.begin + 2 * case.history.clock_error;
-        let within_a_write =
-            busy_until.insert((client, actor), op.end) > Some(overlap) && op.done();
-        let since = match (&op.call, op.call.writes()) {
-            // A write that is durable when it returns is not "the next fsync".
-            (Call::Sync(_), _) if within_a_write => op.begin,
-            (Call::Open(file), _) => {
-                unsynced.entry((client, *file)).or_insert(op.begin);
-                *opened.entry((client, actor, *file)).insert_entry(op.begin).get()
+/// For one client: when the oldest thing began that an error could be about.
+#[derive(Default)]
+struct Concerns {
+    opened: HashMap<(u8, File), Time>,
+    unsynced: HashMap<File, Time>,
+    locked: HashMap<u8, Time>,
+    gripped: HashMap<FrameName, Time>,
+    planted: HashMap<Batch, Time>,
+    synced_all: Time,
+    reoriented: Time,
+}
+
+impl Concerns {
+    /// `durable`: the call promises what a sync does, and so may report what one would.
+    fn since(&mut self, op: &Op, durable: bool) -> Time {
+        let (actor, now) = (op.actor, op.begin);
+        if let Some(file) = op.call.writes() {
+            if let Call::Open(_) = op.call {
+                self.opened.insert((actor, file), now);
             }
-            (Call::Close(file), _) => opened.remove(&(client, actor, *file)).unwrap_or(op.begin),
+            let opened = self.opened.get(&(actor, file)).copied().unwrap_or(now);
             // What was lost through a handle since closed is reported by the file's next fsync.
-            (Call::Sync(file), _) => {
-                let opened = opened.get(&(client, actor, *file)).copied().unwrap_or(op.begin);
-                unsynced.insert((client, *file), op.begin).map_or(opened, |last| last.min(opened))
-            }
-            (_, Some(file)) => opened.get(&(client, actor, file)).copied().unwrap_or(op.begin),
-            (Call::SyncAll, _) => synced.insert(client, op.begin).unwrap_or(0),
-            (Call::Reorient, _) => *reoriented.entry(client).insert_entry(op.begin).get(),
-            (Call::Grip(name), _) => *gripped.entry((client, *name)).insert_entry(op.begin).get(),
-            (Call::Reread(name), _) => gripped.remove(&(client, *name)).unwrap_or(op.begin),
-            (Call::Plant(spot), _) => {
-                planted.entry((client, spot.0)).or_insert(op.begin);
-                op.begin
-            }
-            (Call::SyncDir(batch), _) => {
-                planted.get(&(client, *batch)).copied().unwrap_or(op.begin)
-            }
-            (Call::Lock(_) | Call::AwaitLock(_), _) => {
-                *locked.entry((client, actor)).insert_entry(op.begin).get()
-            }
-            (Call::Unlock(_), _) => locked.remove(&(client, actor)).unwrap_or(op.begin),
-            _ => op.begin,
-        };
-        let revocation = revocations.iter().find(|fault| case.trouble.revokes(fault, client));
-        let needs_a_server = matches!(
-            op.call,
-            Call::Put(_) | Call::Get(_) | Call::Advance(..) | Call::List(_) | Call::Tangle
-        );
-        if needs_a_server && revocation.is_some_and(|r| r.begin + case.trouble.allowance < op.begin)
-        {
-            verdict.count(Promise::Revoked);
-            if !op.in_doubt() {
-                verdict.broken(Promise::Revoked, "a revoked client was served", &[op]);
-            }
+            let unsynced = self.unsynced.entry(file).or_insert(now);
+            return match op.call {
+                Call::Sync(_) => opened.min(std::mem::replace(unsynced, now)),
+                _ if durable => opened.min(*unsynced),
+                _ => opened,
+            };
         }
-        if let Some(revocation) = revocation
-            && op.end.min(case.trouble.killed_at(client)).min(revocation.end)
-                > op.begin.max(revocation.begin) + op.call.lag() + case.trouble.allowance
-        {
-            verdict.broken(
-                Promise::Revoked,
-                "a call on a revoked mount waited, and did not fail",
-                &[op],
-            );
+        match op.call {
+            Call::SyncAll => return std::mem::replace(&mut self.synced_all, now),
+            Call::Reread(name) => return self.gripped.remove(&name).unwrap_or(now),
+            Call::SyncDir(batch) => return self.planted.get(&batch).copied().unwrap_or(now),
+            Call::Unlock(_) => return self.locked.remove(&actor).unwrap_or(now),
+            Call::Grip(name) => _ = self.gripped.insert(name, now),
+            Call::Plant(spot) => _ = self.planted.entry(spot.0).or_insert(now),
+            Call::Lock(_) | Call::AwaitLock(_) => _ = self.locked.insert(actor, now),
+            Call::Reorient => self.reoriented = now,
+            _ => {}
+        }
+        now
+    }
+}
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let (history, trouble) = (case.history, &case.trouble);
+    let revokes = |fault: &&Fault| matches!(fault.effect, Effect::Revoked(_));
+    let revocations: Vec<_> = history.faults.iter().filter(revokes).collect();
+    let tangles: Vec<_> = history.ops.iter().filter(|op| op.call == Call::Tangle).collect();
+    let mut concerns = HashMap::<u32, Concerns>::new();
+    for op in history.ops.iter().filter(|op| !op.implied) {
+        verdict.count(Promise::NoFailure);
+        let client = &history.clients[&op.client()];
+        let concerns = concerns.entry(client.number).or_default();
+        let since = concerns.since(op, history.durable.contains(&op.stamp));
+        let revocation = revocations.iter().find(|fault| trouble.revokes(fault, client.number));
+        if let Some(revocation) = revocation.filter(|revocation| revocation.begin <= op.end) {
+            check_revoked(case, revocation, op, verdict);
+            continue;
         }
         let Some(Reply::Failed(errno)) = op.reply else { continue };
-        let full = case.trouble.store_was_full(since, op.end);
-        let expired = case.trouble.may_have_expired(client, since, op.end);
-        // A draft that was only buffered may be gone before it is renamed.
-        let buffered =
-            matches!(op.call, Call::Plant(_)) && case.history.clients[&client].buffers_names;
-        // docs/semantics.md: the kernel's own answer for a directory that was just renamed elsewhere.
-        let outrun = || {
-            let since = reoriented.get(&client).copied().unwrap_or(0);
-            let since = since.max(op.begin.saturating_sub(case.trouble.allowance));
-            let moved = |other: &&Op| {
-                other.client() != client
-                    && other.begin <= op.end
-                    && since
-                        <= other.end.min(
-                            case.trouble
-                                .killed_at(other.client())
-                                .saturating_add(case.trouble.allowance),
-                        )
+        let full = trouble.store_was_full(since, op.end);
+        let expired = trouble.may_have_expired(client.number, since, op.end);
+        let excused = trouble.killed_at(client.number) <= op.end
+            || match errno {
+                EIO => expired || full,
+                ENOSPC => full,
+                ESTALE if op.call == Call::Tangle && client.through == Through::Mount => {
+                    expired || was_outrun(case, &tangles, op, concerns.reoriented)
+                }
+                ESTALE => expired,
+                // A draft that was only buffered may be gone before it is renamed.
+                ENOENT if matches!(op.call, Call::Plant(_)) => {
+                    client.buffers_names && (expired || full)
+                }
+                _ => false,
             };
-            case.history.clients[&client].through == Through::Mount && tangles.iter().any(moved)
-        };
-        let excused = case.trouble.killed_at(client) <= op.end
-            || errno == libc::ESTALE && op.call == Call::Tangle && outrun()
-            || revocation.is_some_and(|revocation| revocation.begin <= op.end)
-            || errno == libc::ENOENT && buffered && (expired || full)
-            || [libc::EIO, libc::ESTALE].contains(&errno) && expired
-            || [libc::EIO, libc::ENOSPC].contains(&errno) && full;
         if !excused {
             let why = format!("a call failed: {}", std::io::Error::from_raw_os_error(errno));
             let reread = matches!(op.call, Call::Reread(_));
             verdict.broken(if reread { Promise::Unlinked } else { Promise::NoFailure }, why, &[op]);
         }
+    }
+}
+
+/// docs/semantics.md: the kernel may find a directory stale that another client has just renamed,
+/// until this one has looked for it again.
+fn was_outrun(case: &Case, tangles: &[&Op], op: &Op, reoriented: Time) -> bool {
+    let trouble = &case.trouble;
+    let since = reoriented.max(op.begin.saturating_sub(trouble.allowance));
+    tangles.iter().filter(|other| other.begin <= op.end && since <= other.end).any(|other| {
+        let may_have_moved =
+            other.done() || other.in_doubt() && other.reply != Some(Reply::Failed(ESTALE));
+        let alive = since <= trouble.killed_at(other.client()).saturating_add(trouble.allowance);
+        other.client() != op.client() && may_have_moved && alive
+    })
+}
+
+fn check_revoked<'h>(case: &Case<'h>, revocation: &Fault, op: &'h Op, verdict: &mut Verdict<'h>) {
+    use Call::{Advance, Get, List, Put, Tangle};
+    let allowance = case.trouble.allowance;
+    let needs_a_server = matches!(op.call, Put(_) | Get(_) | Advance(..) | List(_) | Tangle);
+    if needs_a_server && revocation.begin + allowance < op.begin {
+        verdict.count(Promise::Revoked);
+        if !op.in_doubt() {
+            verdict.broken(Promise::Revoked, "a revoked client was served", &[op]);
+        }
+    }
+    let end = op.end.min(case.trouble.killed_at(op.client())).min(revocation.end);
+    if end > op.begin.max(revocation.begin) + op.call.lag() + allowance {
+        verdict.broken(
+            Promise::Revoked,
+            "a call on a revoked mount waited, and did not fail",
+            &[op],
+        );
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use super::latest::Latest;
 use super::trouble::Trouble;
 use crate::history::{Call, Effect, File, History, NEVER, Op, Stamp, Time};
 use crate::promise::Promise;
@@ -43,7 +44,8 @@ impl Fate<'_> {
 pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
     sync_alls: HashMap<u32, Vec<&'h Op>>,
-    errors: HashMap<u32, Vec<&'h Op>>,
+    /// By client: of its failed calls that began before a moment, the one that ended last.
+    errors: HashMap<u32, Latest<Time, ()>>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
 }
@@ -54,11 +56,6 @@ struct Later<'h> {
     sync_all: Option<&'h Op>,
     /// By actor and file, unless the handle failed or was closed first.
     sync: HashMap<(u8, File), &'h Op>,
-}
-
-/// A loss is reported once, so a syncfs vouches for nothing that an error may have been about.
-fn told(errors: &[&Op], write: &Op, sync: &Op) -> bool {
-    errors.iter().any(|error| error.end >= write.begin && error.begin <= sync.end)
 }
 
 impl<'h> Fates<'h> {
@@ -87,6 +84,9 @@ impl<'h> Fates<'h> {
             }
         }
 
+        let spans = |errors: Vec<&Op>| Latest::new(errors.iter().map(|op| (op.begin, op.end, ())));
+        fates.errors = errors.into_iter().map(|(client, errors)| (client, spans(errors))).collect();
+
         let mut later = HashMap::<u32, Later>::new();
         for op in history.ops.iter().rev() {
             let Some(file) = op.call.writes() else { continue };
@@ -102,20 +102,24 @@ impl<'h> Fates<'h> {
                     }
                     let all = sync_alls.get(&op.client()).map_or(&[][..], Vec::as_slice);
                     later.sync_all = all.get(all.partition_point(|s| s.begin <= op.end)).copied();
-                    let errors = errors.get(&op.client()).map_or(&[][..], Vec::as_slice);
-                    fates.settle(op, file, later, errors, handle_of[&op.stamp], trouble);
+                    fates.settle(op, file, later, handle_of[&op.stamp], trouble);
                 }
             }
         }
-        Fates { sync_alls, errors, ..fates }
+        Fates { sync_alls, ..fates }
     }
 
     /// The first `syncfs` to succeed after a change, and whether it vouches for it.
     pub fn next_sync_all(&self, change: &Op) -> Option<(&'h Op, bool)> {
         let all = self.sync_alls.get(&change.client())?;
         let sync = *all.get(all.partition_point(|sync| sync.begin <= change.end))?;
-        let errors = self.errors.get(&change.client()).map_or(&[][..], Vec::as_slice);
-        Some((sync, !told(errors, change, sync)))
+        Some((sync, !self.told(change, sync)))
+    }
+
+    /// A loss is reported once, so a syncfs vouches for nothing that an error may have been about.
+    fn told(&self, write: &Op, sync: &Op) -> bool {
+        let last = self.errors.get(&write.client()).and_then(|errors| errors.before(sync.end + 1));
+        last.is_some_and(|(ended, ())| ended >= write.begin)
     }
 
     fn settle(
@@ -123,13 +127,12 @@ impl<'h> Fates<'h> {
         write: &Op,
         file: File,
         later: &Later<'h>,
-        errors: &[&Op],
         handle: Option<Stamp>,
         trouble: &Trouble,
     ) {
         let syncs = [
             later.sync.get(&(write.actor, file)).copied(),
-            later.sync_all.filter(|s| !told(errors, write, s)),
+            later.sync_all.filter(|s| !self.told(write, s)),
         ];
         let sync = syncs.into_iter().flatten().filter(|_| write.done()).min_by_key(|sync| sync.end);
         let buffered_until = sync.or(later.sync_all).map_or(NEVER, |sync| sync.end);

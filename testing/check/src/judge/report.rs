@@ -96,7 +96,7 @@ impl Verdict<'_> {
             *broken.entry(found.promise).or_default() += 1;
         }
         Figures {
-            calls: history.ops.len(),
+            calls: history.ops.len() - history.durable.len(),
             clients: history.clients.len(),
             time: history.last_moment() - history.first_moment(),
             moves: history.moves.len(),

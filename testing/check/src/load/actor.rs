@@ -87,6 +87,9 @@ impl<'a> Actor<'a> {
         let sync_before = sync.as_ref().filter(|_| closes).map(|sync| self.begin(sync));
         let stamp = self.begin(&call);
         let sync_after = sync.as_ref().filter(|_| !closes).map(|sync| self.begin(sync));
+        if let Some(sync) = sync_before.or(sync_after) {
+            self.recorder.writer.write(&Line::Implies(stamp, sync));
+        }
         let reply = self.perform(stamp, &call);
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));
         for stamp in [Some(stamp), sync_before, sync_after].into_iter().flatten() {
