@@ -34,6 +34,9 @@ pub struct Args {
     /// How many mounts [default: 2, or as many as before]
     #[arg(long)]
     mounts: Option<usize>,
+    /// For mounts that start from now on, such as buffer_names [default: as before]
+    #[arg(long, value_name = "OPTION[,...]")]
+    mount_options: Option<String>,
     /// /a/directory, rados://POOL or s3://BUCKET/PREFIX [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
@@ -88,6 +91,9 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
         bail!("{} is running; for fewer mounts, first run `baton down {dir}`", extra.name);
     }
     local.settings.mounts = mounts;
+    if let Some(list) = args.mount_options.as_ref().filter(|list| !list.is_empty()) {
+        local.settings.mount_options = Some(list.clone());
+    }
     if args.tls && !local.settings.tls {
         let is_idle = local.servers().iter().chain(&local.mounts()).all(|it| !it.is_running());
         ensure!(is_idle, "{dir} is running without TLS; first run `baton down {dir}`");

@@ -84,6 +84,8 @@ fn no_reader_meets_an_old_end_of_file(meddle: impl Fn(&Path, u64) + Sync) {
         let (number, mut record) = (length.load(SeqCst), [0; 8]);
         if fastrand::u8(..4) == 0 {
             meddle(&there, number);
+        } else if number > 0 && fastrand::bool() {
+            assert!(seek(&reader, SeekFrom::End(0)).unwrap() > number * 16, "record {number}");
         } else if number > 0 {
             assert_eq!(reader.read_at(&mut record, number * 16).unwrap(), 8, "record {number}");
             assert_eq!(u64::from_le_bytes(record), number);
@@ -109,15 +111,6 @@ fn no_reader_meets_an_old_end_of_file_while_its_mount_writes_further_on() {
     no_reader_meets_an_old_end_of_file(|path, number| {
         read_write(path).write_all_at(&[1; 8], number * 16 + 24).unwrap()
     });
-}
-
-#[test]
-fn seeking_to_the_end_of_a_growing_file_finds_the_true_end() {
-    let farm = Farm::start();
-    let ([here, there], end) = (farm.both("log"), SeekFrom::End(0));
-    let writer = read_write(&here);
-    let append = |number: u64| writer.write_all_at(b"x", number - 1).unwrap();
-    race(&farm, size(2000) as u64, append, || seek(read_write(&there), end).unwrap());
 }
 
 #[test]

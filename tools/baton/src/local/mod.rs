@@ -31,6 +31,8 @@ pub struct Settings {
     pub cache: Option<String>,
     #[serde(default)]
     pub tls: bool,
+    /// As in fstab.
+    pub mount_options: Option<String>,
 }
 
 impl Local {
@@ -96,8 +98,9 @@ impl Local {
             let name = format!("mount-{number}");
             let at = self.mountpoint(number).to_string_lossy().into_owned();
             let servers = self.settings.servers.join(",");
-            let arguments =
+            let mut arguments =
                 vec!["mount".into(), servers, at.clone(), "--name".into(), name.clone()];
+            arguments.extend(self.settings.mount_options.iter().map(|list| format!("-o{list}")));
             Process::new(self, name, arguments, at)
         };
         (0..self.settings.mounts).map(mount).collect()
