@@ -12,6 +12,7 @@ mod reply;
 mod request;
 mod session;
 mod sys;
+mod visitor;
 mod wire;
 
 pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
@@ -20,6 +21,7 @@ pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
 pub use rustix::io::Errno;
 pub use session::Session;
+pub use visitor::{Visited, Visitor};
 
 /// The number by which the kernel names an inode. Not its `st_ino`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

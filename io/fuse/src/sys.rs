@@ -1,9 +1,10 @@
-//! What no safe wrapper offers: loop devices, a write that faults, and a process that outlives us.
+//! What no safe wrapper offers: loop devices, file handles, a write that faults, and a process that
+//! outlives us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use rustix::fs::MemfdFlags;
@@ -61,6 +62,25 @@ pub fn loop_device() -> io::Result<(PathBuf, File)> {
     Err(io::ErrorKind::ResourceBusy.into())
 }
 
+fn last_errno() -> Errno {
+    Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)
+}
+
+/// An `O_PATH` descriptor for an inode of the FUSE file system that `mount` is on.
+pub fn open_node(mount: &OwnedFd, node: u64) -> Result<OwnedFd, Errno> {
+    const FILEID_INO64_GEN: u32 = 0x81;
+    // `struct file_handle`: its length and kind, then the node id and a generation of zero.
+    let handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, 0];
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: the kernel reads as much of `handle` as it says, and returns a descriptor of our own.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &handle, flags) {
+            -1 => Err(last_errno()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
+        }
+    }
+}
+
 /// Writes `bytes`, followed by one byte from an address at which there is none.
 pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), Errno> {
     let pieces = [
@@ -69,7 +89,7 @@ pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), 
     ];
     // SAFETY: the kernel only reads, and answers a bad address with `EFAULT`.
     match unsafe { libc::writev(device.as_raw_fd(), pieces.as_ptr(), 2) } {
-        -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+        -1 => Err(last_errno()),
         _ => Ok(()),
     }
 }

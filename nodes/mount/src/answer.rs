@@ -28,7 +28,8 @@ pub enum Answer {
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
     Found(Found),
-    Linked(Found),
+    /// A new name, for a new inode or an old one.
+    Made(Found),
     Created(Found, OpenFile),
     File(OpenFile),
     Directory,
@@ -78,10 +79,14 @@ impl FileSystem {
                 |ledger, now| found.enter(ledger, asking, now),
                 |entry| reply.entry(&entry),
             ),
-            Answer::Linked(mut found) => caches.promise(
+            Answer::Made(mut found) => caches.promise(
                 |ledger, now| {
                     ledger.with_newest_size(asking, &mut found.attr, now);
-                    found.enter(ledger, asking, now)
+                    let entry = found.enter(ledger, asking, now);
+                    if found.entry.value.kind == Kind::Directory {
+                        ledger.is_about_to_be_filled(entry.node, now);
+                    }
+                    entry
                 },
                 |entry| reply.entry(&entry),
             ),

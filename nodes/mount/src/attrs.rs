@@ -16,7 +16,6 @@ const FILES: u64 = 1 << 40;
 
 impl FileSystem {
     pub async fn getattr(&self, asking: &Asking, reading: Option<HandleId>) -> Result<Answer> {
-        self.second_tries.wait_for_clearing(asking.thread).await;
         let attr = self.client.getattr(asking.id).await?;
         match reading {
             Some(_) => self.caches.prepare_to_read(&attr.value).await,

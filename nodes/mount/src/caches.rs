@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Stale, UpperCache};
-use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice};
+use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice, Visitor};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, join_all};
@@ -23,10 +23,13 @@ use crate::threads;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+/// Each fails only if something else touches the inode at that very time.
+const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Caches {
     kernel: Kernel,
+    pub visitor: Option<Visitor>,
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
@@ -46,9 +49,10 @@ impl UpperCache for Forgetter {
 }
 
 impl Caches {
-    pub fn new(kernel: Kernel) -> Arc<Caches> {
+    pub fn new(kernel: Kernel, visitor: Option<Visitor>) -> Arc<Caches> {
         Arc::new(Caches {
             kernel,
+            visitor,
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
             making_way: Arc::default(),
@@ -125,6 +129,7 @@ impl Caches {
         let old = self.ledger().places.outside(dir, parent);
         let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
+            self.ledger().uproot(&[dir, parent, old_parent], now());
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
             spawn_blocking(move || {
                 kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
@@ -171,30 +176,62 @@ impl Caches {
 
     /// The kernel is about to read or seek, as far as it believes the file to go.
     ///
-    /// Any notice makes it ignore the attributes that it is waiting for, and carry on with the old
-    /// size. So a greater size goes by a notice too; and when the file has shrunk we send none, for
-    /// the kernel then drops the pages by itself.
+    /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
+    /// first, and carries on with its old size and pages. So we set both right by other means.
     pub async fn prepare_to_read(self: &Arc<Self>, inode: &Inode) {
-        let (node, size) = (NodeId(inode.ino.0), inode.size);
-        let must_drop = self.pages(node, |pages| {
+        let node = NodeId(inode.ino.0);
+        let has_shrunk = self.pages(node, |pages| {
             pages.size.rely_on(inode);
-            let has_shrunk =
-                pages.size.may_seem_longer_than(size) && !pages.size.may_seem_shorter_than(size);
-            !has_shrunk && pages.is_stale(inode)
+            pages.size.may_seem_longer_than(inode.size)
         });
-        if must_drop {
+        if has_shrunk {
+            let caches = self.clone();
+            let _ = spawn_blocking(move || caches.shorten(node)).await;
+        }
+        if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }
-        if self.pages(node, |pages| pages.size.may_seem_shorter_than(size)) {
+        if self.pages(node, |pages| pages.size.may_seem_shorter_than(inode.size)) {
             let caches = self.clone();
-            let _ = spawn_blocking(move || {
-                let began = caches.pages(node, |pages| pages.size.mark());
-                caches.wait_for_users_of_the_size(node);
-                caches.kernel.notify(Notice::AtLeast(node, size));
-                caches.pages(node, |pages| pages.size.grown(began, size));
-            })
-            .await;
+            let _ = spawn_blocking(move || caches.lengthen(node)).await;
         }
+    }
+
+    fn lengthen(&self, node: NodeId) {
+        let began = self.pages(node, |pages| pages.size.mark());
+        self.wait_for_users_of_the_size(node);
+        let size = self.pages(node, |pages| {
+            pages.size.may_grow_to(pages.size.newest());
+            pages.size.newest()
+        });
+        if size > 0 {
+            self.kernel.notify(Notice::AtLeast(node, size));
+            self.pages(node, |pages| pages.size.grown(began, size));
+        }
+    }
+
+    /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
+    fn shorten(&self, node: NodeId) {
+        let Some(visitor) = &self.visitor else { return };
+        self.pages(node, |pages| pages.size.start_look());
+        self.wait_for_users_of_the_size(node);
+        let seen = visitor.visit(node).and_then(|file| {
+            let mut size = file.true_size()?;
+            for _ in 0..SHORTENING_ATTEMPTS {
+                let believed = file.believed_size()?;
+                if believed > size {
+                    size = file.true_size()?;
+                }
+                if believed <= size {
+                    return Ok(believed);
+                }
+            }
+            Err(baton_fuse::Errno::AGAIN)
+        });
+        if let Err(error) = seen {
+            tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
+        }
+        self.pages(node, |pages| pages.size.end_look(seen.ok()));
     }
 
     fn wait_for_users_of_the_size(&self, node: NodeId) {

@@ -69,11 +69,14 @@ impl FileSystem {
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
     /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
     /// So do readers of a file that keeps changing, since its pages would only be dropped again.
+    /// Without a visitor everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile { file, node, flags, is_direct: false };
         open.is_direct = if self.maps_direct_files {
-            open.is_writable() || self.caches.ledger().is_contended(node, now())
+            open.is_writable()
+                || self.caches.visitor.is_none()
+                || self.caches.ledger().is_contended(node, now())
         } else {
             !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)
         };
@@ -123,11 +126,13 @@ impl FileSystem {
         data: Bytes,
         flags: i32,
         drop_setid: bool,
+        thread: u32,
     ) -> Result<Answer> {
         let (len, appends) = (data.len(), flags & libc::O_APPEND != 0);
         let is_write_back = access(flags) == Access::Read;
         let holds_pages = is_write_back || !open.is_direct;
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
+        self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + len as u64));
         if drop_setid {
             self.drop_setid(open.file.id()).await?;
         }
@@ -138,7 +143,10 @@ impl FileSystem {
         }
         let may_be_mapped = self.caches.pages(open.node, |pages| {
             pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
-            pages.size.written_to(offset + len as u64);
+            pages.size.may_grow_to(offset + len as u64);
+            if pages.handles > 0 {
+                pages.size.will_be_set_by(thread, now());
+            }
             pages.may_be_mapped() || pages.size.end_is_being_read()
         });
         if may_be_mapped && !holds_pages {
@@ -165,6 +173,7 @@ impl FileSystem {
             return Err(Errno::OPNOTSUPP.into());
         }
         self.before_changing(open, caller).await?;
+        self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
         if mode & ZEROING != 0 {
             open.file.punch_hole(offset, length).await?;
         }
@@ -185,6 +194,7 @@ impl FileSystem {
         let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
         let len = data.len();
         self.before_changing(to, caller).await?;
+        self.caches.pages(to.node, |pages| pages.size.may_grow_to(to_offset + len as u64));
         to.file.write(to_offset, data).await?;
         if to.flags & libc::O_DSYNC != 0 {
             to.file.sync().await?;

@@ -266,7 +266,7 @@ impl Ledger {
 
     /// If the change `may_wait`, returns the promises that are in its way. The caller then takes
     /// them back, and says when they are [`cleared`](Ledger::cleared).
-    pub fn begin_change(&mut self, dirs: [NodeId; 2], may_wait: bool) -> Option<Recall> {
+    pub fn begin_change(&mut self, dirs: &[NodeId], may_wait: bool) -> Option<Recall> {
         let mut recall = Recall::default();
         self.each(dirs, |node, dir| {
             dir.names.begin_change();
@@ -279,7 +279,7 @@ impl Ledger {
         Some(self.with_threads(recall))
     }
 
-    pub fn cleared(&mut self, dirs: [NodeId; 2]) {
+    pub fn cleared(&mut self, dirs: &[NodeId]) {
         self.each(dirs, |_, dir| {
             dir.names.cleared();
             dir.attrs_withheld = dir.attrs_withheld.saturating_sub(1);
@@ -289,7 +289,7 @@ impl Ledger {
     /// Until [`Ledger::attrs_changed`], the kernel is promised nothing more of these attributes.
     pub fn attrs_changing(&mut self, node: NodeId) -> Recall {
         let mut recall = Recall::default();
-        self.each([node; 2], |_, known| {
+        self.each(&[node], |_, known| {
             known.attrs_withheld += 1;
             recall.attrs.extend((known.attrs_until > Tick(0)).then_some(node));
         });
@@ -297,17 +297,28 @@ impl Ledger {
     }
 
     pub fn attrs_changed(&mut self, node: NodeId) {
-        self.each([node; 2], |_, known| {
+        self.each(&[node], |_, known| {
             known.attrs_withheld = known.attrs_withheld.saturating_sub(1)
         });
     }
 
-    pub fn end_change(&mut self, dirs: [NodeId; 2], now: Tick) {
+    /// Saves the first create in a new directory from clearing its own name.
+    pub fn is_about_to_be_filled(&mut self, dir: NodeId, now: Tick) {
+        self.begin_change(&[dir], false);
+        self.end_change(&[dir], now);
+    }
+
+    /// A directory has changed parents. These are it and both of them.
+    pub fn uproot(&mut self, dirs: &[NodeId], now: Tick) {
+        self.each(dirs, |_, dir| dir.names.uproot(now));
+    }
+
+    pub fn end_change(&mut self, dirs: &[NodeId], now: Tick) {
         self.each(dirs, |_, dir| dir.names.end_change(now));
     }
 
-    fn each(&mut self, [one, other]: [NodeId; 2], mut act: impl FnMut(NodeId, &mut Node)) {
-        for node in [Some(one), (other != one).then_some(other)].into_iter().flatten() {
+    fn each(&mut self, nodes: &[NodeId], mut act: impl FnMut(NodeId, &mut Node)) {
+        for &node in nodes {
             self.nodes.get_mut(&node).into_iter().for_each(|known| act(node, known));
         }
     }
@@ -433,7 +444,7 @@ mod tests {
 
     #[test]
     fn our_own_change_first_clears_the_names_that_it_could_run_into() {
-        let (mut ledger, dirs) = (Ledger::new(), [NodeId::ROOT; 2]);
+        let (mut ledger, dirs) = (Ledger::new(), &[NodeId::ROOT]);
         promise(&mut ledger, "absent", None);
         let in_the_way = ledger.begin_change(dirs, true).unwrap();
         assert_eq!(in_the_way.names[&NodeId::ROOT], [name("absent")]);

@@ -40,26 +40,39 @@ impl FileSystem {
     pub fn begin_change(&self, asking: &Asking, operation: &Operation) -> Result<Option<Change>> {
         use Operation::*;
         let dir = asking.node;
-        let dirs = match operation {
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } => [dir; 2],
-            Unlink { .. } | RemoveDir { .. } => [dir; 2],
-            Rename { to_dir, .. } => [dir, *to_dir],
+        // The kernel also locks the directories that it moves or removes.
+        let subdirectory = |dir, name| self.caches.ledger().places.occupant(dir, name);
+        let (locked, names) = match operation {
+            Make { name, .. }
+            | Symlink { name, .. }
+            | Create { name, .. }
+            | Link { name, .. }
+            | Unlink { name } => ([None; 3], [name; 2]),
+            RemoveDir { name } => ([subdirectory(dir, name), None, None], [name; 2]),
+            Rename { name, to_dir, to_name, .. } => (
+                [Some(*to_dir), subdirectory(dir, name), subdirectory(*to_dir, to_name)],
+                [name, to_name],
+            ),
             _ => return Ok(None),
         };
+        let mut dirs: Vec<NodeId> = locked.into_iter().flatten().chain([dir]).collect();
+        dirs.sort_unstable();
+        dirs.dedup();
         // `bind` is the one such call that the kernel does not try again.
         let is_bind =
             matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
         let retrying_thread = Some(asking.thread).filter(|&thread| thread != 0 && !is_bind);
-        self.second_tries.begin(&self.caches, dirs, retrying_thread).map(Some)
+        self.second_tries.begin(&self.caches, (dirs, names), retrying_thread).map(Some)
     }
 
     pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
         let answer = self.find(dir.id, name).await?;
         if let Answer::Found(found) = &answer
             && found.entry.value.kind == Kind::Directory
-            && self.caches.make_way(found.node(), dir.node).await
         {
-            self.second_tries.expect(dir.thread);
+            let has_moved = self.caches.make_way(found.node(), dir.node).await;
+            let moved_to = has_moved.then(|| (dir.node, found.name.clone()));
+            self.second_tries.found(&self.caches, dir.thread, found.node(), moved_to);
         }
         Ok(answer)
     }
@@ -91,7 +104,7 @@ impl FileSystem {
     pub async fn make(&self, dir: Id, name: Name, new: NewInode, umask: u32) -> Result<Answer> {
         let new = self.inherit(dir, new, umask).await?;
         let created = self.client.create(dir, &name, new).await.map_err(in_directory)?;
-        Ok(Answer::Found(found(name, created)))
+        Ok(Answer::Made(found(name, created)))
     }
 
     pub async fn create(
@@ -147,7 +160,7 @@ impl FileSystem {
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(&created.attr.value).await;
-        Ok(Answer::Linked(found(name, created)))
+        Ok(Answer::Made(found(name, created)))
     }
 
     pub async fn rename(
@@ -168,8 +181,14 @@ impl FileSystem {
         self.caches.ledger().renamed(to, from);
         let (from_dir, to_dir) = (self.id(from.0)?, self.id(to.0)?);
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
+        let mut ledger = self.caches.ledger();
+        if let Some(dir) =
+            ledger.places.occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
+        {
+            ledger.uproot(&[dir, from.0, to.0], now());
+        }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
-        self.caches.ledger().places.renamed(from, to, mode == RenameMode::Exchange);
+        ledger.places.renamed(from, to, mode == RenameMode::Exchange);
         Ok(Answer::Done)
     }
 

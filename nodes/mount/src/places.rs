@@ -2,7 +2,8 @@
 //!
 //! The kernel allows a directory one name. When it meets under a new parent one that another mount
 //! has moved, it must move its own copy, and fails the call with `ESTALE` if a lock that this takes
-//! is busy. Inside a `rename` one always is. So we have the old name dropped first.
+//! is busy. Inside a `rename` one always is. So we have the old name dropped first, and if it is in
+//! use, look the new one up ourselves before the kernel tries again.
 
 use baton_fuse::NodeId;
 use baton_protocol::Name;
@@ -38,6 +39,10 @@ impl Places {
         for (dir, place) in [(moved, to), (replaced.filter(|_| exchange), from)] {
             dir.into_iter().for_each(|dir| self.put(dir, place.clone()));
         }
+    }
+
+    pub fn occupant(&self, parent: NodeId, name: &[u8]) -> Option<NodeId> {
+        self.occupant.get(&(parent, Name::new(name).ok()?)).copied()
     }
 
     /// The kernel's name for the directory, if that is under another parent.

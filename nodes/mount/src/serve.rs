@@ -123,6 +123,9 @@ impl FileSystem {
             rdev,
             ..NewInode::default()
         };
+        if matches!(operation, Lookup { .. } | GetAttr { .. }) {
+            self.second_tries.prepare(&self.caches, caller.thread).await;
+        }
         let _change = self.begin_change(&asking, &operation)?;
         match operation {
             Lookup { name: it } => self.lookup(&asking, name(it)?).await,
@@ -167,7 +170,15 @@ impl FileSystem {
                 self.read(&*self.files.get(handle)?, offset, size, fills_pages, caller.thread).await
             }
             Write { handle, offset, data, flags, drop_setid } => {
-                self.write(&*self.files.get(handle)?, offset, data, flags, drop_setid).await
+                self.write(
+                    &*self.files.get(handle)?,
+                    offset,
+                    data,
+                    flags,
+                    drop_setid,
+                    caller.thread,
+                )
+                .await
             }
             Fallocate { handle, offset, length, mode } => {
                 self.fallocate(&*self.files.get(handle)?, caller, offset, length, mode).await

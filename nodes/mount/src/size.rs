@@ -3,7 +3,7 @@
 //! A `read` through the page cache ends where the kernel thinks that the file ends. It asks us
 //! first, but ignores the answer if anything else has touched the inode meanwhile. And it believes
 //! the size in the reply to a change, however old. So we keep a lower bound, which only a notice
-//! raises.
+//! raises, and an upper one, which only a look at the inode lowers.
 
 use baton_protocol::{Inode, Tick};
 
@@ -11,8 +11,10 @@ use crate::threads::TAKEN_IN_WITHIN;
 
 pub struct Size {
     at_least: u64,
-    /// What it believes if it has ignored nothing.
-    told: u64,
+    at_most: u64,
+    /// Looks at the inode that are under way, and the greatest size told since the first began.
+    looks: u32,
+    told_meanwhile: u64,
     /// Counts the replies that may have shortened the file.
     ends_told: u64,
     /// The highest data version that a reader may be relying on, and its size.
@@ -36,7 +38,9 @@ impl Size {
     pub fn new(inode: &Inode) -> Size {
         Size {
             at_least: inode.size,
-            told: inode.size,
+            at_most: inode.size,
+            looks: 0,
+            told_meanwhile: 0,
             ends_told: 0,
             newest: (inode.data_version, inode.size),
             read_the_end: Vec::new(),
@@ -45,7 +49,7 @@ impl Size {
     }
 
     pub fn may_seem_longer_than(&self, size: u64) -> bool {
-        self.told.max(self.at_least) > size
+        self.at_most > size
     }
 
     pub fn may_seem_shorter_than(&self, size: u64) -> bool {
@@ -63,6 +67,10 @@ impl Size {
         }
     }
 
+    pub fn newest(&self) -> u64 {
+        self.newest.1
+    }
+
     pub fn newest_version(&self) -> u64 {
         self.newest.0
     }
@@ -75,12 +83,25 @@ impl Size {
     pub fn told(&mut self, inode: &Inode) {
         self.rely_on(inode);
         self.ends_at(inode.size);
-        self.told = inode.size;
+        self.may_grow_to(inode.size);
     }
 
-    /// The kernel lengthens the file for our write, but only once the writing thread has run.
-    pub fn written_to(&mut self, end: u64) {
-        self.told = self.told.max(end);
+    /// By attributes, a notice or a write of ours. None of these is sure to have done it yet.
+    pub fn may_grow_to(&mut self, size: u64) {
+        self.at_most = self.at_most.max(size);
+        self.told_meanwhile = self.told_meanwhile.max(size);
+    }
+
+    pub fn start_look(&mut self) {
+        if self.looks == 0 {
+            self.told_meanwhile = 0;
+        }
+        self.looks += 1;
+    }
+
+    pub fn end_look(&mut self, seen: Option<u64>) {
+        self.looks = self.looks.saturating_sub(1);
+        self.at_most = seen.map_or(self.at_most, |seen| seen.max(self.told_meanwhile));
     }
 
     /// A short read tells the kernel where the file ends, as attributes do.
@@ -103,7 +124,7 @@ impl Size {
         !self.read_the_end.is_empty()
     }
 
-    /// Those who must have run before the file is lengthened.
+    /// Those who must have run before the size is changed.
     pub fn threads(&self) -> Vec<u32> {
         self.read_the_end.iter().chain(&self.setting).map(|(thread, _)| *thread).collect()
     }
@@ -147,8 +168,19 @@ mod tests {
     fn neither_attributes_nor_a_write_are_sure_to_have_lengthened_the_file() {
         let mut size = Size::new(&inode(1, 0));
         size.told(&inode(2, 100));
-        size.written_to(200);
+        size.may_grow_to(200);
         assert!(size.may_seem_shorter_than(1) && size.may_seem_longer_than(199));
+    }
+
+    #[test]
+    fn only_a_look_shows_that_the_file_has_become_shorter_for_the_kernel() {
+        let mut size = Size::new(&inode(1, 300));
+        size.told(&inode(2, 0));
+        assert!(size.may_seem_longer_than(299));
+        size.start_look();
+        size.may_grow_to(100);
+        size.end_look(Some(0));
+        assert!(size.may_seem_longer_than(99) && !size.may_seem_longer_than(100));
     }
 
     #[test]

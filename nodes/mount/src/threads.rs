@@ -17,6 +17,18 @@ fn has_bit(thread: u32, field: usize, bit: u64) -> bool {
         .is_some_and(|n| n & bit != 0)
 }
 
+pub fn is_ours(thread: u32) -> bool {
+    std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
+}
+
+/// Whether it is known to be in one of the common calls that change no directory's name.
+pub fn is_only_looking(thread: u32) -> bool {
+    use libc::{SYS_chdir, SYS_faccessat, SYS_newfstatat, SYS_openat, SYS_statx};
+    let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    let number = call.split(' ').next().and_then(|number| number.parse().ok());
+    [SYS_statx, SYS_newfstatat, SYS_openat, SYS_faccessat, SYS_chdir].map(Some).contains(&number)
+}
+
 /// The kernel turns every fatal signal into a pending `SIGKILL`.
 pub fn is_being_killed(thread: u32) -> bool {
     const PENDING_SIGNALS: usize = 31;

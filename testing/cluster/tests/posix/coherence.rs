@@ -137,6 +137,38 @@ fn an_open_reader_sees_a_file_come_back_after_each_truncation() {
     }
 }
 
+/// Each write makes the kernel ignore the new size in the reply that the reader is waiting for.
+#[test]
+fn no_reader_gets_what_was_cut_off_while_its_mount_keeps_writing() {
+    const FAR: u64 = 76_800;
+    let farm = Farm::start();
+    let [here, there] = farm.both("f");
+    File::create(&here).unwrap();
+    let reader = File::open(&there).unwrap();
+    let (cutter, writer) = (read_write(&here), read_write(&there));
+    // Odd while the file may be long.
+    let phase = AtomicU64::new(0);
+    let lengthen_or_cut = |number: u64| {
+        if number % 2 == 1 {
+            phase.fetch_add(1, SeqCst);
+            cutter.write_all_at(b"far", FAR).unwrap();
+        } else {
+            cutter.set_len(0).unwrap();
+            phase.fetch_add(1, SeqCst);
+        }
+    };
+    race(&farm, size(1000) as u64, lengthen_or_cut, || {
+        if fastrand::u8(..4) == 0 {
+            writer.write_all_at(b"near", 0).unwrap();
+        }
+        let (before, mut far) = (phase.load(SeqCst), [1; 3]);
+        let len = reader.read_at(&mut far, FAR).unwrap();
+        let is_cut = before % 2 == 0 && before == phase.load(SeqCst);
+        assert!(len == 0 || !is_cut, "read {far:?} after truncation {}", before / 2);
+        u64::MAX
+    });
+}
+
 #[test]
 fn a_flipped_symlink_is_never_missing_and_never_old() {
     let farm = Farm::start();

@@ -79,6 +79,20 @@ fn opposing_renames_on_two_mounts_make_no_cycle() {
 }
 
 #[test]
+fn a_directory_in_use_can_be_renamed_after_another_mount_has_given_it_a_new_parent() {
+    let farm = two_shards();
+    farm.bash("mkdir -p c a/shot/frames");
+    let _in_use = File::open(farm.here.join("a/shot/frames")).unwrap();
+    let [a, b] = ["a", "b"].map(|dir| File::open(farm.here.join(dir)).unwrap());
+    for _ in 0..20 {
+        fs::rename(farm.there.join("a/shot"), farm.there.join("b/shot")).unwrap();
+        fs::rename(farm.here.join("b/shot"), farm.here.join("c/shot")).unwrap();
+        fs::rename(farm.there.join("c/shot"), farm.there.join("b/shot")).unwrap();
+        rustix::fs::renameat(&b, "shot", &a, "shot").unwrap();
+    }
+}
+
+#[test]
 fn links_special_files_and_inode_numbers_outlast_a_takeover() {
     let farm = two_shards();
     let list = |mount| farm.bash(&format!("cd {mount}; stat -c '%n %i %h %F %t:%T %Y' a/* b/*"));

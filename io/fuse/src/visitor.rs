@@ -1,0 +1,71 @@
+//! Calls that we make on our own mount, to learn or change what no notice can.
+//!
+//! Each sends us requests, so it must not run on a thread that answers them. We reach an inode by
+//! its file handle, which takes the privilege of root, and hold nothing open between calls, which
+//! would keep the mount busy.
+
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, statx};
+use rustix::io::Errno;
+
+use crate::{NodeId, sys};
+
+#[derive(Clone)]
+pub struct Visitor {
+    mountpoint: PathBuf,
+    device: (u32, u32),
+}
+
+/// An inode that the kernel has.
+pub struct Visited(OwnedFd);
+
+fn device(stat: Statx) -> (u32, u32) {
+    (stat.stx_dev_major, stat.stx_dev_minor)
+}
+
+impl Visitor {
+    /// `None` without the privilege. Sends no request.
+    pub(crate) fn new(mountpoint: &Path) -> Option<Visitor> {
+        let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
+        if matches!(sys::open_node(&anywhere, 0), Err(Errno::PERM | Errno::NOSYS)) {
+            return None;
+        }
+        let stat = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        Some(Visitor { mountpoint: std::path::absolute(mountpoint).ok()?, device: device(stat) })
+    }
+
+    /// Fails if the mount has left its mount point.
+    pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
+        let root =
+            rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        if device(statx(&root, "", flags, StatxFlags::empty())?) != self.device {
+            return Err(Errno::XDEV);
+        }
+        sys::open_node(&root, node.0).map(Visited)
+    }
+}
+
+impl Visited {
+    /// Where the kernel ends a read.
+    pub fn believed_size(&self) -> Result<u64, Errno> {
+        self.size(AtFlags::STATX_DONT_SYNC)
+    }
+
+    /// Makes the kernel ask us. Returns our answer, which it may have ignored.
+    pub fn true_size(&self) -> Result<u64, Errno> {
+        self.size(AtFlags::STATX_FORCE_SYNC)
+    }
+
+    fn size(&self, how: AtFlags) -> Result<u64, Errno> {
+        Ok(statx(&self.0, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
+    }
+
+    /// Makes the kernel find a name in this directory.
+    pub fn look_up(&self, name: &[u8]) -> Result<(), Errno> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+        statx(&self.0, name, flags, StatxFlags::empty()).map(drop)
+    }
+}
