@@ -169,13 +169,15 @@ impl Links {
         }
     }
 
-    /// The links that have said nothing for half a write lease.
+    /// The links that have said nothing for half a write lease. One that never gave a lease has no
+    /// cache to lose, and may lead to a candidate that froze, so it gets less than a read lease.
     pub fn mute(&self) -> Vec<LinkId> {
         let links = self.peers.values().filter_map(|peer| peer.link.as_ref());
-        links
-            .filter(|link| link.unanswered > self.unanswered_max.max(4))
-            .map(|link| link.id)
-            .collect()
+        let patience = |link: &Link| match link.lease_until {
+            Tick(0) => 3,
+            _ => self.unanswered_max.max(4),
+        };
+        links.filter(|link| link.unanswered > patience(link)).map(|link| link.id).collect()
     }
 
     pub fn poll(&mut self, turn: &mut Turn) {

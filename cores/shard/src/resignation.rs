@@ -44,6 +44,7 @@ impl Shard {
                 // A move may have brought in later leases meanwhile.
                 self.resignation = Resignation::Lapsing(self.last_lease());
                 if self.resignation == Resignation::Lapsing(self.now.tick) {
+                    self.log_silences();
                     self.log_edit(Edit::Resign);
                     self.resignation = Resignation::Logged(self.log.latest);
                 }
@@ -51,6 +52,13 @@ impl Shard {
             Resignation::Logged(stamp) if stamp <= self.log.durable => self.io.stop(Stop::Resigned),
             _ => {}
         }
+    }
+
+    /// Otherwise whoever waits for a dead writer would wait out its write lease all over again.
+    fn log_silences(&mut self) {
+        let holds = self.state.own.holds.iter();
+        let silences = holds.map(|(key, hold)| (*key, self.served.since(hold.heard))).collect();
+        self.log_edit(Edit::Silences(silences));
     }
 
     /// From when no reader, ours or a predecessor's, can be using what it has cached.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Watermark};
 use bytes::Bytes;
@@ -74,6 +75,8 @@ pub enum Edit {
     Fence,
     /// Its writer serves no more, and every lease that it knew of has run out.
     Resign,
+    /// For how long each hold had gone unrenewed when its shard resigned.
+    Silences(Vec<((Id, SessionId), Duration)>),
 }
 
 /// Nanoseconds in which the shard could have taken a renewal. An outage does not count, so it
@@ -85,7 +88,7 @@ impl Served {
     /// Far enough from zero that an age from another shard can be subtracted.
     pub const START: Served = Served(1 << 55);
 
-    pub fn since(self, earlier: Served) -> std::time::Duration {
+    pub fn since(self, earlier: Served) -> Duration {
         Tick(self.0) - Tick(earlier.0)
     }
 
@@ -173,7 +176,7 @@ impl State {
                 own.absorb(cargo, stamp, now);
             }
             Edit::Fence => self.epoch += 1,
-            Edit::Resign => {}
+            Edit::Resign | Edit::Silences(_) => {}
         }
     }
 }

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::Tick;
 use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
+use baton_protocol::{Id, SessionId, Tick};
 use bytes::Bytes;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
@@ -57,6 +57,7 @@ pub struct Recovery {
     gap: Option<u64>,
     /// Whether the last owner to put a fence before ours has resigned.
     resigned: bool,
+    silences: Vec<((Id, SessionId), Duration)>,
 }
 
 pub struct Recovered {
@@ -82,6 +83,7 @@ impl Recovery {
             fences: Vec::new(),
             gap: None,
             resigned: false,
+            silences: Vec::new(),
         }
     }
 
@@ -249,7 +251,10 @@ impl Recovery {
                 self.resigned &= record.term == self.claim.term;
             }
             self.resigned |= matches!(edit, Edit::Resign);
-            self.state.apply(edit, Stamp::default(), Served::START);
+            match edit {
+                Edit::Silences(silences) => self.silences = silences,
+                edit => self.state.apply(edit, Stamp::default(), Served::START),
+            }
         }
         self.position += 1;
     }
@@ -257,6 +262,11 @@ impl Recovery {
     fn finish(&mut self, now: Tick, started: Tick, fenced: Tick, config: &Config) -> Recovered {
         let mut state = std::mem::take(&mut self.state);
         state.own.clocks().for_each(|clock| *clock = Served::START);
+        for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
+            if let Some(hold) = state.own.holds.get_mut(key) {
+                hold.heard = Served(Served::START.0.saturating_sub(silence.as_nanos() as u64));
+            }
+        }
         let fences = std::mem::take(&mut self.fences);
         let log = Log {
             term: self.claim.term,

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use baton_client::{Access, Error};
-use baton_protocol::message::ToShard;
-use baton_shard::Event;
+use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::store::StoreOp;
+use baton_shard::{Claim, Event, Input};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name, session_of};
 use baton_sim::world::{Gate, Rule, Traffic, ms, now, secs, sleep, world};
@@ -187,4 +188,45 @@ fn an_outage_longer_than_the_write_lease_expires_nobody() {
             );
         });
     }
+}
+
+#[test]
+fn a_resignation_does_not_restart_the_lease_of_a_dead_writer() {
+    tell(async |stage| {
+        let ((dead, file), idle) = (stage.writer(), stage.cluster.client());
+        let kept = idle.create_open(stage.shot, &name("idle")).await.unwrap();
+        file.write(0..4).await.unwrap();
+        stage.cluster.kill_client(&dead);
+        let (took, ()) = futures::join!(stage.publish(), async {
+            sleep(WRITE_LEASE * 3 / 4).await;
+            stage.cluster.host(A).tell(Input::Resign);
+        });
+        assert!(took < WRITE_LEASE + secs(1), "{took:?}");
+        kept.append(1).await.and(kept.sync().await).unwrap();
+    });
+}
+
+/// The simulated dialer hears nothing of a successor to a candidate that never had a term.
+#[test]
+fn a_writer_leaves_a_frozen_candidate_before_the_real_successor_gives_up_on_it() {
+    tell(async |stage| {
+        let ((writer, file), claim) = (stage.writer(), Gate::default());
+        file.write(0..8).await.unwrap();
+        let first_claim = Rule::hold(
+            &claim,
+            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if *key == Claim::key(A)),
+        );
+        let greeted = Tally::of(sent_to(&writer, Some(A), |it| matches!(it, ToClient::Map(_))));
+        stage.cluster.kill_server(stage.server_of(A)).heal();
+        claim.reached().await;
+        drop(first_claim);
+        while greeted.get() == 0 {
+            sleep(ms(1)).await;
+        }
+        sleep(ms(1)).await;
+        let frozen = stage.cluster.pause_server(stage.server_of(A));
+        assert_eq!(stage.cluster.client().stat(stage.file).await.unwrap().size, 8);
+        frozen.heal();
+        claim.open();
+    });
 }
