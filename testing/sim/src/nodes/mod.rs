@@ -65,6 +65,13 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// A client that takes this long to find a successor is as good as cut off.
+    pub fn strands_clients(&self) -> bool {
+        self.rumour > ms(400)
+    }
+}
+
 /// Sees each effect of each shard just before it is carried out, and may kill or pause the server
 /// there. It stays for as long as it returns true.
 type Tripwire = Box<dyn FnMut(&Running, &Effect) -> bool>;
@@ -222,8 +229,7 @@ impl Cluster {
         if !self.running().iter().any(|host| is_deposed(host)) {
             return;
         }
-        // A client that takes this long to find the owner is as good as cut off.
-        let over = (rumour > ms(400)).then(|| self.trouble(Victim::AllClients));
+        let over = self.settings.strands_clients().then(|| self.trouble(Victim::AllClients));
         self.break_links(rumour, |host, _| is_deposed(host));
         Pid::DIRECTOR.detach(async move {
             sleep(rumour).await;

@@ -107,8 +107,9 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
     let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
     let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
-    farm.cluster.history.borrow_mut().names_at_risk = farm.cluster.settings.buffer_names
-        && kinds.iter().any(|(kind, _)| kind.can_cost_a_buffer());
+    let settings = &farm.cluster.settings;
+    let is_risky = settings.strands_clients() || kinds.iter().any(|it| it.0.can_cost_a_buffer());
+    farm.cluster.history.borrow_mut().names_at_risk = settings.buffer_names && is_risky;
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
