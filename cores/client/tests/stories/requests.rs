@@ -12,7 +12,9 @@ fn a_change_is_sent_again_under_its_own_number_until_it_is_answered() {
     let mut story = Story::new();
     let change = story.ask(A, unlink());
     story.break_link(A);
-    story.wait(10_000);
+    story.wait(600);
+    story.renew(A);
+    story.wait(9400);
     let resent = story.requests();
     assert!(resent.iter().all(|(_, again)| (again.seq, &again.op) == (change.seq, &change.op)));
     assert_eq!(

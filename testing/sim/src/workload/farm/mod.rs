@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::{Entry, Id, Kind, ShardId};
 use futures::future::join_all;
 use program::{Mix, Program};
@@ -41,6 +42,7 @@ pub async fn run(cluster: &Cluster) {
         Pid::DIRECTOR.spawn(farm.clone().sweep(until)),
         Pid::DIRECTOR.spawn(farm.clone().misbehave(until)),
         Pid::DIRECTOR.spawn(farm.clone().keep_a_log(until)),
+        Pid::DIRECTOR.spawn(farm.clone().hoard(until)),
     ];
     nemesis::run(&farm, until).await;
 
@@ -164,6 +166,23 @@ impl Farm {
             sleep(dice.spread(ms(1), lease / 8)).await;
             drop(tail.stat(log.id).await);
         }
+    }
+
+    /// One client keeps more files dirty than it may have requests in flight.
+    async fn hoard(self: Rc<Farm>, until: Duration) {
+        let dice = &world().dice;
+        if !dice.chance(0.02) {
+            return;
+        }
+        let (hoarder, dir, mut files) = (self.cluster.client(), self.any_dir(), Vec::new());
+        for number in (0..IN_FLIGHT_MAX + 20).take_while(|_| now() < until) {
+            files.extend(hoarder.create_open(dir, &name(&format!("h{number}"))).await);
+        }
+        while now() < until {
+            join_all(files.iter().map(|file| file.append(1))).await;
+            sleep(dice.up_to(self.mix.duration / 2)).await;
+        }
+        drop(hoarder.sync_all().await);
     }
 
     async fn misbehave(self: Rc<Farm>, until: Duration) {
