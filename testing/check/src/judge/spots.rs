@@ -61,7 +61,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 fn settle<'h>(case: &Case<'h>, spot: Spot, plant: &'h Op, dir_syncs: &[&'h Op]) -> Planted<'h> {
     let (trouble, client) = (&case.trouble, plant.client());
     let sync_all = case.fates.next_sync_all(plant);
-    let until = sync_all.map_or(case.history.last_moment(), |(sync, _)| sync.end);
+    let until = sync_all.map_or(NEVER - 1, |(sync, _)| sync.end);
     let at_risk = !plant.done() || trouble.hindered(client, plant.begin, until);
     let buffered = case.history.clients[&client].buffers_names && !spot.is_renamed();
 
