@@ -34,6 +34,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// A busy shard spent a quarter of its time in glibc's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A shared file system whose servers hand directories to each other under load
 #[derive(Parser)]
 #[command(name = "baton", version, after_help = "To try it:\n  baton up /tmp/farm")]
