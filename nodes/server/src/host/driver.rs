@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, Sleep};
 
-use super::link::{Inbox, Waiting};
+use super::link::{Inbox, Waiting, flush_all};
 use super::meter::{Meter, Reading};
 use super::wishes::Wishes;
 use super::{Command, peer};
@@ -290,12 +290,12 @@ impl Driver {
     }
 
     fn flush(&mut self) {
-        for id in self.unflushed.drain(..) {
-            if let Some(link) = self.links.get_mut(&id) {
-                link.unflushed = false;
-                link.sender.flush();
-            }
-        }
+        let unflushed = self.unflushed.drain(..).filter_map(|id| {
+            let link = self.links.get_mut(&id)?;
+            link.unflushed = false;
+            Some(link.sender.clone())
+        });
+        flush_all(&unflushed.collect::<Vec<_>>());
     }
 
     fn report(&mut self, now: Tick) {

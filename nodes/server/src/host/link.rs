@@ -5,16 +5,38 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
 
-use baton_net::{Error, Receiver};
-use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
+use baton_net::{Error, Receiver, Sender};
+use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
 use baton_shard::LinkId;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 const BACKLOG_BYTES: usize = 256 << 10;
 /// Room for this many messages is kept while the link is idle.
 const IDLE_ROOM: usize = 4;
+/// Fewer links than this are not worth a thread.
+const LINKS_PER_THREAD: usize = 250;
+const FLUSHING_THREADS_MAX: usize = 6;
+
+/// Each link takes a system call, and a revocation or a move's notice goes to thousands at once.
+pub fn flush_all(senders: &[Sender<ToClient>]) {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let flush = |senders: &[Sender<ToClient>]| senders.iter().for_each(Sender::flush);
+    let threads = (senders.len() / LINKS_PER_THREAD).min(FLUSHING_THREADS_MAX).min(*CORES);
+    if threads < 2 {
+        return flush(senders);
+    }
+    std::thread::scope(|scope| {
+        for share in senders.chunks(senders.len().div_ceil(threads)) {
+            if std::thread::Builder::new().spawn_scoped(scope, move || flush(share)).is_err() {
+                flush(share);
+            }
+        }
+    });
+}
 
 pub struct Inbox {
     pub id: LinkId,
