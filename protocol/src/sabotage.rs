@@ -20,6 +20,7 @@ pub enum Defence {
     SizeCheck,
     Fence,
     FencesAreKept,
+    WhatIsSentAheadStaysDirty,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -82,7 +82,7 @@ impl Shard {
         let done = match chore {
             _ if !self.state.ownership.owns(chore.subject()) => Ok(()),
             _ if !self.is_serving() => Err(Wait::Log.into()),
-            Chore::WriteBack(home) if self.write_back.is_writing(home) => Ok(()),
+            Chore::WriteBack(home) if !self.may_write_back(home) => Ok(()),
             Chore::WriteBack(home) => self.write_back(home),
             Chore::Expire(id, session) => self.expire(id, session),
             Chore::Reap(id) => self.reap(id),
@@ -94,6 +94,10 @@ impl Shard {
         // What a damaged page has stopped is still due, and will be started again.
         self.chores.started.remove(&chore);
         Ok(())
+    }
+
+    fn may_write_back(&self, home: Id) -> bool {
+        !self.write_back.is_writing(home) && !self.is_being_sent_ahead(home)
     }
 
     pub(crate) fn write_back_some(&mut self) {
@@ -108,7 +112,7 @@ impl Shard {
         let mut due = Vec::new();
         for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {
             let is_due = dirty.bytes >= share || self.served.since(dirty.since) >= limits.dirty_age;
-            if is_due && !self.write_back.is_writing(*home) {
+            if is_due && self.may_write_back(*home) {
                 due.push(Chore::WriteBack(*home));
                 room -= 1;
                 if room == 0 {

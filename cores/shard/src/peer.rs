@@ -6,7 +6,8 @@ use std::time::Duration;
 use baton_protocol::Id;
 use serde::{Deserialize, Serialize};
 
-use crate::handoff::Subtrees;
+use crate::handoff::{Paid, Subtrees};
+use crate::pages::Dirty;
 use crate::readers::Roll;
 use crate::state::Consignment;
 use crate::transaction::Letter;
@@ -27,11 +28,19 @@ pub enum Message {
     Withdraw {
         dir: Id,
     },
+    Instalment {
+        dir: Id,
+        /// Once this one is added.
+        paid: Paid,
+        dirty: Arc<Dirty>,
+    },
+    Deposited(Paid),
     /// The roll comes with its age. It is missing if the exporter was taken over, in which case
     /// the successor has waited for the region's readers to lapse.
     Bundle {
         number: u64,
         consignment: Arc<Consignment>,
+        counts_on: Option<Paid>,
         roll: Option<(Arc<Roll>, Duration)>,
     },
     Imported {
@@ -53,6 +62,8 @@ impl PeerMessage {
             Message::Offer { .. } => "offer",
             Message::Accept { .. } => "accept",
             Message::Withdraw { .. } => "withdraw",
+            Message::Instalment { .. } => "instalment",
+            Message::Deposited(_) => "deposited",
             Message::Bundle { .. } => "bundle",
             Message::Imported { .. } => "imported",
             Message::Letter { letter: Letter::Order(_), .. } => "order",

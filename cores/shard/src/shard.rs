@@ -195,7 +195,7 @@ impl Shard {
                 self.waiting.ready.extend(admitted.map(Work::Request));
             }
             ToShard::Renew { nonce } => {
-                self.readers.renew(id, nonce, self.now.tick, self.log.promised_until, &mut self.io);
+                self.readers.renew(id, nonce, self.now.tick, self.log.lease_until(), &mut self.io);
             }
             ToShard::Revoked { number } => {
                 if let Some(cap) = self.readers.revoked(id, number) {
@@ -229,9 +229,7 @@ impl Shard {
             Purpose::WriteHead(home) => {
                 self.head_written(home, answer);
                 self.waiting.wake(Wait::Log);
-                if !self.lighten_offers() {
-                    self.write_back_some();
-                }
+                self.write_back_some();
             }
             Purpose::Fetch(window, block) => self.fetched(window, block, answer),
             Purpose::Rewrite(window) => self.rewritten(window),
@@ -241,7 +239,7 @@ impl Shard {
     }
 
     fn logged(&mut self, what: LogIo, answer: Answer) {
-        let (now, was_serving) = (self.now.tick, self.is_serving());
+        let (now, had_lease) = (self.now.tick, self.now.tick < self.log.lease_until());
         if let Stage::Recovering(recovery) = &mut self.stage {
             match recovery.answered(now, (what, answer), &self.config, &mut self.io) {
                 Ok(Some(recovered)) => self.recovered(recovered),
@@ -251,9 +249,9 @@ impl Shard {
         } else {
             self.log.answered(now, (what, answer), &self.config, &mut self.io);
         }
-        let until = self.log.promised_until;
+        let until = self.log.lease_until();
         self.readers.release(self.log.durable, now, until, &mut self.io);
-        if !was_serving && self.is_serving() {
+        if !had_lease && now < until {
             self.readers.renew_owed(now, until, &mut self.io);
         }
         self.waiting.wake(Wait::Log);
@@ -279,6 +277,7 @@ impl Shard {
         }
         if self.is_serving() {
             self.advance_offers();
+            self.discard_unclaimed_deposits();
             self.repeat_orders();
             self.write_back_some();
             self.collect_garbage();
@@ -387,6 +386,10 @@ impl Shard {
             Edit::Hold { id, .. } => {
                 self.listings.forget(id.home());
                 self.hold_changed(id);
+            }
+            // Writing the state out holds the core, which would lengthen the move's pause.
+            Edit::Deposit { .. } | Edit::Export { .. } | Edit::Import { .. } => {
+                self.log.postpone_checkpoints(self.now.tick + self.config.leases.read / 8);
             }
             _ => {}
         }

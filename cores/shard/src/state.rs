@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Stored, are_counts};
 use crate::completions::{Call, Completion, Part, Session};
-use crate::handoff::Ownership;
+use crate::handoff::{Deposit, Ownership, Paid};
 use crate::holds::Hold;
 use crate::namespace::Step;
 use crate::pages::{Dirty, Key};
@@ -71,6 +71,12 @@ pub enum Edit {
     Import {
         id: MoveId,
         consignment: Arc<Consignment>,
+        with_deposit: bool,
+    },
+    /// Adds to what was sent ahead of a move, or discards it all.
+    Deposit {
+        from: ShardId,
+        instalment: Option<(Paid, Arc<Dirty>)>,
     },
     Fence,
     /// Its writer serves no more, and every lease that it knew of has run out.
@@ -133,6 +139,8 @@ pub struct State {
     /// At most one move to each shard is undelivered, so the last number tells every duplicate.
     pub outbox: BTreeMap<ShardId, (u64, Arc<Consignment>)>,
     pub imported: BTreeMap<ShardId, u64>,
+    /// By exporter.
+    pub deposits: BTreeMap<ShardId, Deposit>,
 }
 
 impl State {
@@ -166,15 +174,23 @@ impl State {
                 self.outbox.insert(to, (self.exports, Arc::new(consignment)));
             }
             Edit::Delivered { to } => _ = self.outbox.remove(&to),
-            Edit::Import { id, consignment } => {
+            Edit::Import { id, consignment, with_deposit } => {
                 let Consignment { region, epoch, served, mut cargo } =
                     Arc::unwrap_or_clone(consignment);
+                if let Some(deposit) = self.deposits.remove(&id.exporter).filter(|_| with_deposit) {
+                    let newer = std::mem::replace(&mut cargo.dirty, deposit.dirty);
+                    cargo.dirty.overlay(&newer);
+                }
                 self.ownership.assign(&region, true);
                 self.epoch = self.epoch.max(epoch) + 1;
                 self.imported.insert(id.exporter, id.number);
                 cargo.clocks().for_each(|clock| *clock = clock.rebased(served, now));
                 own.absorb(cargo, stamp, now);
             }
+            Edit::Deposit { from, instalment: Some((paid, dirty)) } => {
+                self.deposits.entry(from).or_default().add(paid, &dirty);
+            }
+            Edit::Deposit { from, instalment: None } => _ = self.deposits.remove(&from),
             Edit::Fence => self.epoch += 1,
             Edit::Resign | Edit::Silences(_) => {}
         }
@@ -209,6 +225,18 @@ impl Cargo {
         let first = (id, Call { session: SessionId(0), seq: Seq(0) });
         let intents = self.intents.range(first..).take_while(move |((of, _), _)| *of == id);
         intents.flat_map(|(_, steps)| steps)
+    }
+
+    /// A copy with other dirty keys.
+    pub fn with(&self, dirty: Dirty) -> Cargo {
+        Cargo {
+            dirty,
+            holds: self.holds.clone(),
+            sessions: self.sessions.clone(),
+            orphans: self.orphans.clone(),
+            transactions: self.transactions.clone(),
+            intents: self.intents.clone(),
+        }
     }
 
     /// About how much room it takes in a bundle.

@@ -25,6 +25,7 @@ fn main() {
         Fence,
         FencesAreKept,
         ResignerWaits,
+        WhatIsSentAheadStaysDirty,
     ];
     std::panic::set_hook(Box::new(|_| {}));
     let fails = |seed: &u64| world::simulate(*seed, false, workload::run(false)).result.is_err();

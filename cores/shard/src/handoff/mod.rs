@@ -1,11 +1,12 @@
 //! Moving a subtree to another shard.
 //!
 //! 1. **Prepare.** The exporter offers, and the importer accepts if it is healthy. Nothing is
-//!    frozen, and the move can simply be dropped.
+//!    frozen, and the move can simply be dropped. What is dirty goes ahead in [`instalments`].
 //! 2. **Export.** In one step the exporter stops serving the region and logs that. This is the
 //!    commit point: from here on the move only rolls forward, and it never waits for a client.
 //! 3. **Import.** The exporter, or its successor, sends the bundle until the importer has logged it.
 
+mod instalments;
 mod ownership;
 
 use std::collections::BTreeMap;
@@ -15,28 +16,28 @@ use std::time::Duration;
 use baton_protocol::message::Request;
 use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
 
+use self::instalments::Series;
+pub use self::instalments::{Deposit, Paid};
 use self::ownership::Hints;
 pub use self::ownership::{Ownership, Subtrees};
-use crate::chores::Chore;
 use crate::peer::Message;
 use crate::readers::Roll;
 use crate::requests::Admitted;
 use crate::resignation::Resignation;
 use crate::state::{Consignment, Edit, Stamp};
-use crate::waiting::{Halt, Wait, Work};
+use crate::waiting::{Halt, Wait};
 use crate::{Event, Shard};
 
 /// How many read leases an operator's move may wait for an importer that is not ready.
 const MOVE_PATIENCE: u32 = 8;
-/// Write-backs in flight while a move waits for them.
-const PAGES_BEFORE_A_MOVE: usize = 64;
+/// A bundle that counts on a deposit is sent this often before it is sent whole.
+const SHORT_BUNDLES: u32 = 2;
 
 struct Offer {
     dir: Id,
     made: Tick,
     is_accepted: bool,
-    /// What is left of this pass over the region's dirty homes. The heaviest is last.
-    unwritten: Vec<Id>,
+    series: Option<Series>,
 }
 
 /// The part of an undelivered export that is not logged.
@@ -45,8 +46,16 @@ struct Delivery {
     exported: Option<(Stamp, Tick)>,
     /// With when it was taken.
     roll: Option<(Arc<Roll>, Tick)>,
+    /// The consignment, less what the importer has on deposit.
+    short: Option<(Paid, Arc<Consignment>)>,
     sent: u32,
     resend_at: Tick,
+}
+
+impl Delivery {
+    fn short(&self) -> Option<&(Paid, Arc<Consignment>)> {
+        self.short.as_ref().filter(|_| self.sent <= SHORT_BUNDLES)
+    }
 }
 
 #[derive(Default)]
@@ -56,11 +65,14 @@ pub struct Handoff {
     announcements: u64,
     announce_at: Tick,
     offers: BTreeMap<ShardId, Offer>,
+    series_begun: u64,
     deliveries: BTreeMap<ShardId, Delivery>,
     /// Subtrees that were accepted, and until when their early requests are parked.
     expected: BTreeMap<ShardId, (Id, Tick)>,
     /// Bundles to acknowledge once the log is durable this far.
     receipts: BTreeMap<ShardId, Stamp>,
+    /// The same for instalments.
+    deposited: BTreeMap<ShardId, (Paid, Stamp)>,
 }
 
 impl Shard {
@@ -132,8 +144,7 @@ impl Shard {
             && !self.handoff.offers.contains_key(&to)
             && self.handoff.offers.values().all(|offer| offer.dir != dir)
         {
-            let offer =
-                Offer { dir, made: self.now.tick, is_accepted: false, unwritten: Vec::new() };
+            let offer = Offer { dir, made: self.now.tick, is_accepted: false, series: None };
             self.handoff.offers.insert(to, offer);
             self.io.tell(to, Message::Offer { dir });
         }
@@ -155,8 +166,10 @@ impl Shard {
             _ if !self.is_serving() => {}
             Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
             Message::Offer { dir } => {
+                let deposits: usize = self.state.deposits.values().map(|it| it.dirty.bytes()).sum();
                 let has_room = self.resignation == Resignation::None
-                    && self.state.own.dirty.bytes() < self.config.limits.dirty_bytes / 4 * 3;
+                    && self.state.own.dirty.bytes() + deposits
+                        < self.config.limits.dirty_bytes / 4 * 3;
                 if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
                     self.handoff.expected.insert(from, (dir, now + lease / 2));
                     self.io.tell(from, Message::Accept { dir });
@@ -174,8 +187,10 @@ impl Shard {
                 self.handoff.expected.retain(|of, (expected, _)| (*of, *expected) != (from, dir));
                 self.waiting.wake(Wait::Move);
             }
-            Message::Bundle { number, consignment, roll } => {
-                self.import(MoveId { exporter: from, number }, consignment, roll);
+            Message::Instalment { dir, paid, dirty } => self.deposit(from, dir, paid, dirty),
+            Message::Deposited(paid) => self.instalment_logged(from, paid),
+            Message::Bundle { number, consignment, counts_on, roll } => {
+                self.import(MoveId { exporter: from, number }, (consignment, counts_on), roll);
             }
             Message::Imported { number, owns } => {
                 self.hear_of_subtrees(from, owns);
@@ -212,45 +227,27 @@ impl Shard {
 
     pub(crate) fn advance_offers(&mut self) {
         let lease = self.config.leases.read;
-        for (to, mut offer) in std::mem::take(&mut self.handoff.offers) {
-            let (dir, waited) = (offer.dir, self.now.tick - offer.made);
+        for to in self.handoff.offers.keys().copied().collect::<Vec<_>>() {
+            let Offer { dir, made, is_accepted, .. } = self.handoff.offers[&to];
+            let waited = self.now.tick - made;
             if waited > lease / 2 || !self.may_export(dir, to) {
+                self.handoff.offers.remove(&to);
                 self.io.report(Event::MoveDropped { dir, to });
                 self.io.tell(to, Message::Withdraw { dir });
-                continue;
-            }
-            let (region, dirty) = (self.state.ownership.region(dir), &self.state.own.dirty);
-            // What is dirty travels in the bundle, and so sets the length of the pause.
-            let is_light = dirty.bytes_in(&region) <= self.config.limits.dirty_bytes / 32;
-            if offer.is_accepted && (is_light || waited > lease / 4) {
-                self.export(dir, to);
-                continue;
-            }
-            if !is_light && offer.unwritten.is_empty() {
-                offer.unwritten = dirty.by_weight(&region);
-            }
-            if !offer.is_accepted {
+            } else if !is_accepted {
                 self.io.tell(to, Message::Offer { dir });
+            } else if waited > lease / 8 * 3
+                || self.pay_ahead(to, &self.state.ownership.region(dir))
+            {
+                let series = self.handoff.offers.remove(&to).and_then(|offer| offer.series);
+                self.export(dir, to, series);
             }
-            self.handoff.offers.insert(to, offer);
         }
-        self.lighten_offers();
     }
 
-    /// Keeps the store busy with the pages of what is about to move. Returns whether there are any.
-    pub(crate) fn lighten_offers(&mut self) -> bool {
-        let room = PAGES_BEFORE_A_MOVE.saturating_sub(self.write_back.in_flight());
-        let mut offers = self.handoff.offers.values_mut();
-        let Some(offer) = offers.find(|it| !it.unwritten.is_empty()) else { return false };
-        let homes: Vec<_> = std::iter::from_fn(|| offer.unwritten.pop()).take(room).collect();
-        self.waiting
-            .ready
-            .extend(homes.into_iter().map(|home| Work::Chore(Chore::WriteBack(home))));
-        true
-    }
-
-    fn export(&mut self, dir: Id, to: ShardId) {
+    fn export(&mut self, dir: Id, to: ShardId, series: Option<Series>) {
         let region = self.state.ownership.region(dir);
+        self.end_series_that_overlap(dir);
         self.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
         self.cache.forget(&region);
         self.write_back.forget(&region);
@@ -258,7 +255,9 @@ impl Shard {
         self.listings.forget_region(&region);
         self.log_edit(Edit::Export { to, region });
         let exported = Some((self.log.latest, self.now.tick));
-        let delivery = Delivery { exported, roll: None, sent: 0, resend_at: Tick(0) };
+        let (_, whole) = &self.state.outbox[&to];
+        let short = series.and_then(|series| series.shorten(whole));
+        let delivery = Delivery { exported, roll: None, short, sent: 0, resend_at: Tick(0) };
         self.handoff.deliveries.insert(to, delivery);
         self.io.counters.exports += 1;
         // Whatever was waiting in the region goes on waiting at the importer.
@@ -272,6 +271,7 @@ impl Shard {
             let delivery = self.handoff.deliveries.entry(to).or_insert(Delivery {
                 exported: None,
                 roll: None,
+                short: None,
                 sent: 0,
                 // The region's readers died with the predecessor, so they must lapse first.
                 resend_at: self.grace_until,
@@ -292,9 +292,14 @@ impl Shard {
             delivery.sent += 1;
             let aged = |(roll, taken): &(Arc<Roll>, Tick)| (roll.clone(), now - *taken);
             let roll = delivery.roll.as_ref().map(aged);
+            let (counts_on, consignment) = match delivery.short() {
+                Some((paid, short)) => (Some(*paid), short),
+                None => (None, consignment),
+            };
             let (number, consignment) = (*number, consignment.clone());
-            self.io.tell(to, Message::Bundle { number, consignment, roll });
+            self.io.tell(to, Message::Bundle { number, consignment, counts_on, roll });
         }
+        self.acknowledge_instalments();
         let due = self.handoff.receipts.extract_if(.., |_, stamp| *stamp <= durable);
         for (exporter, _) in due.collect::<Vec<_>>() {
             let (number, owns) = (self.state.imported[&exporter], self.subtrees());
@@ -305,11 +310,15 @@ impl Shard {
     fn import(
         &mut self,
         id: MoveId,
-        consignment: Arc<Consignment>,
+        (consignment, counts_on): (Arc<Consignment>, Option<Paid>),
         roll: Option<(Arc<Roll>, Duration)>,
     ) {
         let from = id.exporter;
         if self.state.imported.get(&from).is_none_or(|last| *last < id.number) {
+            let deposit = self.state.deposits.get(&from);
+            if counts_on.is_some_and(|paid| deposit.is_none_or(|it| !it.paid.includes(paid))) {
+                return;
+            }
             let region = consignment.region.clone();
             let mut consignment = consignment;
             if roll.is_none() {
@@ -317,7 +326,7 @@ impl Shard {
                 let Consignment { served, cargo, .. } = Arc::make_mut(&mut consignment);
                 cargo.clocks().for_each(|clock| *clock = *served);
             }
-            self.log_edit(Edit::Import { id, consignment });
+            self.log_edit(Edit::Import { id, consignment, with_deposit: counts_on.is_some() });
             if let Some((roll, age)) = roll {
                 let roll = (Arc::unwrap_or_clone(roll), shorten_for_drift(age));
                 let clocks = (self.now.tick, self.served);
@@ -337,8 +346,10 @@ impl Shard {
         let Some((_, consignment)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
             return;
         };
-        let (dir, bytes) = (consignment.region.root, consignment.cargo.bytes() as u64);
-        let exported = self.handoff.deliveries.remove(&to).and_then(|it| it.exported);
+        let delivery = self.handoff.deliveries.remove(&to);
+        let bundled = delivery.as_ref().and_then(Delivery::short).map_or(consignment, |it| &it.1);
+        let (dir, bytes) = (bundled.region.root, bundled.cargo.bytes() as u64);
+        let exported = delivery.and_then(|it| it.exported);
         let pause = self.now.tick - exported.map_or(self.started, |(_, at)| at);
         self.io.report(Event::Moved { dir, to, pause, bytes });
         self.log_edit(Edit::Delivered { to });

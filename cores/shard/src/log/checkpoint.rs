@@ -54,8 +54,11 @@ pub struct Checkpoints {
     claim_version: Option<Version>,
     /// `None` while the claim is being read.
     claim_read_due: Option<Tick>,
+    claim_read_began: Tick,
     fences: Vec<u64>,
     phase: Phase,
+    /// Until then only one that is long overdue is written.
+    pub postponed_until: Tick,
     log_bytes: usize,
     checkpoint_bytes: usize,
     /// The part of the checkpoint that was waiting to be written into pages.
@@ -73,22 +76,34 @@ impl Checkpoints {
     }
 
     /// A busy owner would win every race for the next position, so it looks at the claim now and
-    /// then, and makes way for a successor. This is for progress only; safety is the fence's.
+    /// then, and makes way for a successor.
     pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
         match self.claim_read_due {
             Some(Tick(0)) => self.claim_read_due = Some(now + config.leases.read / 8),
             Some(due) if due <= now => {
-                self.claim_read_due = None;
+                (self.claim_read_due, self.claim_read_began) = (None, now);
                 io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
             }
             _ => {}
         }
     }
 
+    /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
+    pub fn claim_read(&mut self, answer: Answer, config: &Config, io: &mut Io) -> Option<Tick> {
+        self.claim_read_due = Some(Tick(0));
+        let Answer::Found(body, _) = answer else { return None };
+        let claim = unseal::<Claim>(&Claim::key(config.id), &body).ok()?;
+        if claim.term > self.claim.term {
+            io.stop(Stop::Deposed);
+        }
+        ((claim.term, claim.nonce) == (self.claim.term, self.claim.nonce))
+            .then_some(self.claim_read_began)
+    }
+
     pub fn appended(
         &mut self,
-        end: u64,
-        bytes: usize,
+        now: Tick,
+        (end, bytes): (u64, usize),
         config: &Config,
         state: &State,
         io: &mut Io,
@@ -103,6 +118,8 @@ impl Checkpoints {
             || records >= 4 * limits.log_records
             || self.log_bytes >= limits.dirty_bytes
             || (dirty_bytes == 0 && spent >= WORTH_TRIMMING.max(self.checkpoint_bytes / 2));
+        let overdue = records >= 8 * limits.log_records || self.log_bytes >= 2 * limits.dirty_bytes;
+        let due = if now < self.postponed_until { overdue } else { due };
         if due && matches!(self.phase, Phase::Idle) && self.trimming.records.is_empty() {
             let key = checkpoint_key(config.id, (end, self.claim.term));
             let body = seal(&key, state);
@@ -113,7 +130,7 @@ impl Checkpoints {
         }
     }
 
-    pub fn answered(&mut self, what: LogIo, answer: Answer, config: &Config, io: &mut Io) {
+    pub fn answered(&mut self, what: LogIo, answer: Answer, io: &mut Io) {
         match (what, answer, &self.phase) {
             (LogIo::WriteCheckpoint, _, &Phase::Writing(end)) => self.phase = Phase::Written(end),
             (LogIo::WriteClaim, Answer::Won(version), Phase::Claiming(claim)) => {
@@ -124,15 +141,6 @@ impl Checkpoints {
                 io.report(Event::Checkpointed { position, bytes });
             }
             (LogIo::WriteClaim, ..) => io.stop(Stop::Deposed),
-            (LogIo::ReadClaim, answer, _) => {
-                self.claim_read_due = Some(Tick(0));
-                if let Answer::Found(body, _) = answer
-                    && let Ok(claim) = unseal::<Claim>(&Claim::key(config.id), &body)
-                    && claim.term > self.claim.term
-                {
-                    io.stop(Stop::Deposed);
-                }
-            }
             (LogIo::Trim, ..) => self.deleting -= 1,
             _ => {}
         }

@@ -6,7 +6,8 @@
 //! them hold for ever.
 //!
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
-//! of its last successful append, and that is how long a successor waits.
+//! of its last successful append, and that is how long a successor waits. While appends stall, reads
+//! of the claim keep its readers' leases going: a successor claims before it fences.
 
 mod checkpoint;
 mod recovery;
@@ -85,6 +86,8 @@ pub struct Log {
     /// Only this may be written into pages: a higher one might never reach the log.
     pub durable_epoch: u64,
     pub promised_until: Tick,
+    /// The same, by the last read of the claim that found it ours.
+    unclaimed_until: Tick,
     /// Set when the shard resigns.
     last_promise: Option<Tick>,
     open: Vec<Edit>,
@@ -109,6 +112,16 @@ impl Log {
 
     pub fn promise_no_more_than(&mut self, until: Tick) {
         (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
+    }
+
+    /// How far a reader's lease may reach.
+    pub fn lease_until(&self) -> Tick {
+        let until = self.promised_until.max(self.unclaimed_until);
+        self.last_promise.map_or(until, |last| last.min(until))
+    }
+
+    pub fn postpone_checkpoints(&mut self, until: Tick) {
+        self.checkpoints.postponed_until = until;
     }
 
     pub fn is_backed_up(&self, config: &Config) -> bool {
@@ -153,7 +166,7 @@ impl Log {
         let (through, epoch) = (self.latest, state.epoch);
         self.in_flight.push_back(Append { started: now, through, epoch, is_won: false });
         // Only now does the state match a whole number of records.
-        self.checkpoints.appended(position + 1, bytes, config, state, io);
+        self.checkpoints.appended(now, (position + 1, bytes), config, state, io);
     }
 
     pub fn answered(
@@ -179,7 +192,12 @@ impl Log {
                 }
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
-            (what, answer) => self.checkpoints.answered(what, answer, config, io),
+            (LogIo::ReadClaim, answer) => {
+                if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
+                    self.unclaimed_until = asked + config.leases.read;
+                }
+            }
+            (what, answer) => self.checkpoints.answered(what, answer, io),
         }
         self.checkpoints.advance(self.position, config, io);
     }

@@ -61,11 +61,26 @@ impl Dirty {
         ids_in(&self.homes, region).iter().map(|home| self.homes[home].bytes).sum()
     }
 
-    /// The region's dirty homes, lightest first.
-    pub fn by_weight(&self, region: &Region) -> Vec<Id> {
-        let mut homes = ids_in(&self.homes, region);
-        homes.sort_by_cached_key(|home| self.homes[home].bytes);
-        homes
+    /// Copies the keys of one home of `source` that have changed after that stamp, or else all.
+    pub fn copy_changes(&mut self, source: &Dirty, home: Id, after: Option<Stamp>) {
+        let Some(dirty) = source.homes.get(&home).filter(|it| Some(it.latest) > after) else {
+            return;
+        };
+        let changed = dirty.entries.iter().filter(|(_, entry)| Some(entry.stamp) > after);
+        let entries: BTreeMap<_, _> = changed.map(|(key, entry)| (*key, entry.clone())).collect();
+        let bytes = entries.values().map(Entry::cost).sum();
+        if !entries.is_empty() {
+            self.bytes += bytes;
+            self.homes.insert(home, DirtyHome { entries, bytes, ..DirtyHome::default() });
+        }
+    }
+
+    pub fn overlay(&mut self, newer: &Dirty) {
+        for (home, dirty) in &newer.homes {
+            for (key, Entry { stamp, value }) in &dirty.entries {
+                self.put(*home, *key, value.clone(), *stamp, dirty.since);
+            }
+        }
     }
 
     pub fn get(&self, home: Id, key: Key) -> Option<&Entry> {

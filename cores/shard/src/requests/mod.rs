@@ -109,7 +109,7 @@ impl Shard {
         };
         let reply = Reply { seq, outcome, facts, lease: Duration::ZERO };
         if after <= self.log.durable {
-            let until = self.log.promised_until;
+            let until = self.log.lease_until();
             self.readers.reply(admitted.reader, reply, self.now.tick, until, &mut self.io);
         } else {
             self.readers.hold(admitted.reader, reply, after);

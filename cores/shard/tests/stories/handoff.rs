@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient, ToShard};
 use baton_protocol::*;
-use baton_shard::Input;
+use baton_shard::{Event, Input, Limits};
 
 use crate::leases::revocation;
 use crate::stage::*;
@@ -60,7 +60,7 @@ fn a_move_rolls_forward_when_the_exporter_dies_before_the_importer_hears() {
     stage.pass(Duration::from_millis(10));
     stage.paused = vec![B];
     stage.pass(Duration::from_millis(10));
-    assert!(stage.events.contains(&baton_shard::Event::Exported { dir: shot, to: ShardId(1) }));
+    assert!(stage.events.contains(&Event::Exported { dir: shot, to: ShardId(1) }));
 
     stage.paused = vec![A, B];
     stage.start(ShardId(0));
@@ -148,4 +148,67 @@ fn a_read_after_a_move_waits_for_a_buffering_writer_whose_link_has_just_broken()
     let read = stage.ask(READER, B, Op::GetAttr { id, whole: false });
     let (_, waited) = stage.await_reply(READER, B, &read);
     assert!(waited >= LEASES.read, "the writer may buffer for {:?} more", LEASES.read - waited);
+}
+
+/// A shot with far more dirty keys than a bundle should carry, and its frames.
+fn dirty_shot() -> (Stage, Id, Vec<Id>) {
+    let mut stage = Stage::with(Limits { dirty_bytes: 64 << 10, ..Limits::default() });
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let frame = |number: u32| {
+        let take = stage.make(A, shot, &number.to_string(), Kind::Directory).id;
+        stage.make(A, take, "frame", Kind::File).id
+    };
+    let frames = (0..40).map(frame).collect();
+    (stage, shot, frames)
+}
+
+#[test]
+fn what_is_dirty_goes_ahead_of_the_bundle() {
+    let bundle = |losing| {
+        let (mut stage, shot, frames) = dirty_shot();
+        stage.losing = losing;
+        stage.hand_over(shot, A, B);
+        stage.pass(LEASES.read);
+        frames.iter().for_each(|frame| _ = stage.inode(B, *frame).unwrap());
+        stage.events.iter().find_map(|event| match event {
+            Event::Moved { bytes, .. } => Some(*bytes),
+            _ => None,
+        })
+    };
+    let (short, whole) = (bundle(None).unwrap(), bundle(Some("instalment")).unwrap());
+    assert!(short < whole / 2, "bundles of {short} and {whole} bytes");
+}
+
+#[test]
+fn a_change_made_after_its_key_was_sent_ahead_is_not_undone() {
+    let (mut stage, shot, frames) = dirty_shot();
+    stage.pass(Limits::default().dirty_age - Duration::from_millis(300));
+    // The importer gets two instalments, and the exporter is kept waiting after that.
+    stage.paused = vec![B];
+    stage.hand_over(shot, A, B);
+    for running in [B, A, B, A, B] {
+        stage.paused = vec![A + B - running];
+        stage.pass(Duration::from_millis(10));
+    }
+    stage.losing = Some("instalment");
+    stage.paused.clear();
+    stage.call_once(A, chmod(frames[0], 0o600));
+
+    stage.pass(LEASES.read);
+    assert_eq!(stage.inode(B, frames[0]).unwrap().mode, 0o600);
+}
+
+#[test]
+fn a_move_rolls_forward_when_the_importer_loses_its_deposit() {
+    let (mut stage, shot, frames) = dirty_shot();
+    stage.losing = Some("bundle");
+    stage.hand_over(shot, A, B);
+    stage.pass(Duration::from_millis(50));
+    assert!(stage.overheard.contains_key("deposited") && stage.overheard.contains_key("bundle"));
+
+    stage.paused = vec![B];
+    let importer = stage.start(ShardId(1));
+    stage.losing = None;
+    stage.pass(LEASES.read);
+    frames.iter().for_each(|frame| _ = stage.inode(importer, *frame).unwrap());
 }

@@ -106,3 +106,26 @@ fn a_write_past_the_granted_size_is_refused() {
     let greedy = flush(entry.id, Token(reply.seq.0), vec![Extent::inline(grant.size, "x".into())]);
     assert_eq!(stage.call(WRITER, A, Op::Flush(greedy)).outcome, Err(Error::PastGrant));
 }
+
+#[test]
+fn readers_keep_their_leases_while_the_log_stalls_and_until_the_shard_is_claimed() {
+    let mut stage = Stage::new();
+    let renew = |stage: &mut Stage| {
+        stage.send(READER, A, ToShard::Renew { nonce: 0 });
+        stage.take(READER, A, |message| match message {
+            ToClient::Renewed { lease, .. } => Some(*lease),
+            _ => None,
+        })
+    };
+    stage.stalled = vec![A];
+    stage.pass(LEASES.read * 3);
+    let lease = renew(&mut stage).unwrap();
+    assert!((LEASES.read / 2..=LEASES.read).contains(&lease), "{lease:?}");
+
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+    stage.call_once(successor, chmod(Id::ROOT, 0o700));
+    stage.paused.clear();
+    stage.pass(Duration::from_millis(10));
+    assert_eq!(renew(&mut stage), None);
+}

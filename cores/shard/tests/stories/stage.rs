@@ -23,6 +23,10 @@ pub struct Stage {
     pub stops: Vec<(usize, Stop)>,
     /// The next put under `log/` lands, and its writer is told that it timed out.
     pub lose_next_append_reply: bool,
+    /// These starts can read the store, but their appends time out.
+    pub stalled: Vec<usize>,
+    /// Messages of this kind between shards are lost.
+    pub losing: Option<&'static str>,
     pub paused: Vec<usize>,
     /// The first message of each kind that one shard has sent to another.
     pub overheard: BTreeMap<&'static str, PeerMessage>,
@@ -104,12 +108,16 @@ impl Stage {
             Effect::Peer { to, message } => {
                 self.overheard.entry(message.kind()).or_insert_with(|| message.clone());
                 let host = self.starts.iter().rposition(|(id, _)| *id == to);
+                let host = host.filter(|_| self.losing != Some(message.kind()));
                 let input = Input::Peer { from: self.starts[at].0, message };
                 self.queue.extend(host.map(|host| (host, input)));
             }
             Effect::Store { ticket, op } => {
                 let is_append = matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
-                let mut result = self.execute(op);
+                let mut result = match is_append && self.stalled.contains(&at) {
+                    true => Err(StoreError::Unavailable("timed out".into())),
+                    false => self.execute(op),
+                };
                 if is_append && std::mem::take(&mut self.lose_next_append_reply) {
                     result = Err(StoreError::Unavailable("timed out".into()));
                 }
