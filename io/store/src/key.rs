@@ -22,6 +22,11 @@ pub fn is_log(key: &str) -> bool {
     key.starts_with("log/")
 }
 
+/// The log that the key is a record of: `log/3` for `log/3/17`.
+pub fn log_of(key: &str) -> Option<&str> {
+    key.rsplit_once('/').map(|(log, _)| log).filter(|log| is_log(log))
+}
+
 /// Block keys come from clients, so a key must never lead out of the store.
 pub fn check(key: &str) -> Result<(), StoreError> {
     let is_word = |word: &str| {

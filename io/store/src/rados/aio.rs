@@ -80,7 +80,7 @@ impl Pool {
     pub async fn read(&self, key: &str, offset: u64, len: usize) -> io::Result<Outcome> {
         let (api, name) = (self.api, CString::new(key)?);
         // SAFETY: everything that librados writes to is inside `pending`.
-        let read = self.submit(Vec::with_capacity(len), |completion, pending| unsafe {
+        let read = self.submit(key, Vec::with_capacity(len), |io, completion, pending| unsafe {
             let op = (api.create_read_op)();
             (api.read_op_stat)(op, &raw mut (*pending).outcome.size, null_mut(), null_mut());
             // To RADOS, a length of zero means everything.
@@ -92,7 +92,7 @@ impl Pool {
             if key::is_log(key) {
                 (api.read_op_getxattrs)(op, &raw mut (*pending).attributes.1, null_mut());
             }
-            let code = (api.aio_read_op_operate)(op, self.io, completion, name.as_ptr(), 0);
+            let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), 0);
             (api.release_read_op)(op);
             code
         });
@@ -108,7 +108,7 @@ impl Pool {
     pub async fn write(&self, key: &str, write: Write<'_>, flags: c_int) -> io::Result<u64> {
         let (api, name) = (self.api, CString::new(key)?);
         // SAFETY: librados copies the name and the body before it returns.
-        let outcome = self.submit(Vec::new(), |completion, _| unsafe {
+        let outcome = self.submit(key, Vec::new(), |io, completion, _| unsafe {
             let op = (api.create_write_op)();
             let is_new = matches!(write, Write::Create(_));
             let fill = |body: &[u8]| {
@@ -134,7 +134,7 @@ impl Pool {
                 Write::Remove => (api.write_op_remove)(op),
             }
             let name = name.as_ptr();
-            let code = (api.aio_write_op_operate)(op, self.io, completion, name, null_mut(), flags);
+            let code = (api.aio_write_op_operate)(op, io, completion, name, null_mut(), flags);
             (api.release_write_op)(op);
             code
         });
@@ -143,21 +143,23 @@ impl Pool {
 
     async fn submit(
         &self,
+        key: &str,
         body: Vec<u8>,
-        start: impl FnOnce(Handle, *mut Pending) -> c_int,
+        start: impl FnOnce(Handle, Handle, *mut Pending) -> c_int,
     ) -> io::Result<Outcome> {
         let (reply, replied) = oneshot::channel();
         let outcome = Outcome { body, ..Outcome::default() };
         // SAFETY: the callback frees the completion and `pending`. It runs exactly once if the
         // operation starts, and otherwise never.
         unsafe {
+            let io = self.context_for(key)?;
             let attributes = Attributes(self.api, null_mut());
             let pending = Pending { api: self.api, outcome, bytes_read: 0, attributes, reply };
             let pending = Box::into_raw(Box::new(pending));
             let mut completion = null_mut();
             let made = (self.api.aio_create_completion2)(pending.cast(), done, &mut completion);
             check(made).expect("making a completion only allocates");
-            if let Err(error) = check(start(completion, pending)) {
+            if let Err(error) = check(start(io, completion, pending)) {
                 (self.api.aio_release)(completion);
                 drop(Box::from_raw(pending));
                 return Err(error);

@@ -52,6 +52,7 @@ functions! {
 
     fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
     fn ioctx_set_namespace(Handle, Text);
+    fn ioctx_locator_set_key(Handle, Text);
     fn nobjects_list_open(Handle, *mut Handle) -> c_int;
     fn nobjects_list_next(Handle, *mut Text, *mut Text, *mut Text) -> c_int;
     fn nobjects_list_close(Handle);

@@ -7,6 +7,7 @@ use std::ptr::{null, null_mut};
 use std::sync::Mutex;
 
 use super::ffi::{Handle, Librados, librados};
+use crate::key;
 use crate::url::PoolUrl;
 
 /// Set after the site's `ceph.conf` and before `CEPH_ARGS`, which can therefore override them.
@@ -29,10 +30,14 @@ const OPTIONS: [(&CStr, &CStr); 7] = [
 pub struct Pool {
     pub api: &'static Librados,
     cluster: Handle,
-    pub io: Handle,
+    name: CString,
+    namespace: CString,
+    io: Handle,
+    /// One for each shard whose log this process has touched.
+    logs: Mutex<BTreeMap<String, Handle>>,
 }
 
-// SAFETY: librados allows both handles to be used from any number of threads, once set up.
+// SAFETY: librados allows its handles to be used from any number of threads, once set up.
 unsafe impl Send for Pool {}
 unsafe impl Sync for Pool {}
 
@@ -55,7 +60,14 @@ impl Pool {
         let conf = url.conf.as_deref().map(text).transpose()?;
         let user = std::env::var("CEPH_ID").ok().as_deref().map(text).transpose()?;
 
-        let mut pool = Self { api, cluster: null_mut(), io: null_mut() };
+        let mut pool = Self {
+            api,
+            cluster: null_mut(),
+            name,
+            namespace,
+            io: null_mut(),
+            logs: Mutex::default(),
+        };
         // SAFETY: every string outlives its call, and each handle is made before it is used.
         unsafe {
             check((api.create)(&mut pool.cluster, pointer(&user)))
@@ -72,17 +84,37 @@ impl Pool {
             check((api.connect)(pool.cluster)).map_err(|error| {
                 format!("cannot reach Ceph ({error}): check that `ceph status` works here")
             })?;
-            check((api.ioctx_create)(pool.cluster, name.as_ptr(), &mut pool.io)).map_err(
-                |error| {
-                    let name = &url.pool;
-                    format!(
-                        "cannot open the pool ({error}): make it with `ceph osd pool create {name}`"
-                    )
-                },
-            )?;
-            (api.ioctx_set_namespace)(pool.io, namespace.as_ptr());
         }
+        pool.io = pool.context().map_err(|error| {
+            let name = &url.pool;
+            format!("cannot open the pool ({error}): make it with `ceph osd pool create {name}`")
+        })?;
         Ok(pool)
+    }
+
+    fn context(&self) -> io::Result<Handle> {
+        let mut io = null_mut();
+        // SAFETY: the cluster is connected, and librados copies the strings.
+        unsafe {
+            check((self.api.ioctx_create)(self.cluster, self.name.as_ptr(), &mut io))?;
+            (self.api.ioctx_set_namespace)(io, self.namespace.as_ptr());
+        }
+        Ok(io)
+    }
+
+    /// Each log stays in one placement group. One that was spread over all of them would wait for
+    /// any daemon of the pool that freezes, and so would every other log.
+    pub fn context_for(&self, key: &str) -> io::Result<Handle> {
+        let Some(log) = key::log_of(key) else { return Ok(self.io) };
+        let mut logs = self.logs.lock().expect("nothing panics under this lock");
+        if let Some(io) = logs.get(log) {
+            return Ok(*io);
+        }
+        let (locator, io) = (CString::new(log)?, self.context()?);
+        // SAFETY: no other thread has the handle yet, and librados copies the string.
+        unsafe { (self.api.ioctx_locator_set_key)(io, locator.as_ptr()) };
+        logs.insert(log.into(), io);
+        Ok(io)
     }
 
     /// The output of `ceph df --format json`.
