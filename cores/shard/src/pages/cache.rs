@@ -212,7 +212,8 @@ impl Cache {
         self.damaged.retain(|_, until| now < *until);
         // Work that waits for one page has just used its others, and must find them still here.
         let needed_since = self.loading.values().min().copied().unwrap_or(now);
-        for _ in 0..self.queue.len() {
+        // Twice round, since the first may only use up second chances.
+        for _ in 0..2 * self.queue.len() {
             let pages = self.heads.len() + self.leaves.len();
             if self.bytes <= limit && self.queue.len() <= 2 * pages {
                 break;
@@ -230,5 +231,27 @@ impl Cache {
                 self.remove(page);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Ino;
+
+    use super::*;
+
+    #[test]
+    fn pages_that_are_all_popular_still_keep_to_the_limit() {
+        let mut cache = Cache::default();
+        let homes: Vec<_> =
+            (1..=10).map(|serial| Id::ROOT.subdirectory(serial, Ino(serial + 1))).collect();
+        homes.iter().for_each(|&home| cache.born(home));
+        let limit = cache.bytes() / 2;
+
+        cache.now = cache.now + Duration::from_millis(1);
+        assert!(homes.iter().all(|&home| cache.head(home).is_ok()));
+        cache.now = cache.now + Duration::from_millis(1);
+        cache.evict(limit);
+        assert_eq!(cache.bytes(), limit);
     }
 }
