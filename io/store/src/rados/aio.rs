@@ -77,7 +77,13 @@ impl Drop for Attributes {
 
 impl Pool {
     /// Reads up to `len` bytes, and the size of the same state of the object.
-    pub async fn read(&self, key: &str, offset: u64, len: usize) -> io::Result<Outcome> {
+    pub async fn read(
+        &self,
+        key: &str,
+        offset: u64,
+        len: usize,
+        flags: c_int,
+    ) -> io::Result<Outcome> {
         let (api, name) = (self.api, CString::new(key)?);
         // SAFETY: everything that librados writes to is inside `pending`.
         let read = self.submit(key, Vec::with_capacity(len), |io, completion, pending| unsafe {
@@ -92,7 +98,7 @@ impl Pool {
             if key::is_log(key) {
                 (api.read_op_getxattrs)(op, &raw mut (*pending).attributes.1, null_mut());
             }
-            let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), 0);
+            let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), flags);
             (api.release_read_op)(op);
             code
         });

@@ -12,6 +12,8 @@ pub type Callback = unsafe extern "C" fn(completion: Handle, argument: *mut c_vo
 type Text = *const c_char;
 
 pub const CREATE_EXCLUSIVE: c_int = 1;
+/// Read from any replica, and not only from the primary.
+pub const BALANCE_READS: c_int = 1;
 /// On a full pool, fail instead of waiting for room.
 pub const FULL_TRY: c_int = 64;
 /// On a full pool, write into the margin that Ceph keeps for metadata servers.

@@ -46,10 +46,16 @@ impl Rados {
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
     async fn read(&self, key: &str, offset: u64, len: u64) -> io::Result<StoreReply> {
         let mut room = len.min(if key::is_block(key) { 5 << 20 } else { 1 << 20 });
+        // A block never changes, so any replica that has it is right, and a texture that a whole
+        // farm wants is served by three daemons. That it is missing, only the primary may say.
+        let mut flags = if key::is_block(key) { ffi::BALANCE_READS } else { 0 };
         loop {
-            let Some(mut read) = if_present(self.pool.read(key, offset, room as usize).await)?
-            else {
-                return Ok(StoreReply::Missing);
+            let read = self.pool.read(key, offset, room as usize, flags).await;
+            let Some(mut read) = if_present(read)? else {
+                if std::mem::take(&mut flags) == 0 {
+                    return Ok(StoreReply::Missing);
+                }
+                continue;
             };
             let wanted = len.min(read.size.saturating_sub(offset));
             if wanted <= room {
@@ -115,7 +121,7 @@ impl Store for Rados {
             .try_flatten()
             .try_filter(move |key| ready(key.starts_with(&prefix)))
             .map_ok(move |key| async move {
-                let read = if_present(pool.read(&key, 0, 0).await).map_err(unavailable)?;
+                let read = if_present(pool.read(&key, 0, 0, 0).await).map_err(unavailable)?;
                 Ok(read.map(|read| Listed { key, size: read.size }))
             })
             .try_buffer_unordered(SIZES_IN_FLIGHT)
