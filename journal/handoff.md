@@ -61,7 +61,8 @@ intent would stay: participants do not ask again.
 
 **A read just after a move could miss a buffered write.** Readers wait for a buffering writer until it has been silent for a read
 lease. If its link had just broken, the importer filed when it was last heard under the broken link alone, and took it for silent
-while it was dialling again. That time now belongs to the session.
+while it was dialling again. That time now belongs to the session. A resignation had the same gap: it passed on
+only when each hold was last renewed, which is up to five seconds earlier.
 
 **A slow store could cost a healthy client its writes.** If the log works but pages cannot be written, flushes wait while the
 shard's clock runs. A client with 600 dirty files filled its link's 128 places with them, had none left to renew the other files'

@@ -56,6 +56,13 @@ impl Shard {
 
     /// Otherwise whoever waits for a dead writer would wait out its write lease all over again.
     fn log_silences(&mut self) {
+        // Readers wait for a buffering writer by when its session was heard, and of that the
+        // successor will know only what the holds say.
+        for ((_, session), hold) in &mut self.state.own.holds {
+            if let Some(writer) = self.readers.latest(*session).filter(|_| hold.buffers()) {
+                hold.renew(writer.heard);
+            }
+        }
         let holds = self.state.own.holds.iter();
         let silences = holds.map(|(key, hold)| (*key, self.served.since(hold.heard))).collect();
         self.log_edit(Edit::Silences(silences));

@@ -212,3 +212,21 @@ fn a_move_rolls_forward_when_the_importer_loses_its_deposit() {
     stage.pass(LEASES.read);
     frames.iter().for_each(|frame| _ = stage.inode(importer, *frame).unwrap());
 }
+
+#[test]
+fn a_read_after_a_resignation_waits_for_a_buffering_writer_that_was_heard_just_before() {
+    let mut stage = Stage::new();
+    let id = created(stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true))).id;
+    stage.pass(LEASES.read);
+    stage.send(WRITER, A, ToShard::Renew { nonce: 0 });
+    stage.tell(A, Input::Resign);
+    stage.pass(LEASES.read / 4 * 3);
+    stage.send(WRITER, A, ToShard::Renew { nonce: 1 });
+    stage.pass(LEASES.read / 4);
+    assert_eq!(stage.stops, [(A, baton_shard::Stop::Resigned)]);
+
+    let successor = stage.start(ShardId(0));
+    let read = stage.ask(READER, successor, Op::GetAttr { id, whole: false });
+    stage.pass(LEASES.read / 2);
+    assert_eq!(stage.reply(READER, successor, &read), None, "the writer had no time to link");
+}
