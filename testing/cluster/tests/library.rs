@@ -255,6 +255,35 @@ fn the_disk_cache_outlives_its_client_stays_in_bounds_and_never_serves_damage() 
 }
 
 #[test]
+fn two_textures_bring_the_rest_of_their_directory_but_only_into_a_roomy_cache() {
+    on_a_cluster(async |_, host| {
+        let (artist, path) = (client(&host), |n| format!("/set/{n}"));
+        let texture = |n| noise(&mut fastrand::Rng::with_seed(n), 100_000);
+        artist.paths().mkdir("/set").await.unwrap();
+        for n in 0..8 {
+            artist.paths().write(path(n), texture(n)).await.unwrap();
+        }
+        artist.shutdown().await.unwrap();
+        // A directory that has just been filled is not given whole.
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+
+        let fetches = async |cache_bytes, files| {
+            let blocks = Some(BlockCache::new(cache_bytes));
+            let renderer = Client::new(host.clone(), Options { blocks, ..Options::default() });
+            for n in 0..files {
+                assert!(renderer.paths().read(path(n)).await.unwrap() == texture(n));
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            renderer.stats().blocks_fetched
+        };
+        assert_eq!(fetches(64 << 20, 1).await, 1);
+        assert_eq!(fetches(4 << 20, 2).await, 2);
+        assert!(fetches(64 << 20, 2).await > 2);
+        assert_eq!(fetches(64 << 20, 8).await, 8, "nothing is fetched twice");
+    });
+}
+
+#[test]
 fn reading_a_directory_of_small_files_takes_a_few_requests_and_stays_coherent() {
     on_a_cluster(async |_, host| {
         let writer = client(&host);

@@ -101,6 +101,10 @@ impl Buffer {
         self.since.is_none()
     }
 
+    pub fn needs_a_block(&self, inline_bytes: usize) -> bool {
+        self.data.iter().map(|piece| piece.len).sum::<u64>() > inline_bytes as u64
+    }
+
     /// A streaming writer's batches end where windows do, so that each makes one whole block.
     pub fn is_full(&self, last_write: std::ops::Range<u64>) -> bool {
         let ends_window = last_write.start / WINDOW != last_write.end / WINDOW;

@@ -14,6 +14,9 @@ use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Access, Answer, Error, Handle, Ticket};
 
+/// A closed file rests for one or two such parts of a read lease.
+const RESTS_PER_LEASE: u32 = 32;
+
 pub(super) enum Job {
     Write(Ticket, Write, Timestamp),
     SetAttr(Ticket, AttrChange),
@@ -43,6 +46,8 @@ pub(super) struct File {
     /// The ticket of the lock that was granted last, and the steps that would take it back.
     last_lock: Option<(Ticket, Vec<Lock>)>,
     pub buffer: Buffer,
+    /// Until then, its being closed is no reason to upload the buffer.
+    rests_until: Tick,
     pub batches: VecDeque<Batch>,
     /// Births on their way to the shard: a file's own, or those in a directory.
     pub unborn: usize,
@@ -71,6 +76,7 @@ impl File {
             locks: Locks::default(),
             last_lock: None,
             buffer: Buffer::default(),
+            rests_until: Tick(0),
             batches: VecDeque::new(),
             unborn: 0,
             after_births: Vec::new(),
@@ -84,9 +90,23 @@ impl File {
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
     }
 
-    pub fn closed(&mut self, handle: Handle) {
+    pub fn closed(&mut self, session: &Session, handle: Handle) {
         self.handles -= 1;
+        if self.writers.contains(&handle) {
+            // Rounded up, so that files which are closed together are committed together.
+            let step = (session.config.leases.read / RESTS_PER_LEASE).as_nanos().max(1) as u64;
+            self.rests_until = Tick((session.turn.now.0 + step).next_multiple_of(step));
+        }
         self.writers.retain(|writer| *writer != handle);
+    }
+
+    /// Whoever closes one file is likely to create the next. An upload that started now would be
+    /// in the store's way just when that create needs it, so it waits a moment if nobody else does.
+    fn is_resting(&self, session: &mut Session) -> bool {
+        self.buffer.needs_a_block(session.config.inline_bytes)
+            && self.locks.is_empty()
+            && !self.is_recalled()
+            && !session.turn.reached(self.rests_until)
     }
 
     pub fn is_finished(&self) -> bool {
@@ -115,7 +135,7 @@ impl File {
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
         }
-        let release = self.wanted_release();
+        let release = self.wanted_release().filter(|_| !self.is_resting(session));
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }

@@ -216,7 +216,7 @@ impl Files {
 
     fn close(&mut self, session: &mut Session, handle: Handle) {
         if let Some(opening) = self.handles.remove(&handle).flatten() {
-            self.update(session, opening.id, |file, _| file.closed(handle));
+            self.update(session, opening.id, |file, session| file.closed(session, handle));
         }
     }
 

@@ -32,6 +32,27 @@ fn a_log_is_buffered_and_then_flushed_and_released_in_one_request() {
 }
 
 #[test]
+fn a_closed_image_rests_for_a_moment_unless_somebody_wants_it() {
+    let wants = [ToClient::Prod { id: frame().id, nonce: 5 }, ToClient::Recall { id: frame().id }];
+    for want in wants.map(Some).into_iter().chain([None]) {
+        let mut story = Story::new();
+        let (handle, _) = story.start_writing(BUFFERING);
+        story.append(handle, "too many pixels to travel inline");
+        story.act(|core| core.close(handle));
+        story.wait(60);
+        assert_eq!((story.uploads.len(), story.requests()), (0, vec![]));
+
+        match want {
+            Some(want) => story.hear(A, want),
+            None => story.wait(65),
+        }
+        let block = story.uploads[0];
+        story.act(|core| core.uploaded(frame().id, block, Ok(())));
+        assert_eq!(flush(&story.request(A)).then, Some(Release::Hold));
+    }
+}
+
+#[test]
 fn a_buffer_is_flushed_within_a_second_and_still_read_from_the_cache() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
