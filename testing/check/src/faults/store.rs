@@ -100,7 +100,7 @@ impl Store {
         let number = |name: &str| {
             u64::from_str_radix(name.strip_prefix(&folder)?.trim_end_matches('+'), 16).ok()
         };
-        Ok(names.lines().filter_map(number).collect())
+        Ok(names.split_whitespace().filter_map(number).collect())
     }
 
     /// Waits until every daemon is in again and writes go through.
