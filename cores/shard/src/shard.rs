@@ -254,6 +254,10 @@ impl Shard {
         if !had_lease && now < until {
             self.readers.renew_owed(now, until, &mut self.io);
         }
+        // Changes wait for this, and only what is durable can be written back.
+        if self.state.own.dirty.bytes() >= self.config.limits.dirty_bytes && self.is_serving() {
+            self.write_back_some();
+        }
         self.waiting.wake(Wait::Log);
     }
 

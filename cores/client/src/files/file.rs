@@ -219,6 +219,7 @@ impl File {
             && !matches!(change, Change::SetAttr(_))
         {
             hold.renewed = hold.renewed.max(asked);
+            hold.confirmed = hold.confirmed.max(asked);
         }
         match change {
             Change::SetAttr(ticket) => session.turn.done(ticket, answer),

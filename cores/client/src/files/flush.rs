@@ -3,7 +3,7 @@
 use baton_protocol::message::ToShard;
 use baton_protocol::{
     BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
-    Op, Outcome, Release, Source, Timestamp, WINDOW,
+    Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
 };
 
 use super::buffer::{Batch, Buffer, Marks, Waiter};
@@ -56,7 +56,9 @@ impl File {
 
     /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
     pub fn may_buffer(&self, session: &Session) -> bool {
+        let lease = shorten_for_drift(session.config.leases.write);
         self.grant().is_some_and(|grant| grant.buffer)
+            && self.hold.as_ref().is_some_and(|hold| session.turn.now < hold.confirmed + lease)
             && !session.config.write_through
             && !self.is_recalled()
             && !self.is_writing_through()

@@ -21,6 +21,8 @@ pub(super) struct Hold {
     pub grant: Option<Grant>,
     /// When we last asked something that renewed it.
     pub renewed: Tick,
+    /// The same, if that has been answered. The hold lasts at least a write lease from then.
+    pub confirmed: Tick,
     pub last_write: Tick,
     /// Another writer wants the buffer, or we have stopped using it.
     recalled: bool,
@@ -94,6 +96,7 @@ impl File {
             token,
             grant,
             renewed: asked,
+            confirmed: asked,
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
@@ -192,7 +195,10 @@ impl File {
             {
                 self.expire(session);
             }
-            Ok(Outcome::Held { grant, .. }) if !self.watch.overtaken => hold.grant = grant,
+            Ok(Outcome::Held { grant, .. }) => {
+                hold.confirmed = hold.renewed;
+                hold.grant = if self.watch.overtaken { hold.grant } else { grant };
+            }
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Id;
 
-use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told};
+use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told, Victim};
 
 /// A file's group is checked as one more cell, beyond the reach of any truncate.
 pub const GROUP: u64 = u64::MAX - 1;
@@ -170,7 +170,10 @@ impl<'a> File<'a> {
             && earlier.end < observer.start
             && match writer == observer.client {
                 true => !may_lose,
-                false => history.answered(writer, earlier.start..observer.end),
+                false => {
+                    history.answered(writer, earlier.start..observer.end)
+                        && history.troubled(Victim::Room, since..observer.end).is_zero()
+                }
             }
     }
 }

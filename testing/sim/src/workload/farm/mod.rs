@@ -174,12 +174,17 @@ impl Farm {
         if !dice.chance(0.02) {
             return;
         }
-        let (hoarder, dir, mut files) = (self.cluster.client(), self.any_dir(), Vec::new());
+        let hoarder = self.cluster.client_with(0, |options| {
+            (options.dirty_bytes, options.cached_facts) = (64 << 20, 10_000);
+        });
+        let (dir, mut files) = (self.any_dir(), Vec::new());
         for number in (0..IN_FLIGHT_MAX + 20).take_while(|_| now() < until) {
             files.extend(hoarder.create_open(dir, &name(&format!("h{number}"))).await);
         }
         while now() < until {
-            join_all(files.iter().map(|file| file.append(1))).await;
+            for file in files.iter().take_while(|_| now() < until) {
+                drop(file.append(1).await);
+            }
             sleep(dice.up_to(self.mix.duration / 2)).await;
         }
         drop(hoarder.sync_all().await);

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use baton_client::{Access, Error};
+use baton_protocol::Op;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_shard::{Claim, Event, Input};
@@ -228,5 +229,28 @@ fn a_writer_leaves_a_frozen_candidate_before_the_real_successor_gives_up_on_it()
         assert_eq!(stage.cluster.client().stat(stage.file).await.unwrap().size, 8);
         frozen.heal();
         claim.open();
+    });
+}
+
+/// It may cache the file, as any reader may, before it hears that its hold has gone.
+#[test]
+fn a_writer_that_has_slept_through_its_lease_buffers_nothing() {
+    tell(async |stage| {
+        let writer = stage.cluster.client();
+        writer.stat(stage.shot).await.unwrap();
+        let _unheard = Rule::lose(sent_by(
+            &writer,
+            None,
+            |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Keep { .. })),
+        ));
+        let shot = stage.shot;
+        let writing = writer.spawn(async move |writer| {
+            let file = writer.create_open(shot, &name("frame")).await.unwrap();
+            writer.chgrp(file.id).await.unwrap();
+            file.write(0..4).await
+        });
+        sleep(ms(1) / 2).await;
+        stage.cluster.pause_client(&writer).lasting(WRITE_LEASE + secs(3)).await;
+        assert_eq!(writing.await, Some(Err(Error::Lost)));
     });
 }
