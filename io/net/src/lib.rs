@@ -75,8 +75,14 @@ impl From<tokio::time::error::Elapsed> for Error {
 }
 
 /// Every link is a socket, and the usual soft limit is 1,024 of them. Returns the new limit.
+///
+/// It also grows the table of descriptors. In a process with threads each doubling blocks for tens
+/// of milliseconds, just when a move brings thousands of clients at once.
 pub fn raise_open_file_limit() -> u64 {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
-    if raised { maximum } else { current }.unwrap_or(u64::MAX)
+    let limit = if raised { maximum } else { current }.unwrap_or(u64::MAX);
+    let highest = limit.min(1 << 15) as i32 - 1;
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest));
+    limit
 }
