@@ -68,8 +68,9 @@ impl Caches {
         self.ledger().pages(node).map(act).unwrap_or_default()
     }
 
-    pub fn forget_attrs(&self, node: NodeId) {
-        self.kernel.notify(Notice::Attributes(node));
+    /// Returns whether the kernel has the inode.
+    pub fn forget_attrs(&self, node: NodeId) -> bool {
+        self.kernel.notify(Notice::Attributes(node))
     }
 
     /// No recall can come between the promises that `make` records and their being sent.
@@ -83,6 +84,7 @@ impl Caches {
     pub async fn recall(self: &Arc<Self>, recall: Recall) {
         let began = now();
         let Recall { threads, attrs, names, names_until, pages } = recall;
+        let directories: Vec<u64> = names.keys().map(|dir| dir.0).collect();
         if !threads.is_empty() {
             drop(self.promising.write());
             let caches = self.clone();
@@ -116,7 +118,7 @@ impl Caches {
         let _ = tokio::join!(timeout(names_until - now(), names), pages);
         let took = now() - began;
         if took > MARGIN {
-            tracing::info!(?took, ?threads_took, "the kernel was slow to forget");
+            tracing::info!(?took, ?threads_took, ?directories, "the kernel was slow to forget");
         }
     }
 
@@ -129,7 +131,7 @@ impl Caches {
         let old = self.ledger().places.outside(dir, parent);
         let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
-            self.ledger().uproot(&[dir, parent, old_parent], now());
+            self.ledger().places.uproot([dir, parent, old_parent], now());
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
             spawn_blocking(move || {
                 kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));

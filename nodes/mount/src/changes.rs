@@ -84,7 +84,7 @@ impl SecondTry {
         self.clearing.push(clearing);
         self.keeping_clear.push(keeping);
         if in_the_way.is_some() {
-            change.dirs.iter().for_each(|dir| change.caches.forget_attrs(*dir));
+            change.dirs.iter().for_each(|dir| _ = change.caches.forget_attrs(*dir));
         }
         tokio::spawn(async move {
             if let Some(recall) = in_the_way {

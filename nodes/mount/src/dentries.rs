@@ -11,9 +11,6 @@ use rustc_hash::FxHashMap;
 
 /// How long after a change we expect another.
 const UNSETTLED_FOR: Duration = Duration::from_secs(3);
-/// The same, after a directory has got a new parent. Renames that meet such a one have no second
-/// try left in which to clear names.
-const UPROOTED_FOR: Duration = Duration::from_secs(5);
 /// Within a burst of our own changes, each would have to clear what the last one was promised.
 const BURST_GAP: Duration = Duration::from_millis(5);
 
@@ -24,8 +21,6 @@ pub struct Dentries {
     changing: u32,
     changed_at: Option<Tick>,
     revoked_at: Option<Tick>,
-    /// When this directory, or one in it, last changed parents.
-    uprooted_at: Option<Tick>,
 }
 
 impl Dentries {
@@ -39,7 +34,7 @@ impl Dentries {
         let ours = within(self.changed_at, if kind.is_none() { UNSETTLED_FOR } else { BURST_GAP });
         // Every path below a subdirectory needs its name, and few changes touch it.
         let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
-        self.changing > 0 || ours || theirs || within(self.uprooted_at, UPROOTED_FOR)
+        self.changing > 0 || ours || theirs
     }
 
     pub fn promise(&mut self, name: &Name, until: Tick) {
@@ -57,10 +52,6 @@ impl Dentries {
 
     pub fn unsettle(&mut self, now: Tick) {
         self.revoked_at = Some(now);
-    }
-
-    pub fn uproot(&mut self, now: Tick) {
-        self.uprooted_at = Some(now);
     }
 
     pub fn begin_change(&mut self) {

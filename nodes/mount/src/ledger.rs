@@ -43,6 +43,8 @@ struct Node {
     attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
+    /// Mode, user and group, as last told.
+    ownership: (u16, u32, u32),
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -135,6 +137,7 @@ impl Ledger {
                 lookups: 0,
                 attrs_until: Tick(0),
                 acl: acl::xattr(inode, acl::ACCESS).cloned(),
+                ownership: (inode.mode, inode.uid, inode.gid),
                 is_unleased: false,
                 attrs_withheld: 0,
                 names: Dentries::default(),
@@ -143,6 +146,23 @@ impl Ledger {
         });
         known.lookups += 1;
         node
+    }
+
+    /// Enough of what the kernel was last told for it to do no harm if it is told again.
+    pub fn as_last_told(&self, entry: Entry) -> Option<Inode> {
+        let Node { ownership: (mode, uid, gid), pages, .. } =
+            self.nodes.get(&NodeId(entry.ino.0))?;
+        Some(Inode {
+            ino: entry.ino,
+            kind: entry.kind,
+            mode: *mode,
+            uid: *uid,
+            gid: *gid,
+            nlink: 1,
+            size: pages.size.newest(),
+            data_version: pages.size.newest_version(),
+            ..Inode::default()
+        })
     }
 
     pub fn forget(&mut self, node: NodeId, lookups: u64) {
@@ -188,7 +208,10 @@ impl Ledger {
         let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
         let timeout = until - (now + MARGIN);
         let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
-        if timeout.is_zero() || dir.names.is_withheld(kind, now) {
+        if timeout.is_zero()
+            || dir.names.is_withheld(kind, now)
+            || self.places.is_uprooted(asking.node)
+        {
             return Duration::ZERO;
         }
         dir.names.promise(name, until);
@@ -221,6 +244,7 @@ impl Ledger {
         let until = self.until(asking, &Stale::Inode(id), valid_for);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
+        known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {
             known.acl = acl.cloned();
@@ -308,11 +332,6 @@ impl Ledger {
         self.end_change(&[dir], now);
     }
 
-    /// A directory has changed parents. These are it and both of them.
-    pub fn uproot(&mut self, dirs: &[NodeId], now: Tick) {
-        self.each(dirs, |_, dir| dir.names.uproot(now));
-    }
-
     pub fn end_change(&mut self, dirs: &[NodeId], now: Tick) {
         self.each(dirs, |_, dir| dir.names.end_change(now));
     }
@@ -375,6 +394,7 @@ impl Ledger {
     /// for less than another margin.
     pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
         self.told.retain(|_, told| now - told.at < TAKEN_IN_WITHIN);
+        self.places.sweep(now);
         let mut doubtful = Vec::new();
         self.live.retain(|node| {
             let known = self.nodes.get_mut(node).expect("only known nodes are live");

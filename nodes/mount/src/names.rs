@@ -1,11 +1,15 @@
 //! Requests about the names in a directory.
 
-use baton_client::{Created, DirPage, Error, Leased, RenameMode};
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_client::{Attr, Created, DirPage, Error, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
 use baton_net::clock::tick as now;
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::acl;
 use crate::answer::{Answer, Found, Listed};
@@ -17,6 +21,7 @@ use crate::serve::FileSystem;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;
+const ATTRIBUTES_PATIENCE: Duration = Duration::from_millis(20);
 /// The cookies that follow `.` and `..`. No name's hash is so small.
 const AFTER_DOT: u64 = 1;
 const AFTER_DOT_DOT: u64 = 2;
@@ -66,7 +71,7 @@ impl FileSystem {
     }
 
     pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
-        let answer = self.find(dir.id, name).await?;
+        let answer = self.find(dir.id, name, true).await?;
         if let Answer::Found(found) = &answer
             && found.entry.value.kind == Kind::Directory
         {
@@ -77,14 +82,25 @@ impl FileSystem {
         Ok(answer)
     }
 
-    async fn find(&self, dir: Id, name: Name) -> Result<Answer> {
+    async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<Answer> {
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
             let Some(value) = value else {
                 return Ok(Answer::Absent(Leased { value: name, valid_for }));
             };
-            match self.client.getattr(value.id).await {
+            let mut attr = pin!(self.client.getattr(value.id));
+            let attr = match timeout(ATTRIBUTES_PATIENCE, &mut attr).await {
+                Ok(attr) => attr,
+                Err(_) => match name_is_enough.then(|| self.to_be_ignored(value)).flatten() {
+                    Some(attr) => {
+                        let entry = Leased::uncached(value);
+                        return Ok(Answer::Found(Found { name, entry, attr }));
+                    }
+                    None => attr.await,
+                },
+            };
+            match attr {
                 Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
                 attr => {
                     let (entry, attr) = (Leased { value, valid_for }, attr?);
@@ -94,6 +110,14 @@ impl FileSystem {
             }
         }
         Err(Errno::STALE.into())
+    }
+
+    /// A change that spans shards hides an inode while it waits for us to drop its name, which we
+    /// cannot do while a lookup has the directory locked. If the kernel has that inode, the lookup
+    /// can do without attributes: whoever needs them asks again.
+    fn to_be_ignored(&self, entry: Entry) -> Option<Leased<Attr>> {
+        let inode = self.caches.ledger().as_last_told(entry)?;
+        self.caches.forget_attrs(NodeId(entry.ino.0)).then(|| Leased::uncached(inode.into()))
     }
 
     async fn inherit(&self, dir: Id, new: NewInode, umask: u32) -> Result<NewInode> {
@@ -126,7 +150,7 @@ impl FileSystem {
                     return Ok(Answer::Created(found, open));
                 }
             }
-            if let Answer::Found(found) = self.find(dir, name.clone()).await? {
+            if let Answer::Found(found) = self.find(dir, name.clone(), false).await? {
                 return self.open_rival(found, new.uid, flags).await;
             }
         }
@@ -185,7 +209,7 @@ impl FileSystem {
         if let Some(dir) =
             ledger.places.occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
         {
-            ledger.uproot(&[dir, from.0, to.0], now());
+            ledger.places.uproot([dir, from.0, to.0], now());
         }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
         ledger.places.renamed(from, to, mode == RenameMode::Exchange);

@@ -5,9 +5,14 @@
 //! is busy. Inside a `rename` one always is. So we have the old name dropped first, and if it is in
 //! use, look the new one up ourselves before the kernel tries again.
 
+use std::time::Duration;
+
 use baton_fuse::NodeId;
-use baton_protocol::Name;
+use baton_protocol::{Name, Tick};
 use rustc_hash::FxHashMap;
+
+/// How long after a directory has changed parents we expect it to do so again.
+const UPROOTED_FOR: Duration = Duration::from_secs(10);
 
 /// A name in a directory.
 pub type Place = (NodeId, Name);
@@ -16,6 +21,7 @@ pub type Place = (NodeId, Name);
 pub struct Places {
     place_of: FxHashMap<NodeId, Place>,
     occupant: FxHashMap<Place, NodeId>,
+    uprooted_at: FxHashMap<NodeId, Tick>,
 }
 
 impl Places {
@@ -39,6 +45,21 @@ impl Places {
         for (dir, place) in [(moved, to), (replaced.filter(|_| exchange), from)] {
             dir.into_iter().for_each(|dir| self.put(dir, place.clone()));
         }
+    }
+
+    /// A directory has changed parents. These are it and both of them.
+    pub fn uproot(&mut self, dirs: [NodeId; 3], now: Tick) {
+        self.uprooted_at.extend(dirs.map(|dir| (dir, now)));
+    }
+
+    /// A rename that meets a moved directory has no second try left in which to clear names, so
+    /// none are promised in such a one.
+    pub fn is_uprooted(&self, dir: NodeId) -> bool {
+        self.uprooted_at.contains_key(&dir)
+    }
+
+    pub fn sweep(&mut self, now: Tick) {
+        self.uprooted_at.retain(|_, at| now - *at < UPROOTED_FOR);
     }
 
     pub fn occupant(&self, parent: NodeId, name: &[u8]) -> Option<NodeId> {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use baton_testing::eventually;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 
 use crate::{Farm, in_parallel, read_write, text};
@@ -14,7 +15,7 @@ fn every_appended_record_is_there_once_whole_and_in_its_writers_order() {
     let record = |writer: usize, number: usize| {
         format!("{writer} {number} {}\n", "x".repeat(number * number * 37 % 9000))
     };
-    farm.moving(|| {
+    farm.moving_and_failing(|| {
         in_parallel(6, |writer| {
             let mut options = File::options();
             options.append(true).read(writer % 3 == 0).create(true);
@@ -41,7 +42,7 @@ fn every_appended_record_is_there_once_whole_and_in_its_writers_order() {
 #[test]
 fn mounts_write_neighbouring_bytes_of_the_same_pages() {
     let farm = Farm::start();
-    farm.moving(|| {
+    farm.moving_and_failing(|| {
         in_parallel(4, |writer| {
             let file = read_write(&farm.both("tiles")[writer % 2]);
             for tile in (writer as u64..600).step_by(4) {
@@ -78,6 +79,7 @@ fn holes_made_on_one_mount_are_found_on_the_other() {
         .unwrap();
     fallocate(&ours, FallocateFlags::empty(), 0, 20 * MIB).unwrap();
 
+    farm.move_and_kill_the_owner();
     assert_eq!(seek(&theirs, SeekFrom::Data(0)), Ok(10 * MIB));
     assert_eq!(seek(&theirs, SeekFrom::Hole(10 * MIB)), Ok(11 * MIB));
     assert_eq!(seek(&theirs, SeekFrom::Data(11 * MIB)), Ok(12 * MIB));
@@ -88,21 +90,29 @@ fn holes_made_on_one_mount_are_found_on_the_other() {
 
 #[test]
 fn a_mapping_shows_another_mounts_write_and_its_own_stores_reach_that_mount() {
-    let said = Farm::start().bash(
-        r#"python3 - <<END
-import mmap, os
+    let farm = Farm::start();
+    let script = r#"python3 - <<END
+import mmap, os, time
 ours = os.open("$HERE/f", os.O_RDWR | os.O_CREAT)
 os.write(ours, b"old" + bytes(9000))
 os.close(ours)
 ours = os.open("$HERE/f", os.O_RDWR)
 mapped = mmap.mmap(os.open("$THERE/f", os.O_RDWR), 0)
 print(mapped[:3].decode())
+open("$LOCAL/mapped", "w")
+while not os.path.exists("$LOCAL/taken-over"): time.sleep(0.01)
 os.pwrite(ours, b"new", 0)
 print(mapped[:3].decode())
 mapped[5000:5006] = b"stored"
 mapped.flush()
 print(os.pread(ours, 6, 5000).decode())
-END"#,
-    );
+END"#;
+    let said = std::thread::scope(|scope| {
+        let python = scope.spawn(|| farm.bash(script));
+        eventually("the file is mapped", || farm.cluster.dir().join("mapped").exists());
+        farm.move_and_kill_the_owner();
+        File::create(farm.cluster.dir().join("taken-over")).unwrap();
+        python.join().unwrap()
+    });
     assert_eq!(said, "old\nnew\nstored\n");
 }

@@ -1,24 +1,36 @@
-//! Large directories and files. `BATON_LARGE=1000000` runs them at the size that we promise.
+//! Large directories and files, at the size that we promise unless `BATON_LARGE` is set.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use baton_protocol::{Name, NewInode};
+use baton_testing::Clients;
+use futures::{StreamExt, TryStreamExt, stream};
 use rustix::fs::{CWD, FileType, Mode, SeekFrom, mknodat, seek};
 
-use crate::{Farm, in_parallel, read_write, size};
+use crate::{Farm, read_write, size};
 
 #[test]
 fn a_listing_misses_and_doubles_nothing_while_its_directory_changes_splits_and_moves() {
-    let (farm, names) = (Farm::start(), size(8000));
+    let (farm, names) = (Farm::start(), size(1_000_000));
     let make = |name: String| {
         mknodat(CWD, farm.here.join(name), FileType::RegularFile, Mode::RUSR, 0).unwrap()
     };
-    in_parallel(8, |maker| (maker..names).step_by(8).for_each(|n| make(format!("stays.{n}"))));
+    // A kernel makes one name at a time in a directory.
+    let clients = Clients::of(&farm.cluster);
+    let makers: Vec<_> = (0..8).map(|_| clients.client()).collect();
+    let dir = clients.run(makers[0].paths().resolve("/work")).id;
+    let (makers, new) = (&makers, NewInode::default);
+    let making = stream::iter(0..names).map(|n| async move {
+        let name = Name::new(format!("stays.{n}")).unwrap();
+        makers[n % 8].create(dir, &name, new()).await.map(drop)
+    });
+    clients.run(making.buffer_unordered(1024).try_collect::<()>());
 
     let (began, mut seen) = (Instant::now(), HashSet::new());
-    farm.moving_every(Duration::from_millis(200), &["/work"], || {
+    farm.troubled(Duration::from_millis(200), &["/work"], true, || {
         for (count, entry) in fs::read_dir(&farm.there).unwrap().enumerate() {
             let name = entry.unwrap().file_name().into_string().unwrap();
             assert!(seen.insert(name), "a name came twice");
@@ -33,7 +45,9 @@ fn a_listing_misses_and_doubles_nothing_while_its_directory_changes_splits_and_m
         }
     });
     assert_eq!(seen.iter().filter(|name| name.starts_with("stays.")).count(), names);
-    println!("listed {} names in {:?}", seen.len(), began.elapsed());
+    let memory = farm.peak_memory("mount-1");
+    println!("listed {} names in {:?}, with {memory} MiB", seen.len(), began.elapsed());
+    assert!(memory < 64, "the names alone would take more");
 }
 
 #[test]
@@ -57,11 +71,11 @@ fn a_sparse_file_of_100_gb_is_read_where_it_has_data() {
 
 #[test]
 fn a_file_overwritten_at_random_reads_back_exactly() {
-    let (farm, writes) = (Farm::start(), size(30_000));
+    let (farm, writes) = (Farm::start(), size(1_000_000));
     let (mut random, mut expected) = (fastrand::Rng::with_seed(1), vec![0; 64 << 20]);
     let (file, began) = (read_write(&farm.here.join("cache")), Instant::now());
     file.set_len(expected.len() as u64).unwrap();
-    farm.moving(|| {
+    farm.moving_and_failing(|| {
         for count in 0..writes {
             let (at, len) = (random.usize(..expected.len() - 4096), random.usize(1..4096));
             random.fill(&mut expected[at..at + len]);
@@ -75,4 +89,13 @@ fn a_file_overwritten_at_random_reads_back_exactly() {
     let written = began.elapsed();
     assert!(fs::read(farm.there.join("cache")).unwrap() == expected);
     println!("{writes} writes in {written:?}, read in {:?}", began.elapsed() - written);
+}
+
+#[test]
+fn a_mount_streams_far_more_than_its_memory() {
+    let farm = Farm::with_mount_options("memory_cache=32MiB");
+    farm.bash("dd if=/dev/zero of=plate bs=1M count=1024; cmp -n 1G $THERE/plate /dev/zero");
+    let peaks = ["mount-0", "mount-1"].map(|mount| farm.peak_memory(mount));
+    println!("the writer and the reader took {peaks:?} MiB");
+    assert!(peaks.iter().all(|peak| *peak < 512), "{peaks:?} MiB");
 }

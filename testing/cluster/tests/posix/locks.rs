@@ -51,7 +51,7 @@ END"#,
 fn a_counter_under_a_lock_misses_no_step() {
     let farm = Farm::start();
     fs::write(farm.here.join("counter"), "0").unwrap();
-    farm.moving(|| {
+    farm.moving_and_failing(|| {
         in_parallel(4, |worker| {
             let path = &farm.both("counter")[worker % 2];
             for _ in 0..50 {

@@ -13,13 +13,14 @@ mod suites;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use baton_testing::Cluster;
+use baton_testing::{Cluster, eventually};
 
 const SERVERS: usize = 3;
+const TIME_LIMIT: Duration = Duration::from_secs(900);
 
 /// A cluster with one directory, `/work`, seen through each of two mounts.
 struct Farm {
@@ -30,7 +31,11 @@ struct Farm {
 
 impl Farm {
     fn start() -> Farm {
-        Farm::on(Cluster::builder().time_limit(Duration::from_secs(900)).start())
+        Farm::on(Cluster::builder().time_limit(TIME_LIMIT).start())
+    }
+
+    fn with_mount_options(list: &str) -> Farm {
+        Farm::on(Cluster::builder().time_limit(TIME_LIMIT).option("--mount-options", list).start())
     }
 
     fn on(cluster: Cluster) -> Farm {
@@ -50,14 +55,40 @@ impl Farm {
         self.moving_every(Duration::from_secs(1), &["/work"], work)
     }
 
+    /// As `moving`, and the first server that it goes to is killed, and started again once another
+    /// has taken over.
+    fn moving_and_failing<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.troubled(Duration::from_secs(1), &["/work"], true, work)
+    }
+
     fn moving_every<T>(&self, pause: Duration, dirs: &[&str], work: impl FnOnce() -> T) -> T {
+        self.troubled(pause, dirs, false, work)
+    }
+
+    fn troubled<T>(
+        &self,
+        pause: Duration,
+        dirs: &[&str],
+        kills: bool,
+        work: impl FnOnce() -> T,
+    ) -> T {
         let (working, done) = mpsc::channel::<()>();
         std::thread::scope(|scope| {
             scope.spawn(move || {
                 for turn in 1.. {
+                    let dir = dirs[turn % dirs.len()];
                     let server =
                         format!("server-{}", (turn / dirs.len() + turn % dirs.len()) % SERVERS);
-                    self.cluster.move_to(dirs[turn % dirs.len()], &server);
+                    self.cluster.move_to(dir, &server);
+                    if kills && turn == 1 {
+                        self.cluster.kill(&server);
+                        let owner = || self.cluster.command(&["where", dir]).output().unwrap();
+                        eventually("another server takes over", || {
+                            let Output { status, stdout, .. } = owner();
+                            status.success() && !String::from_utf8_lossy(&stdout).contains(&server)
+                        });
+                        self.cluster.up();
+                    }
                     if done.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
                         break;
                     }
@@ -66,6 +97,14 @@ impl Farm {
             let _working = working;
             work()
         })
+    }
+
+    /// The most memory that a mount's process has ever had, in MiB.
+    fn peak_memory(&self, mount: &str) -> u64 {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.cluster.pid(mount))).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
     }
 
     /// Moves `/work`, then kills the server that it went to.

@@ -101,13 +101,17 @@ impl Files {
     }
 }
 
-/// Each step is a mount's number and a call. `/work/x` and `/work/y` move about meanwhile.
+/// Each step is a mount's number and a call. `/work/x` and `/work/y` move about meanwhile, and
+/// a server dies.
 fn check(steps: &[(usize, Call)]) {
-    let farm = Farm::start();
+    check_on(Farm::start(), steps);
+}
+
+fn check_on(farm: Farm, steps: &[(usize, Call)]) {
     farm.bash("mkdir x y $LOCAL/model $LOCAL/model/{x,y}");
     let (model, mounts) = (farm.cluster.dir().join("model"), [&farm.here, &farm.there]);
     let (mut real, mut modelled) = (Files::default(), Files::default());
-    farm.moving_every(Duration::from_millis(200), &["/work/x", "/work/y"], || {
+    farm.troubled(Duration::from_millis(200), &["/work/x", "/work/y"], true, || {
         for (number, (mount, call)) in steps.iter().enumerate() {
             let errno = |error: io::Error| error.to_string();
             let got = real.call(mounts[*mount], call, number as u8).map_err(errno);
@@ -158,9 +162,10 @@ fn random_call(random: &mut fastrand::Rng) -> Call {
 #[test]
 fn random_calls_on_two_mounts_agree_with_a_local_directory() {
     let first = std::env::var("BATON_SEED").map_or(1, |seed| seed.parse().unwrap());
-    crate::in_parallel(2, |more| {
+    crate::in_parallel(3, |more| {
         let mut random = fastrand::Rng::with_seed(first + more as u64);
-        check(
+        check_on(
+            if more < 2 { Farm::start() } else { Farm::with_mount_options("buffer_names") },
             &(0..4000).map(|_| (random.usize(..2), random_call(&mut random))).collect::<Vec<_>>(),
         );
     });

@@ -85,16 +85,24 @@ fn without_a_loop_device_the_mount_says_so_and_writes_through() {
 }
 
 #[test]
-fn a_read_only_mount_refuses_changes_and_fills_its_cache_directory() {
+fn a_read_only_mount_refuses_changes_and_its_cache_directory_serves_the_next_mount() {
     let farm = Farm::start();
     farm.bash("cp /bin/bash texture; sync texture");
     let cache = farm.cluster.dir().join("cache");
+    let options = format!("ro,cache_dir={},cache_size=1GiB", cache.display());
     let said = farm.with_fstab(
-        &format!("ro,cache_dir={},cache_size=1GiB", cache.display()),
+        &options,
         "cmp $EXTRA/work/texture /bin/bash; touch $EXTRA/work/new 2>&1 || true
-         until test $(du -sk $LOCAL/cache | cut -f1) -gt 500; do sleep 0.1; done; umount $EXTRA",
+         cached() { test -n \"$(find $LOCAL/cache -type f)\" && cmp -s $LOCAL/cache/*/*/* $1; }
+         until cached $(find $LOCAL/store/data -type f -size +9); do sleep 0.1; done; umount $EXTRA",
     );
     assert!(said.contains("Read-only file system"), "{said}");
+
+    let claim = fs::File::open(cache.join("blocks")).unwrap();
+    eventually("the first mount has ended", || claim.try_lock().is_ok());
+    claim.unlock().unwrap();
+    farm.bash("find $LOCAL/store/data -type f -size +9 -delete; ! cmp $THERE/texture /bin/bash");
+    farm.with_fstab(&options, "cmp $EXTRA/work/texture /bin/bash; umount $EXTRA");
 }
 
 #[test]

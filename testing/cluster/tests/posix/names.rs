@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::sync::Barrier;
+use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -26,7 +27,7 @@ fn exclusive_creation_has_one_winner_and_plain_creation_no_loser() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => 0,
         outcome => outcome.map_or(1000, |()| 1),
     };
-    let wins = farm.moving(|| {
+    let wins = farm.moving_and_failing(|| {
         in_parallel(4, |racer| {
             let round = |round| {
                 let path = |kind: &str| farm.both(&format!("{kind}{round}"))[racer % 2].clone();
@@ -50,13 +51,17 @@ fn an_exchange_across_shards_never_shows_a_missing_name() {
     let rename =
         |flags| renameat_with(CWD, farm.here.join("a/f"), CWD, farm.here.join("b/f"), flags);
     assert_eq!(rename(RenameFlags::NOREPLACE), Err(Errno::EXIST));
-    std::thread::scope(|scope| {
-        let swaps = scope.spawn(|| (0..101).for_each(|_| rename(RenameFlags::EXCHANGE).unwrap()));
-        while !swaps.is_finished() {
-            for name in ["a/f", "b/f"] {
-                assert_eq!(fs::read(farm.there.join(name)).unwrap().len(), 1);
+    let dirs = ["/work/a", "/work/b"];
+    farm.troubled(Duration::from_millis(200), &dirs, true, || {
+        std::thread::scope(|scope| {
+            let swaps =
+                scope.spawn(|| (0..101).for_each(|_| rename(RenameFlags::EXCHANGE).unwrap()));
+            while !swaps.is_finished() {
+                for name in ["a/f", "b/f"] {
+                    assert_eq!(fs::read(farm.there.join(name)).unwrap().len(), 1);
+                }
             }
-        }
+        })
     });
     assert_eq!(farm.bash("cat a/f b/f $THERE/a/f $THERE/b/f"), "2121");
 }

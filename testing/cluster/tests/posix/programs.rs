@@ -4,8 +4,16 @@ use crate::Farm;
 
 #[test]
 fn a_tree_untarred_on_one_mount_compares_equal_on_the_other() {
-    let farm = Farm::start();
-    farm.moving(|| {
+    untar_and_compare(Farm::start());
+}
+
+#[test]
+fn so_does_one_untarred_with_buffered_names() {
+    untar_and_compare(Farm::with_mount_options("buffer_names"));
+}
+
+fn untar_and_compare(farm: Farm) {
+    farm.moving_and_failing(|| {
         farm.bash(
             "tar -C /usr/include -cf $LOCAL/tree.tar linux; tar -xf $LOCAL/tree.tar
              tar -C $THERE --compare -f $LOCAL/tree.tar
@@ -18,7 +26,7 @@ fn a_tree_untarred_on_one_mount_compares_equal_on_the_other() {
 #[test]
 fn git_commits_on_one_mount_and_clones_and_checks_on_the_other() {
     let farm = Farm::start();
-    farm.moving(|| {
+    farm.moving_and_failing(|| {
         farm.bash(
             "git() { command git -c user.name=a -c user.email=a@example.org \"$@\"; }
              git init -q origin; cp -r /usr/include/asm-generic /usr/include/netinet origin
@@ -35,7 +43,7 @@ fn git_commits_on_one_mount_and_clones_and_checks_on_the_other() {
 #[test]
 fn sqlite_writers_on_two_mounts_lose_no_update() {
     let farm = Farm::start();
-    let found = farm.moving(|| {
+    let found = farm.moving_and_failing(|| {
         farm.bash(
             "sqlite3 db 'create table total(n); insert into total values (0); create table rows(b)'
              write() {
@@ -55,9 +63,7 @@ fn sqlite_writers_on_two_mounts_lose_no_update() {
 #[test]
 fn a_program_runs_from_the_mount_and_its_replacement_runs_next() {
     let farm = Farm::start();
-    let said = farm.bash(
-        "cp /bin/echo tool; $THERE/tool first
-         cp /usr/bin/basename tool; $THERE/tool /is/second",
-    );
-    assert_eq!(said, "first\nsecond\n");
+    assert_eq!(farm.bash("cp /bin/echo tool; $THERE/tool first"), "first\n");
+    farm.move_and_kill_the_owner();
+    assert_eq!(farm.bash("cp /usr/bin/basename tool; $THERE/tool /is/second"), "second\n");
 }

@@ -7,7 +7,15 @@ use crate::Farm;
 
 #[test]
 fn pjdfstest() {
-    let farm = Farm::start();
+    pjdfstest_on(Farm::start());
+}
+
+#[test]
+fn pjdfstest_with_buffered_names() {
+    pjdfstest_on(Farm::with_mount_options("buffer_names"));
+}
+
+fn pjdfstest_on(farm: Farm) {
     fs::write(farm.cluster.dir().join("pjdfstest.toml"), include_str!("pjdfstest.toml")).unwrap();
     // The second mount serves as the other file system, for the cases that expect EXDEV. Those that
     // remount read-only run apart, since other cases leave files open (and so do on tmpfs too).
