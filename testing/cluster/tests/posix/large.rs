@@ -23,11 +23,14 @@ fn a_listing_misses_and_doubles_nothing_while_its_directory_changes_splits_and_m
     let makers: Vec<_> = (0..8).map(|_| clients.client()).collect();
     let dir = clients.run(makers[0].paths().resolve("/work")).id;
     let (makers, new) = (&makers, NewInode::default);
-    let making = stream::iter(0..names).map(|n| async move {
+    let create = |n: usize| async move {
         let name = Name::new(format!("stays.{n}")).unwrap();
         makers[n % 8].create(dir, &name, new()).await.map(drop)
-    });
-    clients.run(making.buffer_unordered(1024).try_collect::<()>());
+    };
+    for first in (0..names).step_by(20_000) {
+        let batch = stream::iter(first..names.min(first + 20_000));
+        clients.run(batch.map(create).buffer_unordered(1024).try_collect::<()>());
+    }
 
     let (began, mut seen) = (Instant::now(), HashSet::new());
     farm.troubled(Duration::from_millis(200), &["/work"], true, || {

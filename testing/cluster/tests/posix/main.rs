@@ -13,7 +13,7 @@ mod suites;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -82,11 +82,7 @@ impl Farm {
                     self.cluster.move_to(dir, &server);
                     if kills && turn == 1 {
                         self.cluster.kill(&server);
-                        let owner = || self.cluster.command(&["where", dir]).output().unwrap();
-                        eventually("another server takes over", || {
-                            let Output { status, stdout, .. } = owner();
-                            status.success() && !String::from_utf8_lossy(&stdout).contains(&server)
-                        });
+                        eventually("another takes over", || self.cluster.server_of(dir) != server);
                         self.cluster.up();
                     }
                     if done.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
