@@ -76,7 +76,10 @@ impl Display for Figures {
                 [&self.checked, &self.broken].map(|of| of.get(&promise).unwrap_or(&0));
             writeln!(out, "{:<14}{checked:>12}{broken:>8}", promise.title())?;
         }
-        writeln!(out, "\nLongest calls, in seconds, of clients that the fault did not strike:")?;
+        writeln!(
+            out,
+            "\nLongest calls, in seconds, that met no other fault and no silent writer:"
+        )?;
         writeln!(out, "{:<24} times alone   fsync  change  cached    read", "fault")?;
         for (kind, cost) in &self.costs {
             write!(out, "{kind:<24}{:>6}{:>6}", cost.times, cost.alone)?;

@@ -46,21 +46,27 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let begin = op.begin + op.call.lag();
         let end = op.end.min(killed[&op.client()]).min(last_moment).max(begin);
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
-        if op.end != NEVER {
+        // Too short to have waited for anybody's lease, and too many to ask about.
+        let silent = took > SECOND / 2 && {
+            let clients = case.history.clients.values();
+            let rivals = match (&op.call, op.call.writes()) {
+                (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
+                (Call::Plant(_), _) => {
+                    clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
+                }
+                (_, Some(file)) => writers.get(&file).cloned().unwrap_or_default(),
+                _ => Vec::new(),
+            };
+            let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
+            rivals.any(|&rival| may_hold_out(case, rival, begin, end))
+        };
+        // A wait for a silent writer is that writer's cost, which is known: its write lease.
+        if op.end != NEVER && !silent {
             charge(case, op, took, verdict);
         }
         if took <= trouble.allowance {
             continue;
         }
-        let clients = case.history.clients.values();
-        let rivals = match (&op.call, op.call.writes()) {
-            (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
-            (Call::Plant(_), _) => clients.filter(|c| c.buffers_names).map(|c| c.number).collect(),
-            (_, Some(file)) => writers.get(&file).cloned().unwrap_or_default(),
-            _ => Vec::new(),
-        };
-        let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
-        let silent = rivals.any(|&rival| may_hold_out(case, rival, begin, end));
         if let Some(why) = overdue(case, op.client(), begin, end, silent) {
             verdict.broken(promise, format!("a call {why}"), &[op]);
         }
