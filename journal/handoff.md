@@ -68,7 +68,8 @@ only when each hold was last renewed, which is up to five seconds earlier.
 shard's clock runs. A client with 600 dirty files filled its link's 128 places with them, had none left to renew the other files'
 holds, and lost those. Keeping places for renewals would not do, since a renewal can wait for a page too. So while a link is
 half full of waiting requests, any word from its client renews all its holds. The same stall reaped an unlinked file that
-the client had open and could not pin; time in which changes wait no longer counts towards that. Random runs had found neither: their
+the client had open and could not pin; time in which changes wait, or a link is jammed, no longer counts
+towards that. Random runs had found neither: their
 stores failed as a whole or one write at a time, and their clients keep few files open.
 
 ## Left out

@@ -9,6 +9,7 @@ use baton_protocol::{BlockId, Id, SessionId};
 
 use crate::compaction::Window;
 use crate::io::Purpose;
+use crate::readers::Reader;
 use crate::state::{Served, Stamp};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
@@ -130,9 +131,9 @@ impl Shard {
         let expired: Vec<_> = holds.map(|(id, session)| Chore::Expire(*id, *session)).collect();
         self.start_chores(expired.into_iter());
 
-        // Nobody can take a hold while changes wait, so that time does not count against an orphan.
+        // Time in which somebody could not have taken a hold does not count against an orphan.
         let since = std::mem::replace(&mut self.chores.looked, self.served);
-        if self.may_change().is_err() {
+        if self.may_change().is_err() || self.is_any_link_jammed() {
             let orphaned = self.state.own.orphans.values_mut();
             orphaned.for_each(|at| *at = at.rebased(since, self.served));
         }
@@ -160,6 +161,13 @@ impl Shard {
         holds.for_each(|(_, hold)| hold.heard = Served::default());
         self.readers.close(session, &mut self.io);
         self.start_what_is_due();
+    }
+
+    fn is_any_link_jammed(&self) -> bool {
+        self.waiting.iter().any(|work| {
+            matches!(work, Work::Request(it) if self.now.tick - it.since > self.config.leases.read
+                && self.readers.get(it.reader).is_some_and(Reader::is_crowded))
+        })
     }
 
     fn has_expired(&self, id: Id, session: SessionId) -> bool {

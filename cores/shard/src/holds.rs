@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::message::{Cap, IN_FLIGHT_MAX, ToClient};
+use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{
     Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, Release, SessionId, Tick, Token,
 };
@@ -233,7 +233,7 @@ impl Shard {
         for ((_, session), hold) in &mut self.state.own.holds {
             if self.served.since(hold.heard) > self.config.leases.write / 4
                 && let Some(reader) = self.readers.latest(*session)
-                && reader.in_flight.len() >= IN_FLIGHT_MAX / 2
+                && reader.is_crowded()
             {
                 hold.renew(reader.heard);
             }

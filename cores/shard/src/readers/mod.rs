@@ -11,7 +11,7 @@ mod watch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Fact, Reply, Rights, ToClient};
+use baton_protocol::message::{Cap, Fact, IN_FLIGHT_MAX, Reply, Rights, ToClient};
 use baton_protocol::{Id, Outcome, Seq, SessionId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,11 @@ impl Reader {
 
     pub fn is_linked(&self) -> bool {
         matches!(self.link, Link::Up(_))
+    }
+
+    /// So many of its requests are waiting here that it may have no room to send others.
+    pub fn is_crowded(&self) -> bool {
+        self.in_flight.len() >= IN_FLIGHT_MAX / 2
     }
 
     /// Whether a reply that may give it a hold on `id` is waiting for the log.

@@ -1,7 +1,7 @@
 use baton_client::{Access, Error};
 use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::store::StoreOp;
-use baton_protocol::{AttrChange, Op};
+use baton_protocol::{AttrChange, Op, ShardId};
 use baton_shard::{Claim, Event, Limits};
 use baton_sim::audit;
 use baton_sim::faults::both_ways;
@@ -80,10 +80,9 @@ fn trap_20_a_collector_that_goes_by_age_deletes_live_data() {
 }
 
 /// The log works, so the shard's clock runs. But the flushes wait, and leave no room on the link.
-#[test]
-fn a_store_that_takes_no_pages_costs_a_client_with_many_files_only_time() {
+fn stall_under_many_open_files(stalls: fn(&StoreOp) -> bool, owner: ShardId) {
     let limits = Limits { dirty_bytes: 64 << 10, ..Limits::default() };
-    tell_once(0, Settings { limits, ..Settings::default() }, async |stage| {
+    tell_once(0, Settings { limits, ..Settings::default() }, async move |stage| {
         let (writer, pages, mut files) = (stage.cluster.client(), Gate::default(), Vec::new());
         for number in 0..600 {
             files.push(writer.create_open(stage.shot, &name(&format!("f{number}"))).await.unwrap());
@@ -91,17 +90,16 @@ fn a_store_that_takes_no_pages_costs_a_client_with_many_files_only_time() {
         let unlinked = writer.open(stage.file, Access::Read);
         unlinked.read(0..4).await.unwrap();
         let over = stage.cluster.trouble(Victim::Store);
-        let _stuck = Rule::hold(
-            &pages,
-            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("dir/")),
-        );
+        let _stuck =
+            Rule::hold(&pages, move |it| matches!(it, Traffic::Store { op, .. } if stalls(op)));
         for file in &files {
             file.write(0..4).await.unwrap();
         }
         sleep(ms(800)).await;
         stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
+        stage.move_to(owner).await;
         sleep(2 * WRITE_LEASE).await;
-        assert!(stage.cluster.host(A).status().waiting >= IN_FLIGHT_MAX as u64);
+        assert!(stage.cluster.host(owner).status().waiting >= IN_FLIGHT_MAX as u64);
         pages.open();
         over();
         writer.sync_all().await.unwrap();
@@ -109,6 +107,22 @@ fn a_store_that_takes_no_pages_costs_a_client_with_many_files_only_time() {
         assert_eq!(unlinked.read(0..4).await.unwrap().len(), 4);
         assert_eq!(world().trace.counted("lease: holds expired"), 0);
     });
+}
+
+#[test]
+fn a_store_that_takes_no_pages_costs_a_client_with_many_files_only_time() {
+    stall_under_many_open_files(
+        |op| matches!(op, StoreOp::Put { key, .. } if key.starts_with("dir/")),
+        A,
+    );
+}
+
+#[test]
+fn nor_does_one_that_gives_an_importer_no_pages_cost_it_more() {
+    stall_under_many_open_files(
+        |op| matches!(op, StoreOp::Get { key } if key.starts_with("dir/")),
+        B,
+    );
 }
 
 #[test]
