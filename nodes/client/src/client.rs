@@ -100,6 +100,11 @@ impl Client {
         self.driver().with(|core| core.cached_attr(id))
     }
 
+    /// Whether creates there are buffered, so that they wait for no other client.
+    pub fn has_licence(&self, dir: Id) -> bool {
+        self.driver().options.buffer_names && self.driver().with(|core| core.has_licence(dir))
+    }
+
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Leased<Option<Entry>>> {
         if !dir.is_directory() {
             return Err(Refusal::NotDirectory.into());

@@ -79,17 +79,21 @@ impl FileSystem {
                 |ledger, now| found.enter(ledger, asking, now),
                 |entry| reply.entry(&entry),
             ),
-            Answer::Made(mut found) => caches.promise(
-                |ledger, now| {
-                    ledger.with_newest_size(asking, &mut found.attr, now);
-                    let entry = found.enter(ledger, asking, now);
-                    if found.entry.value.kind == Kind::Directory {
-                        ledger.is_about_to_be_filled(entry.node, now);
-                    }
-                    entry
-                },
-                |entry| reply.entry(&entry),
-            ),
+            Answer::Made(mut found) => {
+                let Entry { kind, id, .. } = found.entry.value;
+                let is_new_directory = kind == Kind::Directory && !self.client.has_licence(id);
+                caches.promise(
+                    |ledger, now| {
+                        ledger.with_newest_size(asking, &mut found.attr, now);
+                        let entry = found.enter(ledger, asking, now);
+                        if is_new_directory {
+                            ledger.is_about_to_be_filled(entry.node, now);
+                        }
+                        entry
+                    },
+                    |entry| reply.entry(&entry),
+                )
+            }
             Answer::Created(mut found, file) => caches.promise(
                 |ledger, now| {
                     ledger.with_newest_size(asking, &mut found.attr, now);

@@ -82,6 +82,11 @@ impl Core {
         matches!(self.files.unreported.get(&id), Some(Error::Refused(_)))
     }
 
+    /// Whether no other client can be caching names in the directory.
+    pub fn has_licence(&self, dir: Id) -> bool {
+        self.files.files.get(&dir).is_some_and(|it| it.is_licensed() && !it.is_recalled())
+    }
+
     /// Makes the change ride in the next flush, if a licence allows that.
     pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
         let Core { session, files } = self;

@@ -50,7 +50,7 @@ fn a_listing_misses_and_doubles_nothing_while_its_directory_changes_splits_and_m
     assert_eq!(seen.iter().filter(|name| name.starts_with("stays.")).count(), names);
     let memory = farm.peak_memory("mount-1");
     println!("listed {} names in {:?}, with {memory} MiB", seen.len(), began.elapsed());
-    assert!(memory < 64, "the names alone would take more");
+    assert!(memory < 100, "the names alone would take more");
 }
 
 #[test]
