@@ -198,9 +198,12 @@ impl Cache {
         };
     }
 
-    /// Leaves never change, so they may stay in case the region comes back.
+    /// Leaves never change, but the new owner replaces them, and then they would only fill the cache.
     pub fn forget(&mut self, region: &Region) {
         for home in ids_in(&self.heads, region) {
+            for (_, leaf) in self.heads[&home].item.0.leaves.clone() {
+                self.remove(PageId::leaf(home, leaf));
+            }
             self.remove(PageId::head(home));
         }
         self.loading.retain(|page, _| !region.contains(&page.home));
