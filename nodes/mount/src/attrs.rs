@@ -54,15 +54,10 @@ impl FileSystem {
         Ok(Answer::Changed(attr))
     }
 
-    /// Nobody revokes our own change from us, and others may see it before we hear that it is
-    /// made. So the kernel forgets the old attributes first.
     async fn change(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
-        let recall = self.caches.ledger().attrs_changing(node);
-        self.caches.recall(recall).await;
-        let changed = self.client.setattr(id, change).await;
-        self.caches.ledger().attrs_changed(node);
-        Ok(changed?)
+        let _changing = self.caches.changing(node).await;
+        Ok(self.client.setattr(id, change).await?)
     }
 
     pub async fn drop_setid(&self, id: Id) -> Result<Answer> {

@@ -48,6 +48,15 @@ impl UpperCache for Forgetter {
     }
 }
 
+/// While this lasts, the kernel asks us for the node's attributes each time.
+pub struct Changing<'a>(&'a Caches, NodeId);
+
+impl Drop for Changing<'_> {
+    fn drop(&mut self) {
+        self.0.ledger().attrs_changed(self.1);
+    }
+}
+
 impl Caches {
     pub fn new(kernel: Kernel, visitor: Option<Visitor>) -> Arc<Caches> {
         Arc::new(Caches {
@@ -71,6 +80,17 @@ impl Caches {
     /// Returns whether the kernel has the inode.
     pub fn forget_attrs(&self, node: NodeId) -> bool {
         self.kernel.notify(Notice::Attributes(node))
+    }
+
+    /// Nobody revokes our own change from us, and others may see it before the kernel hears that
+    /// it is made. So the kernel forgets the old attributes first.
+    pub async fn changing(self: &Arc<Self>, node: NodeId) -> Changing<'_> {
+        let recall = self.ledger().attrs_changing(node);
+        let changing = Changing(self, node);
+        if !recall.attrs.is_empty() {
+            self.recall(recall).await;
+        }
+        changing
     }
 
     /// No recall can come between the promises that `make` records and their being sent.

@@ -7,7 +7,7 @@ use baton_protocol::Id;
 use bytes::Bytes;
 
 use crate::answer::Answer;
-use crate::caches::Caches;
+use crate::caches::{Caches, Changing};
 use crate::convert::Result;
 use crate::pages::Pages;
 use crate::serve::{FileSystem, done};
@@ -136,6 +136,7 @@ impl FileSystem {
         if drop_setid {
             self.drop_setid(open.file.id()).await?;
         }
+        let changing = self.caches.changing(open.node).await;
         if appends {
             open.file.append(data).await?;
         } else {
@@ -153,6 +154,7 @@ impl FileSystem {
             let changed = if appends { ALL_PAGES } else { offset..offset + len as u64 };
             self.caches.drop_some_pages(open.node, changed).await;
         }
+        drop(changing);
         // The kernel follows up with an `fsync` only when it has used its pages.
         if flags & libc::O_DSYNC != 0 && !holds_pages {
             open.file.sync().await?;
@@ -172,7 +174,7 @@ impl FileSystem {
         if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
             return Err(Errno::OPNOTSUPP.into());
         }
-        self.before_changing(open, caller).await?;
+        let _changing = self.before_changing(open, caller).await?;
         self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
         if mode & ZEROING != 0 {
             open.file.punch_hole(offset, length).await?;
@@ -193,7 +195,7 @@ impl FileSystem {
     ) -> Result<Answer> {
         let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
         let len = data.len();
-        self.before_changing(to, caller).await?;
+        let _changing = self.before_changing(to, caller).await?;
         self.caches.pages(to.node, |pages| pages.size.may_grow_to(to_offset + len as u64));
         to.file.write(to_offset, data).await?;
         if to.flags & libc::O_DSYNC != 0 {
@@ -203,12 +205,12 @@ impl FileSystem {
     }
 
     /// For changes other than `write`, about which the kernel does not say who is privileged.
-    async fn before_changing(&self, open: &OpenFile, caller: Caller) -> Result<()> {
+    async fn before_changing(&self, open: &OpenFile, caller: Caller) -> Result<Changing<'_>> {
         self.caches.pages(open.node, |pages| pages.wrote(true));
         if caller.uid != 0 {
             self.drop_setid(open.file.id()).await?;
         }
-        Ok(())
+        Ok(self.caches.changing(open.node).await)
     }
 
     pub async fn close(&self, open: &OpenFile, lock_owner: u64) -> Result<Answer> {

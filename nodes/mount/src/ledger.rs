@@ -321,6 +321,9 @@ impl Ledger {
     }
 
     pub fn attrs_changed(&mut self, node: NodeId) {
+        if let Some(id) = self.id(node) {
+            self.overtake(Stale::Inode(id));
+        }
         self.each(&[node], |_, known| {
             known.attrs_withheld = known.attrs_withheld.saturating_sub(1)
         });
@@ -360,11 +363,16 @@ impl Ledger {
                     Stale::Inode(_) => recall.add_inode(node, known),
                 }
             }
-            self.revocations += 1;
-            self.recent.truncate(REVOCATIONS_KEPT - 1);
-            self.recent.push_front(subject);
+            self.overtake(subject);
         }
         self.with_threads(recall)
+    }
+
+    /// Answers about this that are under way will not be cached.
+    fn overtake(&mut self, subject: Stale) {
+        self.revocations += 1;
+        self.recent.truncate(REVOCATIONS_KEPT - 1);
+        self.recent.push_front(subject);
     }
 
     pub fn revoke_all(&mut self) -> Recall {

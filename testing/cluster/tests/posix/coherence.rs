@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use rustix::fs::{SeekFrom, seek};
+use rustix::fs::{Mode, OFlags, SeekFrom, seek};
 
 use crate::{Farm, in_parallel, read_write, size, text};
 
@@ -166,6 +166,20 @@ fn no_reader_gets_what_was_cut_off_while_its_mount_keeps_writing() {
         let is_cut = before % 2 == 0 && before == phase.load(SeqCst);
         assert!(len == 0 || !is_cut, "read {far:?} after truncation {}", before / 2);
         u64::MAX
+    });
+}
+
+#[test]
+fn a_size_that_another_mount_has_seen_is_seen_on_the_writers_own() {
+    let farm = Farm::start();
+    let [here, there] = farm.both("log");
+    let synchronous = OFlags::CREATE | OFlags::WRONLY | OFlags::SYNC;
+    let writer = File::from(rustix::fs::open(&here, synchronous, Mode::RWXU).unwrap());
+    let append = |number: u64| writer.write_all_at(b"x", number - 1).unwrap();
+    race(&farm, size(1000) as u64, append, || {
+        let [theirs, ours] = [&there, &here].map(|path| fs::metadata(path).unwrap().len());
+        assert!(ours >= theirs, "the size went back from {theirs} to {ours}");
+        ours
     });
 }
 
