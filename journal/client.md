@@ -2,7 +2,7 @@
 
 One client has to serve a kernel, and 4,300 of them have to fit in one benchmark process and in the
 simulator. These are the choices that followed. They were made by argument, before anything ran;
-what was measured later is in [client-speed.md](client-speed.md).
+what was measured later is in [night-speed.md](night-speed.md).
 
 ## Writes belong in the core
 
