@@ -127,7 +127,8 @@ impl Promise {
             Promise::NoHang => (
                 "no hang",
                 "All other calls keep the bound of a sync too: a silent reader costs a writer one \
-                 read lease, and a silent writer costs a reader no more.",
+                 read lease, and a silent writer costs a reader no more. A change of names may \
+                 take a read lease longer, and on a mount a path waits for the changes ahead of it.",
             ),
             Promise::Sound => (
                 "sound",

@@ -282,6 +282,24 @@ fn a_sync_keeps_its_bound() {
 }
 
 #[test]
+fn only_a_path_on_a_mount_waits_its_turn_behind_a_rename() {
+    let behind_rename = |who, rename_ends, call, ends| {
+        let mut story = Story::new();
+        story.long(who, 0, rename_ends, Tangle, Done);
+        story.long(who, 10, ends, call, Done);
+        story
+    };
+    behind_rename(ANN, 5900, Tangle, 11_800).is_lawful();
+    behind_rename(ANN, 5900, ReadAsset(0), 9800).is_lawful();
+    behind_rename(ANN, 6100, Tangle, 6200).breaks(Promise::NoHang);
+    behind_rename(ANN, 5900, Tangle, 12_000).breaks(Promise::NoHang);
+    behind_rename(ANN, 5900, ReadAsset(0), 10_000).breaks(Promise::NoHang);
+    behind_rename(ANN, 400, ReadAsset(0), 4300).breaks(Promise::NoHang);
+    behind_rename(ANN, 3000, Sync(CELLS), 4100).breaks(Promise::Bounded);
+    behind_rename(CAT, 3000, ReadAsset(0), 4100).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_call_that_never_returns_is_late_unless_its_client_died() {
     let mut story = Story::new().and(BOB, 60_000, ReadAsset(0), Done);
     story.begin(ANN, 0, Stat(CELLS));

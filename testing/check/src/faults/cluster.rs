@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -19,6 +20,8 @@ use crate::history::{Call, Effect, Line, Reply, Seat, Stamp, WITH_THE_REST, Writ
 
 pub const FIRST_PORT: u16 = 7400;
 pub const RESTING_SHOT: &str = "/c";
+/// Parts the lives of a process in its log.
+const STARTED: &str = "-- started --";
 
 pub struct Cluster<'a> {
     pub options: &'a Options,
@@ -225,6 +228,7 @@ impl<'a> Cluster<'a> {
             .create(true)
             .append(true)
             .open(self.dir.join(format!("log/{name}.log")))?;
+        writeln!(&log, "{STARTED}")?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
         self.running.lock().expect("no panics").insert(name.into(), child);
@@ -382,15 +386,19 @@ impl<'a> Cluster<'a> {
         names.iter().for_each(|name| self.kill(name));
     }
 
-    /// A server refuses to start while no monitor answers, and its systemd unit then tries again.
+    /// A server refuses to start while the store does not answer, and its systemd unit then tries
+    /// again. One that has said anything else since it was started is not excused.
     pub fn retry_starts(&self) -> Result<()> {
         for server in &self.servers {
-            let refused =
-                self.exit_status(&server.name).is_some_and(|status| status.code() == Some(1)) && {
-                    let log =
-                        fs::read_to_string(self.dir.join(format!("log/{}.log", server.name)))?;
-                    log.lines().last().is_some_and(|last| last.contains("cannot reach Ceph"))
-                };
+            let failed =
+                self.exit_status(&server.name).is_some_and(|status| status.code() == Some(1));
+            let refused = failed && {
+                let log = fs::read_to_string(self.dir.join(format!("log/{}.log", server.name)))?;
+                let said = log.rsplit(STARTED).next().unwrap_or_default().trim();
+                let about_the_store = ["cannot reach Ceph", "the store did not answer"];
+                said.lines().count() == 1
+                    && about_the_store.iter().any(|words| said.contains(words))
+            };
             if refused && self.running.lock().expect("no panics").remove(&server.name).is_some() {
                 self.start_server(server)?;
             }

@@ -209,6 +209,20 @@ impl Call {
             || matches!(self, Look(_) | Survey(_) | Roll)
     }
 
+    pub fn changes_names(&self) -> bool {
+        use Call::*;
+        matches!(self, Open(File::Frame(_)) | Put(Key::Published(_) | Key::Link(_)) | Advance(..))
+            || matches!(
+                self,
+                Claim(_) | Plant(_) | Dig(_) | Settle(_) | Raze(_) | Jostle(..) | Tangle
+            )
+    }
+
+    pub fn may_take_a_path(&self) -> bool {
+        let on_open_file = self.writes().is_some() && !matches!(self, Call::Open(_));
+        !on_open_file && !matches!(self, Call::SyncAll | Call::Unlock(_) | Call::Reread(_))
+    }
+
     /// How old its answer may be. For a mapping that is the documented tenth of a second, and the
     /// half second for which a machine can stand still without the history knowing.
     pub fn lag(&self) -> Time {

@@ -108,7 +108,7 @@ fn check_freedom<'h>(
         let mut free_from = wait.begin;
         for &(from, until, _) in others.chain([&(end, end, wait.stamp)]) {
             if from > free_from
-                && let Some(why) = timing::overdue(case, wait.client(), free_from, from, false)
+                && let Some(why) = timing::overdue(case, wait.client(), free_from, from, false, 0)
             {
                 verdict.broken(Promise::Locks, format!("a wait for a free lock {why}"), &[wait]);
             }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Case, Verdict};
-use crate::history::{Call, Fault, File, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Fault, File, History, NEVER, Op, SECOND, Through, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -37,7 +37,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
     let killed: HashMap<u32, Time> =
         case.history.clients.keys().map(|&c| (c, trouble.killed_at(c))).collect();
-    let last_moment = case.history.last_moment();
+    let (last_moment, held_up) = (case.history.last_moment(), held_up_changes(case.history));
 
     // A wait for a lock has its bound only while the lock is free.
     for op in case.history.ops.iter().filter(|op| !matches!(op.call, Call::AwaitLock(_))) {
@@ -51,7 +51,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             let clients = case.history.clients.values();
             let rivals = match (&op.call, op.call.writes()) {
                 (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
-                (Call::Plant(_), _) => {
+                (Call::Plant(_) | Call::Settle(_) | Call::Raze(_), _) => {
                     clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
                 }
                 (_, Some(file)) => writers.get(&file).cloned().unwrap_or_default(),
@@ -67,10 +67,35 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         if took <= trouble.allowance {
             continue;
         }
-        if let Some(why) = overdue(case, op.client(), begin, end, silent) {
-            verdict.broken(promise, format!("a call {why}"), &[op]);
+        // docs/semantics.md: a path waits its turn behind the changes that are held up on its mount,
+        // and a change may wait a read lease for a name that another mount's kernel has locked.
+        // Those ahead are judged themselves, so only the time between and after them is this call's.
+        let ahead = held_up.get(&op.client()).filter(|_| op.call.may_take_a_path());
+        let ahead = ahead.into_iter().flatten().copied().filter(|&(_, to)| begin < to && to < end);
+        let grace = if op.call.changes_names() { trouble.read_lease } else { 0 };
+        let mut from = begin;
+        for (to, next) in ahead.chain([(end, end)]) {
+            if from < to
+                && let Some(why) = overdue(case, op.client(), from, to, silent, grace)
+            {
+                verdict.broken(promise, format!("a call {why}"), &[op]);
+                break;
+            }
+            from = from.max(next);
         }
     }
+}
+
+/// For each mount, when those changes of names began and ended that were held up.
+fn held_up_changes(history: &History) -> HashMap<u32, Vec<(Time, Time)>> {
+    let mut spans = HashMap::<u32, Vec<_>>::new();
+    for op in history.ops.iter().filter(|op| op.call.changes_names()) {
+        let slow = op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
+        if slow && history.clients[&op.client()].through == Through::Mount {
+            spans.entry(op.client()).or_default().push((op.begin, op.end));
+        }
+    }
+    spans
 }
 
 /// Says by how much, if a client's wait between two moments passed the bound.
@@ -80,13 +105,14 @@ pub fn overdue(
     from: Time,
     to: Time,
     silent_rival: bool,
+    grace: Time,
 ) -> Option<String> {
     let trouble = &case.trouble;
     let took = to.saturating_sub(from + 2 * case.history.clock_error);
     let stops = |fault: &Fault| fault.is_outage() || trouble.silences(fault, client);
     let unreachable = trouble.time_under(from, to, stops);
     let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
-    let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;
+    let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease + grace;
     let [took_s, bound_s, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
     (took > bound).then(|| {
         format!("took {took_s:.2} s; its bound is {bound_s:.2} s (U = {u:.2} s, k = {k}, w = {w})")

@@ -5,6 +5,7 @@ use crate::history::{Effect, Fault, History, NEVER, SECOND, Time, nanos};
 
 pub struct Trouble<'h> {
     history: &'h History,
+    pub read_lease: Time,
     pub write_lease: Time,
     /// What one fault may cost: a read lease and two seconds.
     pub allowance: Time,
@@ -12,8 +13,8 @@ pub struct Trouble<'h> {
 
 impl<'h> Trouble<'h> {
     pub fn new(history: &'h History, leases: Leases) -> Self {
-        let allowance = nanos(leases.read_lease) + 2 * SECOND;
-        Trouble { history, write_lease: nanos(leases.write_lease), allowance }
+        let [read_lease, write_lease] = [leases.read_lease, leases.write_lease].map(nanos);
+        Trouble { history, read_lease, write_lease, allowance: read_lease + 2 * SECOND }
     }
 
     /// The faults that were in force between two moments, or whose allowance reaches that far.
