@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Error, Id};
+use baton_protocol::{Error, Id, SessionId};
+use rustc_hash::FxHashMap;
 
 use crate::chores::Chore;
 use crate::completions::Call;
@@ -69,7 +70,16 @@ impl Waiting {
     }
 
     pub fn wake(&mut self, wait: Wait) {
-        self.ready.extend(self.parked.remove(&wait).into_iter().flatten());
+        let Some(mut woken) = self.parked.remove(&wait) else { return };
+        if wait == Wait::Log && woken.len() > 1 {
+            // There may be room for only the first few, so clients take turns.
+            let mut turns = FxHashMap::<SessionId, u32>::default();
+            woken.make_contiguous().sort_by_cached_key(|work| match work {
+                Work::Request(it) => *turns.entry(it.session).and_modify(|n| *n += 1).or_default(),
+                _ => 0,
+            });
+        }
+        self.ready.append(&mut woken);
     }
 
     pub fn wake_some(&mut self, wait: Wait, count: usize) {

@@ -78,6 +78,7 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     };
     let tree = within(secs(300), audit).await.unwrap_or_else(|| hung(cluster));
 
+    cluster.history.borrow_mut().refusals = world().store.refusals.take();
     let history = cluster.history.borrow();
     if let Err(violation) = check::all(&history) {
         panic!("{violation}");

@@ -110,6 +110,8 @@ pub struct History {
     /// never came. That breaks no promise, but it is what a user would feel.
     pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
+    /// When a client heard that the store was full, and so dropped what was behind that write.
+    pub refusals: Vec<(usize, Duration)>,
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
 }
@@ -191,7 +193,9 @@ impl History {
     /// Whether the client could flush whenever it was asked to.
     pub fn answered(&self, client: usize, during: Range<Duration>) -> bool {
         let calm = |victim| self.troubled(victim, during.clone()).is_zero();
-        !self.was_silent(client, during.clone()) && calm(Victim::Store) && calm(Victim::Room)
+        !self.was_silent(client, during.clone())
+            && calm(Victim::Store)
+            && !self.found_no_room(client, during.clone())
     }
 
     /// Whether a shard may have heard nothing from the client for a read lease. It renews twice in
@@ -212,7 +216,12 @@ impl History {
 
     /// Whether writes that the client had in its buffer may rightly have been dropped.
     pub fn may_have_lost(&self, client: usize, during: Range<Duration>) -> bool {
-        self.may_have_expired(client, during.end) || !self.troubled(Victim::Room, during).is_zero()
+        self.may_have_expired(client, during.end) || self.found_no_room(client, during)
+    }
+
+    pub fn found_no_room(&self, client: usize, during: Range<Duration>) -> bool {
+        self.refusals.iter().any(|(whom, at)| *whom == client && during.contains(at))
+            || !self.troubled(Victim::Room, during).is_zero()
     }
 
     /// Whether the client's own troubles, and nobody else's, can explain a lost write lease. It

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Id;
 
-use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told, Victim};
+use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told};
 
 /// A file's group is checked as one more cell, beyond the reach of any truncate.
 pub const GROUP: u64 = u64::MAX - 1;
@@ -172,7 +172,7 @@ impl<'a> File<'a> {
                 true => !may_lose,
                 false => {
                     history.answered(writer, earlier.start..observer.end)
-                        && history.troubled(Victim::Room, since..observer.end).is_zero()
+                        && !history.found_no_room(writer, since..observer.end)
                 }
             }
     }

@@ -56,7 +56,7 @@ fn found_no_room(history: &History, call: &Call) -> bool {
     history.calls.iter().any(|create| {
         matches!(create.told, Told::Entry(Some(entry)) if Some(entry.id) == call.ask.file())
             && history.may_be_buffered(create)
-            && !history.troubled(Victim::Room, create.start..call.end).is_zero()
+            && history.found_no_room(create.client, create.start..call.end)
     })
 }
 

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 
 use super::Cluster;
-use crate::world::{Pid, Store};
+use crate::world::{Pid, Store, moment, world};
 
 pub struct SimulatedHost {
     number: usize,
@@ -81,7 +81,13 @@ impl Host for SimulatedHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        Store::execute(self.pid, op).boxed()
+        let client = self.number;
+        let note = move |result: &StoreResult| {
+            if *result == Err(StoreError::Full) {
+                world().store.refusals.borrow_mut().push((client, moment()));
+            }
+        };
+        Store::execute(self.pid, op).inspect(note).boxed()
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::Link;
-use baton_protocol::ShardId;
 use baton_protocol::message::{Rights, ToClient, ToShard};
+use baton_protocol::{Error, ShardId};
 use baton_shard::{Input, LinkId};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -16,7 +16,7 @@ use super::Cluster;
 use super::host::session_of;
 use super::shard::Running;
 use crate::trace;
-use crate::world::{Inlet, Machine, Net, Pid, Traffic, ms, secs, sleep, within, world};
+use crate::world::{Inlet, Machine, Net, Pid, Traffic, moment, ms, secs, sleep, within, world};
 
 const DIAL: Duration = secs(5);
 const REDIAL: Duration = ms(50);
@@ -101,6 +101,11 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
             up.send(message, verdict)
         }
     };
-    let receive = receive.inspect(move |message| trace!(pid.machine(), "<- s{shard} {message:?}"));
+    let receive = receive.inspect(move |message| {
+        trace!(pid.machine(), "<- s{shard} {message:?}");
+        if matches!(message, ToClient::Reply(reply) if reply.outcome == Err(Error::NoSpace)) {
+            world().store.refusals.borrow_mut().push((client, moment()));
+        }
+    });
     Link { send: Box::new(send), receive: receive.boxed() }
 }

@@ -32,6 +32,8 @@ pub struct Store {
     pub stalled_until: Cell<Duration>,
     /// Versions are hashes of the content, as with S3, so that an old one can match again.
     pub etags: Cell<bool>,
+    /// When each client heard that there was no room, which may be after there is again.
+    pub refusals: RefCell<Vec<(usize, Duration)>>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
     writes: Cell<u64>,
 }
@@ -43,6 +45,7 @@ impl Default for Store {
             room: Cell::new(Room::Plenty),
             stalled_until: Cell::default(),
             etags: Cell::default(),
+            refusals: RefCell::default(),
             objects: RefCell::default(),
             writes: Cell::default(),
         }

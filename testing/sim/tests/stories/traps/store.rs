@@ -1,13 +1,14 @@
 use baton_client::{Access, Error};
 use baton_protocol::message::IN_FLIGHT_MAX;
 use baton_protocol::store::StoreOp;
-use baton_protocol::{AttrChange, Op, ShardId};
+use baton_protocol::{AttrChange, Kind, Op, ShardId};
 use baton_shard::{Claim, Event, Limits};
 use baton_sim::audit;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings, name};
 use baton_sim::world::{Gate, Room, Rule, Traffic, ms, secs, sleep, within, world};
+use futures::future::join_all;
 
 use crate::stage::*;
 
@@ -137,5 +138,20 @@ fn the_kernel_forgets_the_size_of_a_write_that_found_no_room() {
         full.heal();
         sleep(ms(50)).await;
         assert_eq!(writer.stat(stage.file).await.unwrap().size, 4);
+    });
+}
+
+#[test]
+fn a_client_that_fills_a_shard_does_not_put_the_others_behind_all_its_requests() {
+    let limits = Limits { dirty_bytes: 2 << 10, ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let (flooder, other, shot) = (stage.cluster.client(), stage.cluster.client(), stage.shot);
+        let flood = flooder.spawn(async move |flooder| {
+            let names: Vec<_> = (0..IN_FLIGHT_MAX).map(|it| name(&format!("f{it}"))).collect();
+            timed(join_all(names.iter().map(|name| flooder.create(shot, name, Kind::File)))).await
+        });
+        sleep(ms(3)).await;
+        let (mine, flood) = (timed(other.chgrp(stage.anchors[1])).await, flood.await.unwrap());
+        assert!(mine < flood / 4, "{mine:?} beside {flood:?}");
     });
 }
