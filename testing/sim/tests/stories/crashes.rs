@@ -92,6 +92,21 @@ fn either_side_of_a_move_fails_at_every_step() {
 }
 
 #[test]
+fn either_side_of_a_move_in_instalments_fails_at_every_step() {
+    at_every_step(ahead_of_time(), &[Some(A), Some(B)], async |stage, blow| {
+        stage.litter().await;
+        let changing = async {
+            for _ in 0..3 {
+                stage.operator.chgrp(stage.file).await.unwrap();
+            }
+        };
+        let moving = stage.operator.client.move_dir(stage.shot, B);
+        blow.during(&stage, &[A, B], futures::future::join(moving, changing)).await;
+        assert!(blow.fell.get() || world().trace.counted("move: instalments sent ahead") > 1);
+    });
+}
+
+#[test]
 fn any_side_of_a_rename_across_three_shards_fails_at_every_step() {
     at_every_step(Limits::default(), &[Some(ROOT), Some(A), Some(B)], async |stage, blow| {
         let (renamer, watcher) = (stage.cluster.client(), stage.cluster.client());

@@ -8,7 +8,7 @@ use baton_protocol::message::ToClient;
 use baton_protocol::sabotage::{self, Defence};
 use baton_shard::Limits;
 use baton_sim::nodes::{Rogue, Settings};
-use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep};
+use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, world};
 
 use crate::stage::*;
 use crate::traps;
@@ -214,4 +214,24 @@ fn the_fence_outlives_the_log_around_it() {
         "the deposed owner acknowledged",
         traps::wake_a_deposed_owner,
     );
+}
+
+#[test]
+fn what_has_been_sent_ahead_is_not_written_back() {
+    let settings = Settings { limits: ahead_of_time(), ..Settings::default() };
+    needs_with(settings, Defence::WhatIsSentAheadStaysDirty, "stale read", async |stage| {
+        stage.operator.chgrp(stage.file).await.unwrap();
+        stage.litter().await;
+        let receipt = Gate::default();
+        let _slow = Rule::hold(&receipt, |traffic| {
+            let has_begun = world().trace.counted("move: instalments sent ahead") > 0;
+            has_begun && matches!(traffic, Traffic::Peer { from: B, to: A })
+        });
+        futures::join!(stage.move_to(B), async {
+            receipt.reached().await;
+            stage.operator.chgrp(stage.file).await.unwrap();
+            sleep(ms(400)).await;
+            receipt.open();
+        });
+    });
 }

@@ -7,10 +7,12 @@ use std::time::Duration;
 use baton_client::Access;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{Id, Kind, Op, ShardId};
+use baton_shard::Limits;
 use baton_sim::audit;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Cluster, Opened, Settings, name};
 use baton_sim::world::{Ending, Rule, Traffic, ms, now, secs, simulate, sleep, within};
+use futures::future::join_all;
 
 pub const ROOT: ShardId = ShardId(0);
 pub const A: ShardId = ShardId(1);
@@ -101,6 +103,18 @@ impl Stage {
         self.cluster.host(shard).server
     }
 
+    /// Leaves so much unwritten in the shot that a move, under [`ahead_of_time`], sends it ahead.
+    pub async fn litter(&self) {
+        let client = self.cluster.client();
+        for number in 0..3 {
+            let dir =
+                client.create(self.shot, &name(&format!("take{number}")), Kind::Directory).await;
+            let (dir, names) = (dir.unwrap().id, (0..12).map(|it| name(&format!("f{it}"))));
+            join_all(names.map(async |name| client.create(dir, &name, Kind::File).await)).await;
+        }
+        client.client.shutdown().await.unwrap();
+    }
+
     pub fn writer(&self) -> (Actor, Opened) {
         let actor = self.cluster.client();
         let file = actor.open(self.file, Access::Write);
@@ -146,6 +160,10 @@ impl Stage {
     pub fn blame(&self, actor: &Actor) {
         drop(self.cluster.trouble(Victim::Client(actor.number)));
     }
+}
+
+pub fn ahead_of_time() -> Limits {
+    Limits { dirty_bytes: 64 << 10, dirty_age: ms(200), ..Limits::default() }
 }
 
 fn every(actor: &Actor, period: Duration, call: impl AsyncFnOnce(Actor) + Clone + 'static) {
