@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use baton_testing::eventually;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{FallocateFlags, SeekFrom, copy_file_range, fallocate, seek};
 
 use crate::{Farm, in_parallel, read_write, text};
 
@@ -86,6 +86,20 @@ fn holes_made_on_one_mount_are_found_on_the_other() {
     assert_eq!(seek(&theirs, SeekFrom::Data(13 * MIB)), Err(rustix::io::Errno::NXIO));
     let stat = theirs.metadata().unwrap();
     assert_eq!((stat.len(), stat.blocks() * 512), (20 * MIB, 2 * MIB));
+}
+
+#[test]
+fn a_range_that_another_mount_has_only_buffered_is_copied_to_another_shard() {
+    let farm = Farm::start();
+    farm.bash("mkdir elsewhere");
+    farm.cluster.move_to("/work/elsewhere", "server-2");
+    let buffering = read_write(&farm.here.join("from"));
+    buffering.write_all_at(b"skip and copy", 0).unwrap();
+    let [from, to] = ["from", "elsewhere/to"].map(|name| read_write(&farm.there.join(name)));
+    assert_eq!(copy_file_range(&from, Some(&mut 9), &to, Some(&mut 1), 100), Ok(4));
+
+    farm.move_and_kill_the_owner();
+    assert_eq!(fs::read(farm.here.join("elsewhere/to")).unwrap(), b"\0copy");
 }
 
 #[test]

@@ -69,17 +69,20 @@ fn an_exchange_across_shards_never_shows_a_missing_name() {
 #[test]
 fn opposing_renames_on_two_mounts_make_no_cycle() {
     let farm = two_shards();
-    for round in 0..30 {
-        let (x, y) = (format!("a/x{round}"), format!("b/y{round}"));
-        farm.bash(&format!("mkdir {x} {y}; test -d $THERE/{x} -a -d $THERE/{y}"));
-        let start = Barrier::new(2);
-        let succeeded = in_parallel(2, |mount| {
-            let (moved, into) = if mount == 0 { (&x, &y) } else { (&y, &x) };
-            start.wait();
-            fs::rename(&farm.both(moved)[mount], farm.both(into)[mount].join("in")).is_ok()
-        });
-        assert_ne!(succeeded[0], succeeded[1], "round {round}");
-    }
+    let dirs = ["/work/a", "/work/b"];
+    farm.troubled(Duration::from_millis(200), &dirs, true, || {
+        for round in 0..30 {
+            let (x, y) = (format!("a/x{round}"), format!("b/y{round}"));
+            farm.bash(&format!("mkdir {x} {y}; test -d $THERE/{x} -a -d $THERE/{y}"));
+            let start = Barrier::new(2);
+            let succeeded = in_parallel(2, |mount| {
+                let (moved, into) = if mount == 0 { (&x, &y) } else { (&y, &x) };
+                start.wait();
+                fs::rename(&farm.both(moved)[mount], farm.both(into)[mount].join("in")).is_ok()
+            });
+            assert_ne!(succeeded[0], succeeded[1], "round {round}");
+        }
+    });
     assert_eq!(farm.bash("find a b -mindepth 1 | wc -l"), "60\n");
 }
 
@@ -103,10 +106,12 @@ fn links_special_files_and_inode_numbers_outlast_a_takeover() {
     let list = |mount| farm.bash(&format!("cd {mount}; stat -c '%n %i %h %F %t:%T %Y' a/* b/*"));
     farm.bash(
         "echo one > a/f; ln $THERE/a/f $THERE/b/g; echo two >> b/g; ln a/f a/h; rm a/f
-               mkfifo a/fifo; mknod b/null c 1 3; ln -s ../a/h b/symlink",
+               mkfifo a/fifo; mknod b/null c 1 3; ln -s ../a/h b/symlink
+               python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind(\"a/socket\")'",
     );
     let before = list("$HERE");
     assert!(before.contains(" 2 regular file") && before.contains("character special file 1:3"));
+    assert!(before.contains("1 socket") && before.contains("1 fifo"));
 
     farm.cluster.kill("server-1");
     assert_eq!(list("$THERE"), before);
@@ -129,6 +134,10 @@ fn permissions_and_acls_set_on_one_mount_bind_the_other_at_once() {
     );
     let expected = "refused secret refused secret 2775 1001 60 664 1001 60 user:1002:rwx 777 777";
     assert_eq!(said.split_whitespace().collect::<Vec<_>>().join(" "), expected);
+
+    let before = farm.bash("getfacl -Rn .");
+    farm.move_and_kill_the_owner();
+    assert_eq!(farm.bash("cd $THERE; getfacl -Rn ."), before);
 }
 
 #[test]

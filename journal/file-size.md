@@ -1,0 +1,41 @@
+# Where the kernel thinks that a file ends
+
+## The problem
+The independent check saw a `read` return end-of-file after another mount's write had returned, once in 950,000 calls. Later it saw
+bytes that had been truncated away, once in 1.5 million.
+
+A read through the page cache stops at the kernel's own idea of the size. The kernel asks us first, but **ignores the answer** if
+anything has touched the inode since it asked: a notice, a write, or another thread's reply. The read then goes on with the old size
+and the old pages. And it **believes** the size in the reply to a `chmod` or `link`, however old.
+
+## Options
+| | For | Against |
+|---|---|---|
+| Never read through the page cache | Exact, and far less code | A round trip for each `read`: 4 KiB reads ran at 55 to 68 MB/s, against 1,100 to 1,700 (`dd`, with and without `iflag=direct`). A texture set larger than the mount's own memory is fetched again |
+| Hold back every other reply on the inode while a reader asks | No new mechanism | Revocations would wait for readers, and a reply already sent cannot be held |
+| Keep bounds on the kernel's size, and correct it by means that it cannot ignore (kept) | Costs nothing while a file is quiet | Rests on two odd tricks |
+
+Files that are open for writing or contended take the first way anyhow. The rest is for a reader that opened a quiet file.
+
+**Longer.** A notice that stores bytes also raises the size. We first stored the file's true last byte, but that could land on a
+newer one. Now we offer a byte at an address that cannot be read: the size is set, and then the copy fails. A test pins that order.
+
+**Shorter.** No notice does that. The mount opens its own inode by file handle, makes the kernel ask, looks at what it then believes,
+and repeats until the two agree. That takes root; without it nobody reads through the page cache.
+
+## Wrong guesses
+The first fix (`6f59fee`) closed one race of five. What found the others was to stop waiting for a rare failure,
+list everything that can touch the inode, and run each of those in a loop beside a reader (`posix/coherence.rs`):
+
+| We had assumed | A test aimed at it failed | Fixed |
+|---|---|---|
+| Only attributes shorten a file (a short read does too) | when the fix is taken out | `6f59fee` |
+| Our own write has lengthened the file once we answer it (only once its thread runs) | at append 52 | `a316372` |
+| An old reply to `chmod` is ignored like any other | when the fix is taken out | `a316372` |
+| After a truncate the kernel drops its pages by itself (not if it ignores the reply) | at truncate 132, with old bytes | `a13c6d2` |
+| Dropping them is then enough (a short read can be ignored too) | at truncate 461, with zeros | `a13c6d2` |
+
+    BATON_LARGE=15000 cargo test -p baton-testing --test posix coherence
+
+Two guards rest on reading the kernel alone, since no test failed without them in the runs that we made: dropping the zero-padded
+last page before a greater size is told, and setting the size right for `SEEK_END`.
