@@ -44,10 +44,17 @@ struct Shared {
     credential: Option<Credential>,
     revoked: SetOnce<()>,
     cluster: Mutex<Arc<Cluster>>,
-    links: Mutex<BTreeMap<ShardId, Links>>,
+    links: Mutex<BTreeMap<Path, Links>>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     /// When the last survey ended. Held while one is under way.
     surveyed: tokio::sync::Mutex<Tick>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Path {
+    shard: ShardId,
+    /// The server in between, if the host could not be reached.
+    relay: Option<ShardId>,
 }
 
 #[derive(Default)]
@@ -155,9 +162,10 @@ impl Dialer {
         shard: ShardId,
         purpose: Purpose,
     ) -> Result<(Sender<Out>, Receiver<In>), Error> {
-        let (mut connection, term) = timeout(DIAL, Box::pin(self.find(shard, &purpose))).await??;
+        let (mut connection, term, relay) =
+            timeout(DIAL, Box::pin(self.find(shard, &purpose))).await??;
         let mut links = self.0.links.lock();
-        let links = links.entry(shard).or_default();
+        let links = links.entry(Path { shard, relay }).or_default();
         if let Purpose::Link { .. } = purpose {
             connection.silence = Some(links.silence.clone());
         }
@@ -187,7 +195,7 @@ impl Dialer {
         let before = self.cluster();
         let mut after = Cluster::clone(&before);
         after.merge(news);
-        for (&shard, links) in links.iter_mut() {
+        for (&Path { shard, .. }, links) in links.iter_mut() {
             let term = after.term_of(shard);
             if term > before.term_of(shard) {
                 let deposed = links.by_term.extract_if(.., |(greeted, _)| *greeted < term);
@@ -217,6 +225,21 @@ impl Dialer {
         *surveyed = clock::tick();
     }
 
+    /// No takeover tells of a relay that has fallen silent, since the shard behind it is well.
+    async fn test_relay(&self, path: Path) {
+        let (cluster, hello) = (self.cluster(), self.hello(Purpose::Survey));
+        let relay = cluster.servers.iter().find(|server| Some(server.shard) == path.relay);
+        let Some((relay, host)) = relay.zip(cluster.host_of(path.shard)) else { return };
+        let through = async {
+            let stream = TcpStream::connect(&relay.address).await?;
+            greeting::call(stream, Some(host.shard), self.credential(), &hello).await
+        };
+        if !matches!(timeout(CONNECT, through).await, Ok(Ok(_))) {
+            let links = self.0.links.lock().remove(&path).into_iter().flat_map(|it| it.by_term);
+            links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
+        }
+    }
+
     fn credential(&self) -> Option<&Credential> {
         self.0.credential.as_ref()
     }
@@ -229,7 +252,11 @@ impl Dialer {
         Hello { cluster: Some(self.cluster().id), purpose, secret }
     }
 
-    async fn find(&self, shard: ShardId, purpose: &Purpose) -> Result<(Connection, u64), Error> {
+    async fn find(
+        &self,
+        shard: ShardId,
+        purpose: &Purpose,
+    ) -> Result<(Connection, u64, Option<ShardId>), Error> {
         let hello = self.hello(purpose.clone());
         loop {
             let cluster = self.cluster();
@@ -244,8 +271,10 @@ impl Dialer {
                 () = overtaken => continue,
             };
             match greeted {
-                Ok((connection, Welcome::Accepted { term })) => return Ok((connection, term)),
-                Ok((_, Welcome::Cluster(news))) if news.id == cluster.id => self.learn(news),
+                Ok(((connection, Welcome::Accepted { term }), relay)) => {
+                    return Ok((connection, term, relay));
+                }
+                Ok(((_, Welcome::Cluster(news)), _)) if news.id == cluster.id => self.learn(news),
                 Err(Error::Revoked) => {
                     let _ = self.0.revoked.set(());
                     return Err(Error::Revoked);
@@ -260,21 +289,22 @@ impl Dialer {
     }
 }
 
-/// Directly if possible, and otherwise through any other server.
+/// Directly if possible, and otherwise through any other server, which is returned too.
 async fn greet_host(
     cluster: &Cluster,
     shard: ShardId,
     credential: Option<&Credential>,
     hello: &Hello,
-) -> Result<(Connection, Welcome), Error> {
+) -> Result<((Connection, Welcome), Option<ShardId>), Error> {
     let host = cluster.host_of(shard).ok_or(Error::Silent)?;
     if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
-        return greeting::call(stream, None, credential, hello).await;
+        return Ok((greeting::call(stream, None, credential, hello).await?, None));
     }
     let others: Vec<_> = cluster.servers.iter().filter(|server| *server != host).collect();
     let relay = fastrand::choice(others).ok_or(Error::Silent)?;
     let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;
-    timeout(2 * CONNECT, greeting::call(stream, Some(host.shard), credential, hello)).await?
+    let greeted = greeting::call(stream, Some(host.shard), credential, hello);
+    Ok((timeout(2 * CONNECT, greeted).await??, Some(relay.shard)))
 }
 
 /// Asks the servers in a random order, so that one with old news is not believed for long.
@@ -310,8 +340,13 @@ async fn watch_for_silence(dialer: Weak<Shared>) {
         sleep(HEDGE).await;
         let Some(shared) = dialer.upgrade() else { return };
         let now = clock::tick();
-        if shared.links.lock().values().any(|links| links.silence.is_suspicious(now)) {
-            Dialer(shared).refresh().await;
+        let is_silent =
+            |(path, links): (&Path, &Links)| links.silence.is_suspicious(now).then_some(*path);
+        let silent: Vec<Path> = shared.links.lock().iter().filter_map(is_silent).collect();
+        if !silent.is_empty() {
+            let dialer = Dialer(shared);
+            let tests = silent.into_iter().map(|path| dialer.test_relay(path));
+            tokio::join!(dialer.refresh(), futures::future::join_all(tests));
         }
     }
 }

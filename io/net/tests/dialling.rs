@@ -1,5 +1,7 @@
 //! A dialer against servers that only greet and answer renewals.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,8 @@ use baton_protocol::{SessionId, ShardId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
 /// Two servers. The first runs shard 0, and never answers a renewal numbered zero.
 #[derive(Clone)]
@@ -18,6 +22,8 @@ struct Farm {
     told: Arc<Mutex<Cluster>>,
     addresses: Vec<String>,
     gate: Arc<Gate>,
+    /// The second server then keeps its connections open, and does nothing more.
+    freeze: Arc<SetOnce<()>>,
 }
 
 impl Farm {
@@ -33,6 +39,7 @@ impl Farm {
             gate: Arc::new(Gate::new(&own, false)),
             told: Arc::new(Mutex::new(Cluster { servers, ..Cluster::default() })),
             addresses,
+            freeze: Arc::default(),
         };
         farm.host_on(0, 1);
         for (me, listener) in (0..).zip(listeners) {
@@ -54,7 +61,12 @@ impl Farm {
         let (mut connection, hello) = match self.gate.accept(stream).await? {
             Arrival::Relay(relay) => {
                 let address = &self.addresses[usize::from(relay.server.0)];
-                return relay.run(address).await;
+                let mut relaying = pin!(relay.run(address));
+                return tokio::select! {
+                    biased;
+                    _ = self.freeze.wait() => pending().await,
+                    ended = &mut relaying => ended,
+                };
             }
             Arrival::Caller { connection, hello, .. } => (connection, hello),
         };
@@ -107,6 +119,23 @@ async fn a_host_that_cannot_be_reached_is_reached_through_another_server() {
     let farm = Farm::start().await;
     farm.told.lock().servers[0].address = "127.0.0.1:1".into();
     assert_eq!(term_behind(&mut dial(&farm.dialer().await).await).await, 1);
+}
+
+#[tokio::test]
+async fn a_relayed_link_outlasts_a_quiet_host_but_not_a_silent_relay() {
+    let farm = Farm::start().await;
+    farm.told.lock().servers[0].address = "127.0.0.1:1".into();
+    let dialer = farm.dialer().await;
+    let mut link = dial(&dialer).await;
+    link.0.send(&ToShard::Renew { nonce: 0 });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(term_behind(&mut link).await, 1);
+
+    farm.freeze.set(()).unwrap();
+    link.0.send(&ToShard::Renew { nonce: 1 });
+    assert!(
+        timeout(Duration::from_secs(10), link.1.recv()).await.expect("it is given up").is_err()
+    );
 }
 
 #[tokio::test]
