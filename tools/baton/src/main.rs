@@ -114,6 +114,9 @@ fn main() -> ExitCode {
         _ => logging::Format::Text,
     });
     baton_net::raise_open_file_limit();
+    // Huge pages speed up a shard's scattered tables, and would only fatten every other process.
+    let is_server = matches!(command, Command::Server(_));
+    let _ = rustix::thread::disable_transparent_huge_pages(!is_server);
 
     match run_to_the_end(command) {
         Ok(()) => ExitCode::SUCCESS,
