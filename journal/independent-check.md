@@ -37,3 +37,29 @@ unsynced file, emptied another and undid an unlink. It does not test the disk's 
 
 Two controls. `tests/planted.rs` breaks every promise by hand, and pairs each bad history with its nearest lawful one.
 And three recorders on one tmpfs, which keeps all these promises, made 93,000 calls without a complaint.
+
+## A second reading
+
+The documents had grown, so the promises were listed again from scratch. The first check had never made a buffered name, waited
+for a lock, mapped a file, or run `gc` beside a writer; and it would have passed a lock that stayed taken for ever. It now has 18
+promises instead of 14, and 21 threads a client instead of 12.
+
+**Other ways to sync need no new judge.** `O_SYNC`, `msync`, `-o sync_close` and `--no-loop` are recorded as the call and a `Sync` of
+the same length. My first version let that stand-in use up the one report of a lost write, and condemned the real `fsync` that
+reported it. The history now marks it.
+
+**A client that buffers names gets a workload of its own.** Letting it run the ordinary one would have meant excusing lost names
+and write-lease waits all over the judge. I still missed one place: `rmdir` of a directory that it had just made rightly waits out
+its write lease.
+
+**"Wakes after its log was trimmed" did not.** The fault paused a server for 35 s and hoped. A log is trimmed about every thousand
+records, and moves soon left that shard idle. The fault now keeps a shot on the shard, and looks in the store before it wakes the
+server. Fences are never trimmed, which cost me a second attempt.
+
+**One bound was loosened, because the promise was.** Renames through mounts took up to 14 s with no fault at all, against a
+documented 4 s. Four causes were fixed. What is left is the kernel's: it locks directories before it tells a mount of a rename. So
+semantics.md now gives a change of names one more read lease, and lets a path wait for the changes ahead of it on its mount. The
+judge allows that and no more; `fsync` and the library's reads keep the old bound. Those hundreds of complaints had hidden a
+different one, an 18 s stall at a server, since a report shows three witnesses for each reason. Fix the common failure first.
+
+The control was repeated with the new load: 559,000 calls on tmpfs, and no complaint.

@@ -300,6 +300,19 @@ fn only_a_path_on_a_mount_waits_its_turn_behind_a_rename() {
 }
 
 #[test]
+fn each_change_within_a_call_has_its_own_bound() {
+    let renames_at = |when| {
+        let mut story = Story::new();
+        let put = story.long(CAT, 0, 7000, Put(Key::Link(0)), Done);
+        story.lines.push(Line::Step(put, at(when)));
+        story
+    };
+    renames_at(3500).is_lawful();
+    renames_at(900).breaks(Promise::NoHang);
+    renames_at(6100).breaks(Promise::NoHang);
+}
+
+#[test]
 fn a_call_that_never_returns_is_late_unless_its_client_died() {
     let mut story = Story::new().and(BOB, 60_000, ReadAsset(0), Done);
     story.begin(ANN, 0, Stat(CELLS));

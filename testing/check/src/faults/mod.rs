@@ -239,7 +239,7 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             sleep(Duration::from_millis(rng.u64(..2000)));
         }
         let power = || cluster.power_switched.load(Ordering::Relaxed);
-        let (before, said) = (power(), cluster.command(patience, &["fsck", "--json"]).output());
+        let (before, said) = (power(), cluster.command(3 * patience, &["fsck", "--json"]).output());
         let said = said.ok().and_then(|said| serde_json::from_slice::<Value>(&said.stdout).ok());
         // With the power off, the store's directory is an empty mount point.
         if let Some(said) = said.filter(|_| before.is_multiple_of(2) && before == power()) {
@@ -247,7 +247,7 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             match problems.iter().find(|problem| problem["fault"] != "unreadable") {
                 Some(problem) => cluster.damage(&anyhow!("fsck found, under load: {problem}")),
                 None if problems.is_empty() => done("fsck"),
-                None => {}
+                None => done("fsck that could not read something"),
             }
         }
     }

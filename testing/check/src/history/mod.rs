@@ -37,6 +37,8 @@ pub enum Line {
     Begin(Stamp, u8, Time, Call),
     /// A call and the `Sync` that it implies, both begun.
     Implies(Stamp, Stamp),
+    /// One change has returned within a call that makes several, and the next begins.
+    Step(Stamp, Time),
     End(Stamp, Time, Reply),
     /// Written before the fault is caused.
     Fault {
@@ -140,6 +142,7 @@ pub struct History {
     pub ops: Vec<Op>,
     /// The calls that imply a `Sync`.
     pub durable: HashSet<Stamp>,
+    pub steps: HashMap<Stamp, Vec<Time>>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
@@ -188,6 +191,7 @@ impl History {
                     history.durable.insert(call);
                     history.ops[*pending.get(&sync).context("no such sync")?].implied = true;
                 }
+                Line::Step(stamp, at) => history.steps.entry(stamp).or_default().push(at),
                 Line::End(stamp, at, reply) => {
                     let index = pending.remove(&stamp).context("a reply has no call")?;
                     let op = &mut history.ops[index];

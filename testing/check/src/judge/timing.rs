@@ -73,8 +73,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let ahead = held_up.get(&op.client()).filter(|_| op.call.may_take_a_path());
         let ahead = ahead.into_iter().flatten().copied().filter(|&(_, to)| begin < to && to < end);
         let grace = if op.call.changes_names() { trouble.read_lease } else { 0 };
+        let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
+        let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
+        breaks.sort();
         let mut from = begin;
-        for (to, next) in ahead.chain([(end, end)]) {
+        for (to, next) in breaks {
             if from < to
                 && let Some(why) = overdue(case, op.client(), from, to, silent, grace)
             {

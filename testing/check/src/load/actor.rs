@@ -127,7 +127,8 @@ impl<'a> Actor<'a> {
     }
 
     fn perform(&mut self, stamp: Stamp, call: &Call) -> io::Result<Reply> {
-        let fs = self.recorder.fs;
+        let Recorder { fs, ref writer, .. } = *self.recorder;
+        let step = || writer.write(&Line::Step(stamp, now()));
         let done = |()| Reply::Done;
         match *call {
             Call::Open(file) => {
@@ -187,11 +188,11 @@ impl<'a> Actor<'a> {
                 };
                 Ok(Reply::Attributes { size: stat.size, mtime: stat.mtime })
             }
-            Call::Put(key) => self.put(key, stamp).map(done),
+            Call::Put(key) => self.put(key, stamp, &step).map(done),
             Call::Get(key) => self.get(key),
-            Call::Advance(frame, step) => {
+            Call::Advance(frame, number) => {
                 let path = |hop| FrameName(frame, hop).path();
-                let step = &LIFE[usize::from(step)];
+                let step = &LIFE[usize::from(number)];
                 match (step.removes, step.adds) {
                     (Some(from), Some(to)) => fs.rename(&path(from), &path(to), Rename::Replace),
                     (None, Some(to)) => fs.link(&path(to - 1), &path(to)),
@@ -217,12 +218,12 @@ impl<'a> Actor<'a> {
                 let names = fs.list(&in_shot(shot, "frames"))?;
                 Ok(Reply::Names(names.iter().map(|name| FrameName::parse(name)).collect()))
             }
-            Call::Claim(name) => names::claim(fs, name, stamp, &mut self.rng),
-            Call::Plant(spot) => names::plant(fs, spot, stamp),
+            Call::Claim(name) => names::claim(fs, name, stamp, &mut self.rng, &step),
+            Call::Plant(spot) => names::plant(fs, spot, stamp, &step),
             Call::Look(spot) => names::look(fs, spot),
             Call::Survey(batch) => names::survey(fs, batch),
             Call::SyncDir(batch) => fs.sync_dir(&tree::batch_path(batch)).map(done),
-            Call::Dig(nest) => names::dig(fs, nest),
+            Call::Dig(nest) => names::dig(fs, nest, &step),
             Call::Settle(nest) => names::settle(fs, nest, stamp),
             Call::Raze(nest) => names::raze(fs, nest),
             Call::Jostle(name, true) => {
@@ -280,7 +281,7 @@ impl<'a> Actor<'a> {
         Ok(answer)
     }
 
-    fn put(&mut self, key: Key, stamp: Stamp) -> io::Result<()> {
+    fn put(&mut self, key: Key, stamp: Stamp, step: &dyn Fn()) -> io::Result<()> {
         let fs = self.recorder.fs;
         let draft = in_shot(self.rng.u8(..), &format!("drafts/{}", stamp.0));
         match key {
@@ -289,13 +290,17 @@ impl<'a> Actor<'a> {
             Key::Link(_) => fs.symlink(&stamp.0.to_string(), &draft)?,
             Key::Published(_) => {
                 let handle = fs.open(&draft, Access::Create)?;
+                step();
                 handle.write(0, &stamped(stamp, 0, SLOT))?;
                 handle.sync()?;
                 handle.close()?;
             }
         }
+        step();
         if self.one_in(3) {
-            match fs.rename(&draft, &key.path(), Rename::Exchange) {
+            let exchanged = fs.rename(&draft, &key.path(), Rename::Exchange);
+            step();
+            match exchanged {
                 // Nothing has been published yet.
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 exchanged => return exchanged.and_then(|()| fs.unlink(&draft)),

@@ -10,6 +10,9 @@ use super::tree::{self, BACKDATE, in_shot, shot_of, stamped};
 use super::{Access, FileSystem, Rename};
 use crate::history::{Batch, Reply, Spot, Stamp};
 
+/// Called between two changes, since each has a bound of its own.
+type Step<'a> = &'a dyn Fn();
+
 fn won(made: io::Result<()>) -> io::Result<Reply> {
     match made {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Reply::Taken),
@@ -18,15 +21,23 @@ fn won(made: io::Result<()>) -> io::Result<Reply> {
 }
 
 /// Gives a draft the name, unless that is taken.
-fn promote(fs: &dyn FileSystem, draft: &str, path: &str) -> io::Result<Reply> {
+fn promote(fs: &dyn FileSystem, draft: &str, path: &str, step: Step) -> io::Result<Reply> {
+    step();
     let reply = won(fs.rename(draft, path, Rename::NoReplace))?;
     if reply == Reply::Taken {
+        step();
         fs.unlink(draft)?;
     }
     Ok(reply)
 }
 
-pub fn claim(fs: &dyn FileSystem, name: u64, stamp: Stamp, rng: &mut Rng) -> io::Result<Reply> {
+pub fn claim(
+    fs: &dyn FileSystem,
+    name: u64,
+    stamp: Stamp,
+    rng: &mut Rng,
+    step: Step,
+) -> io::Result<Reply> {
     let path = in_shot((name % 251) as u8, &format!("claims/{name}"));
     match rng.u8(..5) {
         0 => won(fs.mkdir(&path)),
@@ -36,7 +47,7 @@ pub fn claim(fs: &dyn FileSystem, name: u64, stamp: Stamp, rng: &mut Rng) -> io:
         _ => {
             let draft = in_shot(rng.u8(..), &format!("drafts/{}", stamp.0));
             fs.symlink("-", &draft)?;
-            promote(fs, &draft, &path)
+            promote(fs, &draft, &path, step)
         }
     }
 }
@@ -46,7 +57,7 @@ fn contents(stamp: Stamp) -> Vec<u8> {
     stamped(stamp, 0, if stamp.serial().is_multiple_of(8) { 20_000 } else { 100 })
 }
 
-pub fn plant(fs: &dyn FileSystem, spot: Spot, stamp: Stamp) -> io::Result<Reply> {
+pub fn plant(fs: &dyn FileSystem, spot: Spot, stamp: Stamp, step: Step) -> io::Result<Reply> {
     let unpack = |path: &str| {
         let file = fs.open(path, Access::Create)?;
         file.write(0, &contents(stamp))?;
@@ -57,13 +68,14 @@ pub fn plant(fs: &dyn FileSystem, spot: Spot, stamp: Stamp) -> io::Result<Reply>
     let dir = tree::batch_path(spot.0);
     if fs.stat(&dir).is_err() {
         won(fs.mkdir(&dir))?;
+        step();
     }
     if spot.is_symlink() {
         won(fs.symlink(&stamp.0.to_string(), &spot.path()))
     } else if spot.is_renamed() {
         let draft = format!("{dir}/draft-{}", stamp.0);
         unpack(&draft)?;
-        promote(fs, &draft, &spot.path())
+        promote(fs, &draft, &spot.path(), step)
     } else {
         won(unpack(&spot.path()))
     }
@@ -99,9 +111,10 @@ fn nest_path(nest: u64) -> String {
 }
 
 /// Born elsewhere, so that removing it spans shards.
-pub fn dig(fs: &dyn FileSystem, nest: u64) -> io::Result<Reply> {
+pub fn dig(fs: &dyn FileSystem, nest: u64, step: Step) -> io::Result<Reply> {
     let draft = in_shot(shot_of(nest / 7), &format!("drafts/nest-{nest}"));
     fs.mkdir(&draft)?;
+    step();
     fs.rename(&draft, &nest_path(nest), Rename::Replace).map(|()| Reply::Done)
 }
 
