@@ -1,0 +1,69 @@
+# The simulator
+
+## The problem
+A stale read across a move needs three or four things to happen within a millisecond of each other. On real processes
+that is rare, and when it happens it cannot be made to happen again. [The model](model.md) visits every order, but of a
+sketch. We needed the real code, many orders, and a failure that repeats.
+
+## The decision
+The real shard, the real warden and the whole client library run on one thread in virtual time, and one seed decides
+everything else. We run the library, and not only its core, because renames, reads and retries are plain `async` code
+above the core. That cost an executor of our own, of under 200 lines.
+
+The checkers see only what clients were told and which faults were in force. A fault must say whom it troubles, and
+nothing else is excused. Each seed draws tiny limits (pages of 200 bytes, a log of four records) and a subset of the
+calls and faults, so that a hundred calls split pages and trim the log, and no fault always hides another.
+
+The stand-ins for the network and the store keep their contracts and nothing more. The dialer is less helpful than the
+real one, and the store lands writes up to ten seconds after their callers gave up.
+
+## Passing seeds prove little
+So we switch a defence off and count the seeds that notice. With the first workload, five of the nine rules could be
+switched off and no seed in a thousand failed: its files were too contended to be cached, and its faults took whole
+machines. A second workload keeps one cached file moving and holds up single messages for about a lease.
+
+    cargo run --profile sim -p baton-sim --example power -- 1000
+
+| Without | Seeds that fail | Without | Seeds that fail |
+|---|---:|---|---:|
+| A lease counts from sending | 24 | A broken link drops the cache | 165 |
+| A move caps the lease | 61 | Completion records | 610 |
+| Only the importer adopts | 15 | The size check | 119 |
+| An adoption names its move | 7 | The fence | 36 |
+| Late grants are refused | 11 | Fences are never trimmed | **0** |
+| Leases move | 16 | A resigner waits | 14 |
+| Revocations move | 25 | What is sent ahead stays dirty | 4 |
+| A successor waits | 21 | | |
+
+Random runs still never notice a trimmed fence. Only its story does.
+
+## Every bug hid behind an excuse or a missing fault
+At one point 20,000 seeds passed, and the system had all the bugs below. More seeds were not what found them.
+
+- **Any trouble of a writer excused a missed write.** [A review](handoff.md) found a stale read that lived in that
+  excuse: a link that broke for a moment during a move. We narrowed it to troubles of a quarter of a read lease or more,
+  put the bug back, and 8,000 seeds still passed. It took a workload with a slow, lone writer: then 34 of 3,000 seeds
+  failed with the bug, and 2 failed *without* it. The fix had a hole of its own.
+- **Buffered creates were run only without the faults that silence a client**, because the checker of names had no
+  notion of a create that may be lost. Now a create that nobody has seen or synced, by a client that may have expired,
+  need not have happened. It is tried only where another call depends on it, or each dead end of the search would be
+  repeated for every subset of them. The window is one round trip long, so faults lie in wait for a create.
+- **Shards never ran out of room.** Adding that found two bugs in the client.
+- **A known edge had no test.** We had written that a late write could bring back a removed directory, and that it
+  hardly mattered. [Its first story lost a file](log-and-pages.md).
+
+## Wrong guesses
+- Our first fix for a buffered create that had been refused made it again after *any* loss. A lease can be lost after
+  the birth, and the create then failed with `EEXIST` against itself. Two seeds in 50,000 showed that.
+- Carrying write leases across a resignation made the successor take a live writer for a silent one. The review caught
+  that before any seed did.
+- Some failing seeds were the checker's fault, and each was traced before we said so. A refusal for want of room can
+  arrive after there is room again, and takes the writes behind it along. The history now records that moment, so the
+  excuse did not have to be stretched in time. And 148 appends made at once through a buffer that holds one are slow by
+  queueing alone, so that workload now makes them in turn. A shard that was full did wait for a timer, though, and we
+  fixed that.
+
+## What it cannot see
+There is no kernel (only a cache that behaves like one), no real socket, no relay, no TLS and no balancer, and work takes
+no time. So its latencies show what waits for what and nothing of CPU. [The independent check](independent-check.md)
+covers those, and found a stale read behind a silent relay that no seed could have.
