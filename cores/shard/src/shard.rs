@@ -306,7 +306,7 @@ impl Shard {
             }
         }
         self.run();
-        self.cache.evict(self.config.limits.cache_bytes);
+        self.cache.evict(self.config.limits.cache_bytes, self.waiting.oldest(Wait::Log));
     }
 
     /// Tries everything that is ready, and whatever that makes ready.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Error, Id, SessionId};
+use baton_protocol::{Error, Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::chores::Chore;
@@ -90,6 +90,12 @@ impl Waiting {
 
     pub fn wake_all(&mut self) {
         self.ready.extend(std::mem::take(&mut self.parked).into_values().flatten());
+    }
+
+    /// When the oldest request that waits for this arrived.
+    pub fn oldest(&self, wait: Wait) -> Option<Tick> {
+        let since = |work: &Work| if let Work::Request(it) = work { Some(it.since) } else { None };
+        self.parked.get(&wait)?.iter().filter_map(since).min()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Work> {

@@ -210,11 +210,12 @@ impl Cache {
         self.vanished.retain(|home, _| !region.contains(home));
     }
 
-    pub fn evict(&mut self, limit: usize) {
+    /// Requests that have waited for the log `since` then will want their pages again.
+    pub fn evict(&mut self, limit: usize, since: Option<Tick>) {
         let now = self.now;
         self.damaged.retain(|_, until| now < *until);
         // Work that waits for one page has just used its others, and must find them still here.
-        let needed_since = self.loading.values().min().copied().unwrap_or(now);
+        let needed_since = self.loading.values().copied().chain(since).min().unwrap_or(now);
         // Twice round, since the first may only use up second chances.
         for _ in 0..2 * self.queue.len() {
             let pages = self.heads.len() + self.leaves.len();
@@ -254,7 +255,7 @@ mod tests {
         cache.now = cache.now + Duration::from_millis(1);
         assert!(homes.iter().all(|&home| cache.head(home).is_ok()));
         cache.now = cache.now + Duration::from_millis(1);
-        cache.evict(limit);
+        cache.evict(limit, None);
         assert_eq!(cache.bytes(), limit);
     }
 }

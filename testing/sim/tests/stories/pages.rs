@@ -9,7 +9,8 @@ use baton_shard::Limits;
 use baton_sim::audit;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, Weather, ms, secs, sleep, world};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, Weather, ms, now, secs, sleep, world};
+use futures::future::join_all;
 
 use crate::stage::*;
 
@@ -140,5 +141,40 @@ fn a_scan_of_many_cold_leaves_does_not_wait_for_them_one_by_one() {
         world().store.weather.set(store);
         let took = timed(reader.open(stage.file, Access::Read).read(0..2000)).await;
         assert!(leaves > 30 && took < 12 * 2 * store.longest(), "{leaves} leaves took {took:?}");
+    });
+}
+
+#[test]
+fn a_change_that_waits_for_room_does_not_lose_the_pages_that_it_has_loaded() {
+    let limits = Limits {
+        cache_bytes: 0,
+        page_bytes: 200,
+        dirty_bytes: 2 << 10,
+        dirty_age: ms(50),
+        ..Limits::default()
+    };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let ((_, file), flooder) = (stage.writer(), stage.cluster.client());
+        for cell in 0..40 {
+            file.write(10 * cell..10 * cell + 8).await.and(file.sync().await).unwrap();
+        }
+        sleep(ms(500)).await;
+        world().store.weather.set(Weather::calm(ms(4)));
+        let (elsewhere, until) = (stage.anchors[1], now() + secs(3));
+        let flood = join_all((0..20).map(async |_| {
+            while now() < until {
+                let name = name(&format!("f{}", stage.cluster.serial()));
+                flooder.create(elsewhere, &name, Kind::File).await.unwrap();
+            }
+        }));
+        let head = format!("dir/{}", stage.shot);
+        let loads = Tally::of(
+            move |traffic| matches!(traffic, Traffic::Store { op: StoreOp::Get { key }, .. } if *key == head),
+        );
+        futures::join!(flood, async {
+            sleep(ms(100)).await;
+            let took = timed(stage.operator.truncate(stage.file, 0)).await;
+            assert_eq!(loads.get(), 1, "in {took:?}");
+        });
     });
 }
