@@ -13,6 +13,8 @@ use rustc_hash::FxHashMap;
 const UNSETTLED_FOR: Duration = Duration::from_secs(3);
 /// Within a burst of our own changes, each would have to clear what the last one was promised.
 const BURST_GAP: Duration = Duration::from_millis(5);
+/// So many lookups without a change also end a burst.
+const BURST_LOOKUPS: u32 = 16;
 
 #[derive(Default)]
 pub struct Dentries {
@@ -20,6 +22,7 @@ pub struct Dentries {
     /// Our own changes under way, and when the last one ended.
     changing: u32,
     changed_at: Option<Tick>,
+    lookups_since: u32,
     revoked_at: Option<Tick>,
 }
 
@@ -31,10 +34,17 @@ impl Dentries {
     pub fn is_withheld(&self, kind: Option<Kind>, now: Tick) -> bool {
         let within = |since: Option<Tick>, span| since.is_some_and(|since| now < since + span);
         // Each create is preceded by the lookup of an absent name.
-        let ours = within(self.changed_at, if kind.is_none() { UNSETTLED_FOR } else { BURST_GAP });
+        let ours = match kind {
+            None => within(self.changed_at, UNSETTLED_FOR),
+            Some(_) => within(self.changed_at, BURST_GAP) && self.lookups_since <= BURST_LOOKUPS,
+        };
         // Every path below a subdirectory needs its name, and few changes touch it.
         let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
         self.changing > 0 || ours || theirs
+    }
+
+    pub fn looked_up(&mut self) {
+        self.lookups_since = self.lookups_since.saturating_add(1);
     }
 
     pub fn promise(&mut self, name: &Name, until: Tick) {
@@ -60,7 +70,7 @@ impl Dentries {
 
     pub fn end_change(&mut self, now: Tick) {
         self.changing = self.changing.saturating_sub(1);
-        self.changed_at = Some(now);
+        (self.changed_at, self.lookups_since) = (Some(now), 0);
     }
 
     /// The kernel has dropped them all, and a change has kept it from getting more.

@@ -208,6 +208,7 @@ impl Ledger {
         let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
         let timeout = until - (now + MARGIN);
         let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
+        dir.names.looked_up();
         if timeout.is_zero()
             || dir.names.is_withheld(kind, now)
             || self.places.is_uprooted(asking.node)
