@@ -36,3 +36,24 @@ The first create in a shot that a thousand clients have walked through would wai
 the times from large audiences would instead make every client ask again every two seconds, for every quiet directory.
 So the revocation is sent and not waited for: the link's order and the lease bound the lag to one read lease. With eight
 holders or fewer the change waits up to 50 ms, which keeps the times exact between a few workstations.
+
+## How long they are
+`scripts/lease-lengths`, three runs, on a machine at a load of 25 to 60. Three thousand clients each read a cached file five times a second.
+
+| Read lease | Messages a second | Servers' cores | A writer's wait, 1% of readers deaf (s) | Longest `fsync` when the server is killed (s) |
+|---|---|---|---|---|
+| 0.5 s | 26,300 to 27,300 | 0.39 to 0.47 | 0.58, 1.31, 1.68 | 0.72 |
+| 1 s | 12,900 to 13,100 | 0.27 to 0.28 | 0.95, 1.01, 1.01 | 1.21 to 1.27 |
+| **2 s** | 6,400 to 6,500 | 0.18 | 1.78, 1.88, 2.13 | 2.23 to 2.27 |
+| 5 s | 2,300 to 2,800 | 0.13 to 0.19 | 4.16, 4.23, 4.64 | 5.31 to 5.35 |
+
+Both waits follow the lease, and renewals its inverse. We guessed that shorter would always be better for the writer. At 0.5 s it was
+worse than at 1 s in two runs of three, and 3.5 s in a trial at a load of 150. We did not find out why. Such a lease is about as long
+as the burst of 3,000 returning readers, so the writer may be losing its own.
+
+One second works, and suits a small cluster. We kept two. The cost is for each link in use, and a farm's client has several; and
+the lease is also how long cached reads go on when the store or a server falters, where a killed RADOS daemon stalls writes for 0.3 to 1.2 s.
+
+The write lease of 20 s was not chosen by measurement. It costs almost nothing to renew, and it trades two harms that are each just its
+length: how long a dead client's file stays unwritable, and how long a cut-off client keeps its unsynced writes. It outlasts a frozen
+store daemon and a takeover together, and `baton evict` ends it sooner.

@@ -76,3 +76,15 @@ async fn a_bucket_at_its_quota_is_full() {
     assert_eq!(store.put("data/1", vec![0; 2 << 20], Always).await, Err(StoreError::Full));
     assert_eq!(store.get("data/1").await, None);
 }
+
+#[tokio::test]
+async fn each_log_is_placed_as_one_object_would_be() {
+    let store = Handle::create(&CEPH.rados_url("metadata/placed")).await;
+    for key in ["log/1/a", "log/1/b", "log/2/a", "dir/1"] {
+        store.put(key, "x", Absent).await.unwrap();
+    }
+    let listed = CEPH.tool("rados", &["--pool", "metadata", "--namespace", "placed", "ls"]);
+    let mut located: Vec<_> = listed.lines().collect();
+    located.sort();
+    assert_eq!(located, ["dir/1", "log/1/a\tlog/1", "log/1/b\tlog/1", "log/2/a\tlog/2"]);
+}

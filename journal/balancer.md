@@ -1,0 +1,41 @@
+# A balancer that is safe to leave on
+
+## The problem
+CephFS's balancer is off by default in later releases, because it moves directories back and forth and each move hurts. Our moves are
+cheap, but not free: every client of a moved directory needs a link and a lease at one more server. The balancer must spread 24 hot
+shots in 30 s, and otherwise do nothing.
+
+## Three policies, on real servers
+`cargo run --release -p baton-testing --example spread` starts 24 servers and plays three scenes of 40 s. The rivals are in `c05170b`,
+chosen with `BATON_POLICY=hottest` or `eager`, and were removed in `eb1af1e`. One run each, on a machine at a load of 25 to 120.
+
+- **Hottest:** every second, the hottest directory of the busiest server goes to the idlest.
+- **Eager:** a whole plan at once, from the subtrees that best close each gap, as soon as there is a gap.
+- **Reluctant:** the same plan, but only after 4 s of strain in a row, and what has moved rests for 30 s.
+
+| | Hottest | Eager | Reluctant (kept) |
+|---|---|---|---|
+| 24 shots turn hot on one server: busiest within 25% of the mean after | never; 15 times the mean at 40 s | 8 s | 14 s |
+| Moves for that, and the busiest over the mean afterwards | 24, and going on | 26; 1.09 to 1.14 | 23; 1.03 to 1.05 |
+| Moves under steady load after that | | 0 | 0 |
+| Every 2 s another shot has a burst: moves | 24 | **88** | 0 |
+| One directory is hotter than all the rest together: moves | 21 | 14 | 3 |
+
+The simple policy moves one leaf directory at a time, so it breaks shots up and never finishes. The eager one is 6 s quicker, and
+pays for it by following every burst: 88 moves, after which the busiest server was still about three times the mean or more. A render
+farm's load comes in bursts, so we took the 6 s. The reluctant policy's three moves took the hot directory's neighbours away from it.
+
+## Rules that the first versions lacked
+- **Load is kept by directory, not by server.** Otherwise an importer looks idle until its own figures warm up, and is given more.
+- **Strain goes by each second's own figures.** A decayed average stays high after a burst, and makes it look sustained.
+- **A move may carry at most 60% of the gap between its two servers.** That one rule is what leaves a too-hot directory alone.
+- **A plan may be corrected twice.** Shots that one server throttled speed up unevenly on many, and by then no server is busy enough
+  to start a new plan.
+- **A move must carry 3% of a busy server's load.** The floor was 1% of the mean, and what is left after a wave has a tiny mean.
+- **Busy means processor time.** Time spent in turns is, on a crowded machine, mostly a wait for a processor.
+
+The first trial of the simple policy was unfair: it queued wishes that were out of date by their turn (`b76e62a`).
+
+## Limits
+It weighs requests, not their cost, and takes all servers to be equally fast. It cannot split one directory. It runs beside shard 0
+and keeps nothing durable, so after a takeover of that shard it starts measuring afresh.
