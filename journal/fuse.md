@@ -60,7 +60,8 @@ A request is polled once on the thread that read it, so a cached answer crosses 
 each on a core that has gone cold; so one thread keeps watch, and hands over only when there is work for two (`84ea347`).
 
 That commit also spun for 100 µs after each request. On a busy machine this cost a sixth more CPU and saved no time, and it was
-removed (`a4acfc5`).
+removed (`a4acfc5`). A second trial, on an untar at a load of 45, agreed: 2.2 to 2.5 s without the spin and 2.5 to 3.1 s with it.
+It has not been timed on an idle machine, where it has the best chance.
 
 ## Dying
 - A thread that waits for us cannot be killed once we have read its request. Answering `EINTR` to every signal would break programs
