@@ -21,11 +21,12 @@ pub enum Promise {
     Revoked,
     NoFailure,
     NoHang,
+    Prompt,
     Sound,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 18] = [
+    pub const ALL: [Promise; 19] = [
         Promise::Durable,
         Promise::Fresh,
         Promise::Monotonic,
@@ -43,6 +44,7 @@ impl Promise {
         Promise::Revoked,
         Promise::NoFailure,
         Promise::NoHang,
+        Promise::Prompt,
         Promise::Sound,
     ];
 
@@ -129,6 +131,11 @@ impl Promise {
                 "All other calls keep the bound of a sync too: a silent reader costs a writer one \
                  read lease, and a silent writer costs a reader no more. A change of names may \
                  take a read lease longer, and on a mount a path waits for the changes ahead of it.",
+            ),
+            Promise::Prompt => (
+                "prompt names",
+                "A change of names does not need that further read lease. This was the promise \
+                 until the system was found to miss it, so it is still demanded.",
             ),
             Promise::Sound => (
                 "sound",

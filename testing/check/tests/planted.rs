@@ -289,11 +289,12 @@ fn only_a_path_on_a_mount_waits_its_turn_behind_a_rename() {
         story.long(who, 10, ends, call, Done);
         story
     };
-    behind_rename(ANN, 5900, Tangle, 11_800).is_lawful();
-    behind_rename(ANN, 5900, ReadAsset(0), 9800).is_lawful();
+    behind_rename(ANN, 3900, Tangle, 7800).is_lawful();
+    behind_rename(ANN, 3900, ReadAsset(0), 7800).is_lawful();
+    behind_rename(ANN, 3900, Tangle, 8000).breaks(Promise::Prompt);
     behind_rename(ANN, 6100, Tangle, 6200).breaks(Promise::NoHang);
-    behind_rename(ANN, 5900, Tangle, 12_000).breaks(Promise::NoHang);
-    behind_rename(ANN, 5900, ReadAsset(0), 10_000).breaks(Promise::NoHang);
+    behind_rename(ANN, 3900, Tangle, 10_000).breaks(Promise::NoHang);
+    behind_rename(ANN, 3900, ReadAsset(0), 8000).breaks(Promise::NoHang);
     behind_rename(ANN, 400, ReadAsset(0), 4300).breaks(Promise::NoHang);
     behind_rename(ANN, 3000, Sync(CELLS), 4100).breaks(Promise::Bounded);
     behind_rename(CAT, 3000, ReadAsset(0), 4100).breaks(Promise::NoHang);

@@ -43,6 +43,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     for op in case.history.ops.iter().filter(|op| !matches!(op.call, Call::AwaitLock(_))) {
         let promise = if op.call.is_sync() { Promise::Bounded } else { Promise::NoHang };
         verdict.count(promise);
+        if op.call.changes_names() {
+            verdict.count(Promise::Prompt);
+        }
         let begin = op.begin + op.call.lag();
         let end = op.end.min(killed[&op.client()]).min(last_moment).max(begin);
         let took = (end - begin).saturating_sub(2 * case.history.clock_error);
@@ -76,15 +79,18 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
         let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
         breaks.sort();
-        let mut from = begin;
-        for (to, next) in breaks {
-            if from < to
-                && let Some(why) = overdue(case, op.client(), from, to, silent, grace)
-            {
-                verdict.broken(promise, format!("a call {why}"), &[op]);
-                break;
-            }
-            from = from.max(next);
+        let late = |grace| {
+            let mut from = begin;
+            breaks.iter().find_map(|&(to, next)| {
+                let since = from;
+                from = from.max(next);
+                overdue(case, op.client(), since, to, silent, grace)
+            })
+        };
+        if let Some(why) = late(grace) {
+            verdict.broken(promise, format!("a call {why}"), &[op]);
+        } else if let Some(why) = late(0) {
+            verdict.broken(Promise::Prompt, format!("a change of names {why}"), &[op]);
         }
     }
 }
