@@ -36,6 +36,7 @@ pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, Stor
 use futures::stream::BoxStream;
 
 pub use crate::probe::probe;
+pub use crate::rados::exit;
 use crate::url::{Place, StoreUrl};
 
 /// An object store. One handle serves any number of tasks, and bounds its own work in flight.

@@ -30,8 +30,6 @@ mod walk;
 mod warm;
 mod web;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 /// A busy shard spent a quarter of its time in glibc's.
@@ -106,7 +104,7 @@ impl Command {
     }
 }
 
-fn main() -> ExitCode {
+fn main() -> ! {
     let command = Command::parse_from(mount::arguments());
     logging::start(match &command {
         Command::Server(args) => args.watching.log_format,
@@ -119,10 +117,10 @@ fn main() -> ExitCode {
     let _ = rustix::thread::disable_transparent_huge_pages(!is_server);
 
     match run_to_the_end(command) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => baton_store::exit(0),
         Err(error) => {
             eprintln!("baton: {error:#}");
-            ExitCode::FAILURE
+            baton_store::exit(1)
         }
     }
 }

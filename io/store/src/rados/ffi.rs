@@ -92,3 +92,11 @@ pub fn librados() -> Result<&'static Librados, String> {
     });
     loaded.as_ref().map_err(String::clone)
 }
+
+/// Ends the process. Once a RADOS store has been opened, returning from `main` is not safe: librados
+/// then destroys its globals while its threads still use them, and one busy client in thirty crashed.
+pub fn exit(code: u8) -> ! {
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    // SAFETY: it takes no pointer, and does not return.
+    unsafe { libc::_exit(code.into()) }
+}

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde_json::Value;
 
 use self::aio::Write;
+pub use self::ffi::exit;
 use self::pool::Pool;
 use crate::backend::{if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
