@@ -22,6 +22,9 @@ const LISTING_NAMES: usize = 4096;
 const LISTING_LEAVES: usize = 24;
 const LISTINGS_KEPT: Duration = Duration::from_secs(10);
 const LISTINGS_BYTES: usize = 64 << 20;
+/// Data that nobody has asked for yet must not fill the link on which leases are renewed.
+const GUESSED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const GUESSED_AHEAD: Duration = Duration::from_secs(1);
 
 struct Encoded {
     bytes: Bytes,
@@ -36,6 +39,8 @@ struct Encoded {
 pub struct Listings {
     by_dir: BTreeMap<Id, (Tick, Option<Encoded>)>,
     bytes: usize,
+    /// When the listings with data so far will have been sent, at the rate that they are allowed.
+    guessed_until: Tick,
 }
 
 impl Listings {
@@ -151,9 +156,13 @@ impl Facts<'_> {
 
     /// It is not kept, since it would crowd out a hundred plain ones.
     pub fn listing_with_data_if_at_hand(&mut self, dir: Id) {
-        if let Ok(true) = self.may_list(dir)
+        if self.listings.guessed_until < self.now + GUESSED_AHEAD
+            && let Ok(true) = self.may_list(dir)
             && let Ok(Some(encoded)) = self.encode_listing(dir, Listing::LAYOUT_MAX)
         {
+            let cost =
+                Duration::from_secs_f64(encoded.bytes.len() as f64 / GUESSED_BYTES_PER_SECOND);
+            self.listings.guessed_until = self.listings.guessed_until.max(self.now) + cost;
             self.left_out = Some(encoded.left_out);
             self.told.push(Fact::Listing { dir, listing: encoded.bytes, granted: true });
         }

@@ -24,8 +24,8 @@ pub(super) struct Home {
     /// These override the listing. `None` is a gap that a revocation has made in it.
     names: BTreeMap<NameHash, Option<CachedName>>,
     inodes: BTreeMap<Id, Option<CachedInode>>,
-    /// Small files whose data was asked for one by one, until it was asked for all of them.
-    read_singly: Option<u64>,
+    /// Small files whose data was asked for one by one, since it was last asked for all of them.
+    read_singly: u64,
     fetched: Fetched,
 }
 
@@ -63,15 +63,7 @@ impl CachedInode {
 impl Home {
     pub fn new(sponsor: Sponsor, used: Tick) -> Home {
         let (names, inodes) = Default::default();
-        Home {
-            sponsor,
-            used,
-            listing: None,
-            names,
-            inodes,
-            read_singly: Some(0),
-            fetched: Fetched::None,
-        }
+        Home { sponsor, used, listing: None, names, inodes, read_singly: 0, fetched: Fetched::None }
     }
 
     pub fn is_listed(&self) -> bool {
@@ -104,23 +96,21 @@ impl Home {
         self.inodes.get_mut(&id)?.as_mut()
     }
 
-    /// True once, when the small files read so far have cost as much as all of them would. Whether
-    /// a program reads one file here or every one, it then pays at most twice what it had to.
+    /// True when the small files read singly have cost as much as all of them would. Whether a
+    /// program reads one file here or every one, it then pays at most twice what it had to. A busy
+    /// shard declines, and is asked again after as many more.
     pub fn wants_neighbours(&mut self, id: Id) -> bool {
-        let (Some(listing), Some(read)) = (&self.listing, &mut self.read_singly) else {
-            return false;
-        };
+        let Some(listing) = &self.listing else { return false };
         let lacking = listing.files.iter().filter(|(_, inode, layout)| {
             inode.kind == Kind::File && layout.is_none() && inode.stored <= Listing::LAYOUT_MAX
         });
         if !lacking.clone().any(|file| file.0 == id) {
             return false;
         }
-        *read += 1;
         let bytes: u64 = lacking.map(|(_, inode, _)| inode.stored).sum();
-        self.read_singly
-            .take_if(|read| *read * REQUEST_BYTES >= bytes.min(Listing::DATA_MAX))
-            .is_some()
+        let price = bytes.min(Listing::DATA_MAX).div_ceil(REQUEST_BYTES).max(1);
+        self.read_singly = (self.read_singly + 1) % price;
+        self.read_singly == 0
     }
 
     /// Returns the listing once, for the second file that had to be fetched.

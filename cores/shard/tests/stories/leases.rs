@@ -129,3 +129,29 @@ fn readers_keep_their_leases_while_the_log_stalls_and_until_the_shard_is_claimed
     stage.pass(Duration::from_millis(10));
     assert_eq!(renew(&mut stage), None);
 }
+
+#[test]
+fn a_crowd_gets_the_files_it_asks_for_and_their_neighbours_only_while_there_is_room() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "lib", Kind::Directory).id;
+    let mut id = dir;
+    for module in 0..60 {
+        let reply = stage.call(WRITER, A, create(dir, &format!("{module}.so"), Kind::File, true));
+        let token = Token(reply.seq.0);
+        id = created(reply).id;
+        let write = Op::Flush(flush(id, token, vec![Extent::inline(0, vec![7; 16_000].into())]));
+        stage.ask_handling(WRITER, A, write, vec![Cap::Inode(id)]);
+        stage.call(WRITER, A, Op::Release { id, token, release: Release::Hold });
+    }
+    stage.pass(LEASES.read * 2);
+
+    let gets_neighbours = |stage: &mut Stage| {
+        let reply = stage.call(READER, A, Op::Layout { id, offset: 0, len: 1, neighbours: true });
+        assert!(matches!(reply.facts[0], Fact::Inode { layout: Some(_), .. }));
+        reply.facts.len() > 1
+    };
+    let served = (0..100).filter(|_| gets_neighbours(&mut stage)).count();
+    assert!((30..60).contains(&served), "{served} megabytes in a moment");
+    stage.pass(LEASES.read);
+    assert!(gets_neighbours(&mut stage));
+}
