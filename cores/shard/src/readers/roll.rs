@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick, stretch_for_drift};
+use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -97,7 +97,8 @@ impl Readers {
         (now, served): (Tick, Served),
         io: &mut Io,
     ) {
-        let deadline = |left: Duration| now + stretch_for_drift(left.saturating_sub(age));
+        // The client has left the margin for drift. One added here would compound with each move.
+        let deadline = |left: Duration| now + left.saturating_sub(age);
         let mut adopted = Vec::new();
         for listed in roll.readers {
             let current = self.by_session.get(&listed.session).copied();

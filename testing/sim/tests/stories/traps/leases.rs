@@ -254,3 +254,19 @@ fn a_writer_that_has_slept_through_its_lease_buffers_nothing() {
         assert_eq!(writing.await, Some(Err(Error::Lost)));
     });
 }
+
+/// Trap 15 again, for a read lease, and with moves as fast as they go.
+#[test]
+fn a_margin_for_drift_is_not_added_again_by_every_move() {
+    tell(async |stage| {
+        let reader = stage.cluster.client();
+        reader.stat(stage.file).await.unwrap();
+        let frozen = stage.cluster.pause_client(&reader);
+        for shard in [B, A].repeat(75) {
+            stage.move_to(shard).await;
+        }
+        let took = stage.publish().await;
+        assert!(took < READ_LEASE, "{took:?}");
+        frozen.heal();
+    });
+}
