@@ -76,6 +76,15 @@ ways to keep cores awake, as the software step's median in two rounds of a noisy
 half, which every `make run` and `make test` would pay. It was tried only together with mimalloc, which was kept
 (`88a05d9`). The pair made no difference to the night that we could see (medians 85 and 184 ms against 107 and 109).
 
+## One server's rate, which stays a miss
+
+A saturated shard's profile is flat: no function has more than 5% of a create, and the time is cache misses in a dozen
+tables, and system calls. We meant to send a file's release together with the next create, but the client already
+sends them back to back. What helped was **huge pages** for the server's heap (`3c90756`). In turn, at a load of 45, on the
+directory store: lookups a second 22,500 and 23,700 without, 29,500 and 29,600 with; creates 21,100 and 15,900 without,
+22,000 and 19,500 with. It costs a busy server 35 to 50 MB, so no other process gets them. The target for creates needs a
+core that does not log a hold and its release for each empty file, or several shards in one server.
+
 ## Not tried
 
 - **Answering a create before it is durable**, as CephFS does, would remove six of the eight writes, and is the only
