@@ -56,13 +56,13 @@ Earlier, with what numbers survive:
 | Change | Measured |
 |---|---|
 | Fetch a block of up to 1 MiB whole (`d9dff22`) | texture step 69 to 37 ms, and 148 to 70 in a second pair. It reads 512 KiB for 64 KiB of tiles |
-| [Lean listings](lean-listings.md) | a cold wave's p99, 7.3 to 1.6 s. A seventh more requests through mounts, and the software step is no faster there |
+| [Lean listings](lean-listings.md) | a cold wave's p99, 7.3 to 1.6 s. Probably why mounts now make a seventh more requests than at `baseline` |
 | [Overlapping appends](pipelined-log.md) | output step 72-82 to 62-63 ms, on separate machines |
 | Rename without first asking about the new name (`bda2c0b`) | one request fewer; no timing survives |
 
 ## Failed
 
-A FUSE request costs 15 µs on a busy machine and about 50 on an idle one, where each side wakes a sleeping core. Two
+A FUSE request costs 15 µs on a busy machine and 35 to 55 on an idle one, where each side wakes a sleeping core. Two
 ways to keep cores awake, as the software step's median in two rounds of a noisy sitting:
 
 | | ms | Mounts' CPU, s |
@@ -78,7 +78,7 @@ half, which every `make run` and `make test` would pay. It was tried only togeth
 
 ## One server's rate, which stays a miss
 
-A saturated shard's profile is flat: no function has more than 5% of a create, and the time is cache misses in a dozen
+A saturated shard's profile is flat: no function has more than 6% of a create, and the time is cache misses in a dozen
 tables, and system calls. We meant to send a file's release together with the next create, but the client already
 sends them back to back. What helped was **huge pages** for the server's heap (`3c90756`). In turn, at a load of 45, on the
 directory store: lookups a second 22,500 and 23,700 without, 29,500 and 29,600 with; creates 21,100 and 15,900 without,
@@ -89,7 +89,7 @@ core that does not log a hold and its release for each empty file, or several sh
 
 - **Answering a create before it is durable**, as CephFS does, would remove six of the eight writes, and is the only
   way to halve the wait. A successor would have to wait for every client to replay what it had been told, or `O_EXCL`
-  could have two winners; that wait is what makes CephFS's failover take 20 s. `-o buffer_names` does it where it is
+  could have two winners, and one dead client would then hold up every takeover. `-o buffer_names` does it where it is
   safe, in a directory that one mount has to itself, which a shot's frames are not.
 - **Names that outlive the lease in the kernel**, guarded by their directory's attributes. Modules are drawn from
   2,000, so in a run of 30 s about half of the lookups would still be new. And a notice that is stuck behind a
