@@ -41,7 +41,8 @@ afterwards, but a call takes two seconds, and renames queue behind it.
 
 Before the last two steps the independent check found 25 to 344 calls a run beyond the documented bound. After them,
 `baton-check run DIR --faults none --seconds 90`, on a machine at a load of 120, had one wait of a whole lease, and its longest
-change took 2.98 s. That is not zero, and [the bound](../docs/semantics.md#how-long-a-call-can-take) now says so.
+change took 2.98 s. That is not zero. We first widened the documented bound to cover it, which was wrong: the bound stands, and this is
+[a known miss](../docs/semantics.md#how-long-a-call-can-take).
 
 Two ways to zero were turned down on paper. Linux 6.16 can expire every name of a mount without a lock, but that also detaches
 whatever is mounted below them. Never caching names would cost a round trip for each step of every path.
