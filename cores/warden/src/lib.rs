@@ -43,6 +43,9 @@ const TURN: Duration = Duration::from_millis(300);
 const SETTLE: Duration = Duration::from_secs(1);
 /// A host that has been asked to resign has this many read leases to do so.
 const RESIGNATION: u32 = 5;
+/// A shard that has just been taken over has a backlog to serve, and a second replay would double its
+/// clients' wait. Merely to even the load, it is not moved for this many read leases.
+const CONVALESCENCE: u32 = 5;
 /// If the store keeps a successor waiting as well, the trouble may be with the shard's objects,
 /// and passing it round would only slow its return.
 const SUCCESSOR_OUTAGE: Duration = Duration::from_secs(5);
@@ -363,6 +366,7 @@ impl Warden {
         let Some(crowded) = self.peers.ally(now, host) else { return false };
         let is_orphan = |&&id: &&ShardId| id != me && self.peers.is_lost(now, id);
         crowded.runs.len() >= self.runs.len() + 2
+            && now - self.shards[&shard].since >= self.config.leases.read * CONVALESCENCE
             && self.runs.get(&me).is_some_and(|_| self.runs.values().all(|run| run.serving))
             && crowded.runs.keys().find(is_orphan) == Some(&shard)
             && self.loads().into_iter().min_by_key(|&(_, load)| load).map(|(id, _)| id) == Some(me)

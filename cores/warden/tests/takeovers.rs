@@ -286,3 +286,17 @@ fn eleven_orphans_go_to_eleven_different_servers() {
     let fosters = BTreeSet::from_iter(farm.hosts().into_iter().take(11));
     assert!(fosters.len() == 11 && fosters.first() >= Some(&11), "{fosters:?}");
 }
+
+#[test]
+fn a_crowded_host_is_relieved_only_once_its_new_shards_have_caught_up() {
+    let mut farm = Farm::of(5);
+    (1..5).for_each(|id| farm.kill(id));
+    farm.run(4.0);
+    assert_eq!(farm.hosts(), [0; 5]);
+
+    farm.start(1);
+    farm.run(5.0);
+    assert_eq!(farm.hosts(), [0, 1, 0, 0, 0]);
+    farm.run(8.0);
+    assert_eq!(farm.hosts(), [0, 1, 1, 0, 0]);
+}
