@@ -37,8 +37,9 @@ machines. A second workload keeps one cached file moving and holds up single mes
 
 Random runs still never notice a trimmed fence. Only its story does.
 
-## Every bug hid behind an excuse or a missing fault
-At one point 20,000 seeds passed, and the system had all the bugs below. More seeds were not what found them.
+## Bugs hid behind an excuse or a missing fault
+At one point 20,000 seeds passed, and the system still had the first twelve bugs in [the list](../docs/testing.md#what-it-found).
+Most took a new fault or a narrower excuse, and not more seeds.
 
 - **Any trouble of a writer excused a missed write.** [A review](handoff.md) found a stale read that lived in that
   excuse: a link that broke for a moment during a move. We narrowed it to troubles of a quarter of a read lease or more,
@@ -66,4 +67,5 @@ At one point 20,000 seeds passed, and the system had all the bugs below. More se
 ## What it cannot see
 There is no kernel (only a cache that behaves like one), no real socket, no relay, no TLS and no balancer, and work takes
 no time. So its latencies show what waits for what and nothing of CPU. [The independent check](independent-check.md)
-covers those, and found a stale read behind a silent relay that no seed could have.
+covers those, and found a stale read behind a silent relay that no seed could have. It also found that the margin for
+drift, added again by every move, compounded. Seeds could have found that, but none moves a lease a hundred times within it.
