@@ -4,6 +4,8 @@ mod process;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -130,7 +132,13 @@ impl Local {
     pub fn free_address(&self) -> anyhow::Result<String> {
         for _ in 0..1000 {
             let address = format!("127.0.0.1:{}", fastrand::u16(10_000..32_000));
-            if !self.settings.servers.contains(&address) && TcpListener::bind(&address).is_ok() {
+            // Its server listens only later, so another `up` must be kept from choosing it too.
+            let claim = SocketAddr::from_abstract_name(format!("baton up {address}"))?;
+            if !self.settings.servers.contains(&address)
+                && let Ok(claim) = UnixDatagram::bind_addr(&claim)
+                && TcpListener::bind(&address).is_ok()
+            {
+                std::mem::forget(claim);
                 return Ok(address);
             }
         }
