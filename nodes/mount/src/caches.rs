@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
 use crate::threads;
+use crate::wariness::BRIEF_IS_OVER_IN;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
@@ -101,22 +102,25 @@ impl Caches {
     }
 
     /// Returns once the kernel will no longer use what is recalled.
-    pub async fn recall(self: &Arc<Self>, recall: Recall) {
-        let began = now();
-        let Recall { threads, attrs, names, names_until, pages } = recall;
-        let directories: Vec<u64> = names.keys().map(|dir| dir.0).collect();
+    pub async fn recall(self: &Arc<Self>, mut recall: Recall) {
+        let (began, threads) = (now(), std::mem::take(&mut recall.threads));
+        let mut all_have_run = true;
         if !threads.is_empty() {
             drop(self.promising.write());
             let caches = self.clone();
-            let _ = spawn_blocking(move || {
-                for (thread, at) in threads {
+            let watching = spawn_blocking(move || {
+                let is_late = |&(thread, at): &(u32, Tick)| {
                     let moved_on = || !caches.ledger().last_told_at(thread, at);
-                    threads::wait_until_it_has_run(thread, moved_on);
-                }
-            })
-            .await;
+                    !threads::wait_until_it_has_run(thread, moved_on)
+                };
+                threads.into_iter().filter(is_late).count()
+            });
+            all_have_run = watching.await.is_ok_and(|late| late == 0);
         }
         let threads_took = now() - began;
+        let names_until = recall.names_time_out_at(all_have_run.then(now));
+        let Recall { attrs, names, pages, .. } = recall;
+        let directories: Vec<u64> = names.keys().map(|dir| dir.0).collect();
         for node in attrs {
             self.kernel.notify(Notice::Attributes(node));
         }
@@ -128,6 +132,17 @@ impl Caches {
                 }
             })
         }));
+        let names = async {
+            let mut names = std::pin::pin!(names);
+            // Even a wait that a brief timeout ends must keep the mount wary.
+            let is_stuck = timeout(BRIEF_IS_OVER_IN, &mut names).await.is_err();
+            if is_stuck {
+                if self.ledger().wariness.alarm(now()) {
+                    tracing::info!("a directory stays locked, so names are cached only briefly");
+                }
+                let _ = timeout(names_until - now(), names).await;
+            }
+        };
         let pages = join_all(pages.into_iter().map(|node| async move {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
             // If we give up on locked pages, `read` stays exact; only mappings can lag.
@@ -135,9 +150,9 @@ impl Caches {
                 && self.pages(node, |pages| pages.transfers == 0)
             {}
         }));
-        let _ = tokio::join!(timeout(names_until - now(), names), pages);
+        tokio::join!(names, pages);
         let took = now() - began;
-        if took > MARGIN {
+        if took > 2 * BRIEF_IS_OVER_IN {
             tracing::info!(?took, ?threads_took, ?directories, "the kernel was slow to forget");
         }
     }
@@ -151,7 +166,7 @@ impl Caches {
         let old = self.ledger().places.outside(dir, parent);
         let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
-            self.ledger().places.uproot([dir, parent, old_parent], now());
+            self.ledger().uproot([dir, parent, old_parent], now());
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
             spawn_blocking(move || {
                 kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
@@ -261,7 +276,7 @@ impl Caches {
         if !users.is_empty() {
             drop(self.promising.write());
         }
-        users.into_iter().for_each(|thread| threads::wait_until_it_has_run(thread, || false));
+        users.into_iter().for_each(|thread| _ = threads::wait_until_it_has_run(thread, || false));
     }
 
     /// Looks after what no revocation announces. Never returns.
@@ -275,6 +290,13 @@ impl Caches {
             if woken_at - asleep_at > MARGIN {
                 let (caches, recall) = (self.clone(), self.ledger().revoke_all());
                 tokio::spawn(async move { caches.recall(recall).await });
+            }
+            if let Some((recall, of)) = self.ledger().recall_long_promises(woken_at) {
+                let caches = self.clone();
+                tokio::spawn(async move {
+                    caches.recall(recall).await;
+                    caches.ledger().wariness.end_recall(of);
+                });
             }
             for (node, id) in self.ledger().sweep(woken_at) {
                 tokio::spawn(self.clone().check_pages(client.clone(), node, id));

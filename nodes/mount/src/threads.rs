@@ -47,8 +47,8 @@ pub fn is_exiting(thread: u32) -> bool {
 /// It is the waiting thread, not our write, that puts an answer into the kernel's cache. A notice
 /// sent before that thread has run finds nothing to invalidate, and the old answer then settles in
 /// for its whole timeout. A thread has surely got that far once it sleeps again, has `moved_on` to
-/// another request, or has spent some time on a processor.
-pub fn wait_until_it_has_run(thread: u32, moved_on: impl Fn() -> bool) {
+/// another request, or has spent some time on a processor. Returns false if we gave up on it.
+pub fn wait_until_it_has_run(thread: u32, moved_on: impl Fn() -> bool) -> bool {
     const ENOUGH_NS: u64 = 200_000;
     const PATIENCE: Duration = Duration::from_millis(250);
     let run_ns = || {
@@ -59,8 +59,9 @@ pub fn wait_until_it_has_run(thread: u32, moved_on: impl Fn() -> bool) {
     while stat_field(thread, 3).is_some_and(|state| state == "R") && !moved_on() {
         let has_run = run_ns().is_some_and(|ns| ns >= *enough.get_or_insert(ns + ENOUGH_NS));
         if has_run || started.elapsed() > PATIENCE {
-            return;
+            return has_run;
         }
         std::thread::sleep(Duration::from_micros(100));
     }
+    true
 }
