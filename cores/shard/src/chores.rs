@@ -45,7 +45,7 @@ impl Chore {
     fn limit(&self) -> usize {
         match self {
             Chore::WriteBack(_) => 16,
-            Chore::Compact(_) => 4,
+            Chore::Compact(_) => 16,
             Chore::Expire(..) | Chore::Reap(_) => 4 * ROUND,
         }
     }

@@ -3,6 +3,7 @@
 //! It changes no byte, so it revokes nothing and holds nobody up. Writers go on meanwhile, and only
 //! the extents that are still as they were get replaced.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -67,6 +68,7 @@ impl Compaction {
         }
     }
 
+    /// The most worn come first, so that none is starved when there are more than can be done.
     pub fn due(&mut self, now: Served, rest: Duration, limits: &Limits) -> Vec<Chore> {
         let mut due = Vec::new();
         self.worn.retain(|window, (wear, last)| {
@@ -75,10 +77,11 @@ impl Compaction {
                 || wear.inline_bytes >= INLINE_TOLERATED
                 || (is_at_rest && (wear.extents > 4 || wear.inline_bytes > INLINE_KEPT))
                 || (is_at_rest && wear.frayed);
-            due.extend(is_due.then_some(Chore::Compact(*window)));
+            due.extend(is_due.then_some((Reverse(wear.extents), *window)));
             is_due || !is_at_rest
         });
-        due
+        due.sort_unstable();
+        due.into_iter().map(|(_, window)| Chore::Compact(window)).collect()
     }
 
     pub fn is_writing(&self, block: &BlockId) -> bool {
