@@ -28,7 +28,8 @@ We feared that one group would be a bottleneck for a log. In three alternating r
 
 ## What we did not do
 **With three daemons, nothing helps a writer**: each is in every group. In one run all twelve shards stalled `fsync` for 5.0 s. Cached reads
-stalled for 0.7 to 0.8 s on seven, presumably once the group's own read lease had run out, and for 3.0 s on five.
+stalled for 0.7 to 0.8 s on seven, presumably once the group's own read lease had run out, and for 3.0 s on five. The independent check,
+with three daemons and moves under way, still sees 10.3 s for an `fsync` and 5.8 s to open and read a cached file.
 
 - *Two of three separately placed copies of each record.* It triples the log's writes, and a conditional write to a majority is a consensus
   protocol of our own, with half-written records for a successor to settle. That is the fence itself, and we did not want to touch it.

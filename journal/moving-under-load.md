@@ -1,0 +1,35 @@
+# Moving a subtree that is being written
+
+## The problem
+A move should leave its subtree unserved for under 100 ms. With 1,000 clients appending and syncing in it, the pause was 208 to 291 ms
+on a quiet machine, and `fsync` p99 was three to four times that without moves. The servers' logs showed bundles of about 10 MB: all the
+dirty keys, which the exporter encodes and the importer decodes and logs while nobody serves.
+
+## Options
+1. **Write the region's pages back first** (`9584515`, removed in `df9f5ff`). This is the starting design, and what gave those figures.
+   A thousand directories take a store write each, and are dirty again before the pass ends. It cannot converge under load.
+2. **Send the dirty keys ahead, while serving** (`cores/shard/src/handoff/instalments.rs`), as virtual machines are migrated. Each
+   instalment is one log write, whatever the number of directories. The bundle carries what has changed since: 0.6 to 1.7 MB.
+
+The second adds no commit point. The exporter's log still has everything, and if the importer has lost its deposit the bundle is sent
+whole. It needs one rule: the region is not written back meanwhile. Without it, 1 of 150 simulated seeds fails.
+
+## Wrong guesses
+With bundles a tenth of the size, the pause was still 130 to 320 ms. A trace of long turns showed two other causes.
+
+- **Checkpoints.** An exporter that has just given everything away looks quiet, and a quiet shard writes its state out: 22 MB of
+  undelivered cargo, in the middle of the pause. The importer did the same with its deposit. They now wait for an eighth of a lease.
+- **The notices.** Each side writes to 2,000 sockets, which took 41 and 56 ms. Large batches are now written from up to six threads
+  (`120ab94`). The bundle still leaves after the notices, since a client that hears from the importer first must drop its cache.
+
+A server's table of file descriptors also grew while thousands of clients were dialling it, and each doubling blocked for 20 to 47 ms in a
+small test. It is now grown at the start (`e7327e3`); on a busy machine we could not see the difference.
+
+A quarter of the shard's thread was in `malloc`, so we took mimalloc (`88a05d9`). On a busy machine its gain was within the noise. Huge pages were
+turned off with it, and on again for servers in `3c90756`; on a directory store they more than double a server's memory.
+
+## What is left
+[docs/scale-failures.md](../docs/scale-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that
+without moves to about twice: on the target, not safely under it. Every writer meets every move, and one shard serves only 20 to 35 syncs per writer in a second, so the calls that meet a move are more than 1%
+and p99 is simply their wait. That is the pause, a thousand page loads at the importer, and one turn of the queue. Sending pages ahead too is the next step; we
+have not built it.

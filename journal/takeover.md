@@ -1,0 +1,43 @@
+# Takeover, resignation and overload
+
+## The problem
+The fence makes a takeover safe whoever attempts it. But each one costs the shard's writers a read lease, so a wrong one is dear and a late
+one is dearer. CephFS takes 20 to 33 s, or 8.5 tuned. We want the read lease and 2 s, with no monitor, and down to the last server alive.
+
+## Who tries
+| Option | Why not, or why |
+|---|---|
+| Watch each log in the store | Every server polls every shard, and a store that stalls looks like everybody's death |
+| Heartbeats and a majority | Quick, and one broken cable deposes nobody. But a minority can never act, even when the others are dead |
+| *Chosen:* heartbeats, and a pulse in the store | A majority acts at once. A minority acts if the others' pulses stand still while its own writes succeed |
+
+The first two were weighed on paper. `cores/warden/tests/takeovers.rs` has a story for each case.
+
+Pulses were first written all the time. Twenty-four idle servers then used 0.92 cores; with pulses only when something is amiss, and
+heartbeats read in batches, 0.57 (`22f545e`). The warden's clock stands still while its process does, so that a server that wakes blames nobody.
+
+Heartbeats have their own thread, so that a busy shard is never taken for dead. The price is that a stuck shard is nobody's to take over. A
+server therefore ends itself if a shard's thread says nothing for half a minute.
+
+## Resignation
+A returning server first took its shard back as if from a dead host, which stalled healthy clients for a read lease. But a host that is alive
+knows what it has promised. It serves on, extends no lease beyond the latest that it has given, and then logs that. Its successor need not
+wait. The longest `fsync` fell from 2.2 s to 70 ms (`c6497ee`). `SIGTERM` does the same.
+
+`cargo run --release -p baton-testing --example takeover`: 32 writers, three servers, three rounds, on a machine at a load of 50 to 130.
+
+| Longest `fsync`, ms | When it happens | When the servers return |
+|---|---|---|
+| The owner gets `SIGTERM` | 178, 222, 342 | 234, 64, 171 |
+| The owner is killed | 2,776, 2,910, 3,093 | 878, 609, 36 |
+| The owner is paused | 2,976, 2,978, 2,959 | 286, 208, 173 |
+| Two of three are killed | 3,556, 3,551, 3,530 | 201, 470, 118 |
+| Two of three are paused | 4,218, 4,227, 4,155 | 281, 156, 160 |
+
+## Overload
+We refuse nothing and keep no queue of our own. A link is read at most 64 KiB ahead, and not at all while its client is behind with the answers, so a
+flood fills its own socket. Links are visited in turn for eight messages each, and renewals and acknowledgements go first within a link.
+Changes wait once 48 MiB are dirty. We built no rival to this: shedding load would only turn into resends, since a client never gives up.
+
+Lease traffic is first within its link, not among links, so a renewal waits one round of all busy links. That is 0.2 s with 4,300 flooding
+clients, and was up to 1.7 s when the machine was badly crowded as well. The figures are in [docs/scale-failures.md](../docs/scale-failures.md).
