@@ -291,17 +291,21 @@ impl Readers {
     /// Forgets readers that can no longer be caching anything, nor be owed a wait for their buffers.
     pub fn forget_departed(&mut self, now: Tick, served: Served) {
         let patience = self.lease * AWAITED_LEASES;
-        let departed = self.all.extract_if(|_, reader| match reader.link {
-            Link::Up(_) => false,
-            _ if served.since(reader.heard) < self.lease => false,
-            Link::Awaited(_) => now >= reader.lease_until + patience,
-            Link::Broken => now >= reader.lease_until + self.lease,
-        });
-        for (id, reader) in departed {
-            if self.by_session.get(&reader.session) == Some(&id) {
+        self.all.retain(|id, reader| {
+            // Only a session's latest reader speaks for its buffers. The others must not wait for
+            // the served clock, which stands still while the store is dead and clients keep dialling.
+            let is_latest = self.by_session.get(&reader.session) == Some(id);
+            let has_departed = match reader.link {
+                Link::Up(_) => false,
+                _ if is_latest && served.since(reader.heard) < self.lease => false,
+                Link::Awaited(_) => now >= reader.lease_until + patience,
+                Link::Broken => now >= reader.lease_until + self.lease,
+            };
+            if has_departed && is_latest {
                 self.by_session.remove(&reader.session);
             }
-        }
+            !has_departed
+        });
     }
 
     pub fn statuses(&self, now: Tick) -> Vec<ClientStatus> {
@@ -314,5 +318,33 @@ impl Readers {
             slow_revocations: reader.slow_revocations,
         };
         linked.map(status).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_keeps_dialling_a_shard_without_a_store_leaves_no_readers_behind() {
+        let (lease, session) = (Duration::from_secs(2), SessionId(1));
+        let (mut readers, mut io) = (Readers::new(lease), Io::default());
+        let mut dial = |readers: &mut Readers, link| {
+            let greeting = ToClient::Renewed { nonce: 0, lease: Duration::ZERO };
+            readers.link(LinkId(link), session, greeting, &mut io).heard = Served::START;
+        };
+        let promised = Tick(0) + lease * 10;
+        dial(&mut readers, 0);
+        readers.of_session(session).unwrap().lease_until = promised;
+
+        // The store dies, so the served clock stands still.
+        (1..=100).for_each(|link| dial(&mut readers, link));
+        readers.unlink(LinkId(100));
+        readers.forget_departed(promised, Served::START);
+        assert_eq!(readers.all.len(), 2, "the first may still cache, and the last may buffer");
+
+        readers.forget_departed(promised + lease, Served::START);
+        assert_eq!(readers.all.len(), 1);
+        assert!(readers.latest(session).is_some());
     }
 }
