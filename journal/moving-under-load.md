@@ -28,6 +28,13 @@ small test. It is now grown at the start (`e7327e3`); on a busy machine we could
 A quarter of the shard's thread was in `malloc`, so we took mimalloc (`88a05d9`). On a busy machine its gain was within the noise. Huge pages were
 turned off with it, and on again for servers in `3c90756`; on a directory store they more than double a server's memory.
 
+## A leak while the store is dead
+When a long storm killed its store, the servers' memory went from 995 MB to 1,233 in 151 s, with nothing served. We first suspected writes that we had
+given up on and librados had not, but it drops those after 30 s. Reading found another cause. A client that gets no lease dials again about every 2 s, and each link
+leaves a reader behind. Readers were forgotten by the clock of time served, which stands still in an outage. Now only a session's latest reader waits
+for that clock (`7afaa07`). A unit test shows the leak and the fix. We have not repeated the outage at full size, so we do not know that this was all of the growth.
+A shard whose store dies *during its replay* does no housekeeping, and still keeps each old link's reader and requests until the store returns.
+
 ## What is left
 [docs/scale-failures.md](../docs/scale-failures.md) has the figures. The longest pause of a run fell from 211 to 289 ms to 60 to 126, and p99 from over three times that
 without moves to about twice: on the target, not safely under it. Every writer meets every move, and one shard serves only 20 to 35 syncs per writer in a second, so the calls that meet a move are more than 1%
