@@ -19,8 +19,8 @@ One run at `ffea25e` on a quiet machine, with a median wait of 61 ms:
 | Other requests to a server | 5 | 1 |
 | The rest: 364 FUSE requests, mostly absent names, answered from the mount's cache | | about 20 |
 
-We had expected moves and revocations to make the tail. They did not: the four worst tasks all began in the first
-1.3 s, with colder caches and slower appends. We also expected a create to be slow in our own code. Traces of both ends
+We had expected moves and revocations to make the tail. They are the smaller part: the four worst tasks all began in the
+first 1.3 s, with colder caches and slower appends, and 60 moves a minute later added a sixth to the p99. We also expected a create to be slow in our own code. Traces of both ends
 showed about 0.5 ms outside the append, revocations included. An append takes 1.8 to 2.3 ms in a tight loop, and more
 when RADOS's threads have gone to sleep.
 
