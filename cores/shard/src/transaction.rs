@@ -211,7 +211,7 @@ impl Shard {
                     Letter::Prepared { call, part, by: id, vote: Err(Error::Forgotten) }
                 }
                 _ if is_over => Letter::Finished { call, part },
-                Phase::Prepare(steps) => match self.prepare(id, call, steps) {
+                Phase::Prepare(steps) => match self.prepare(id, (call, part), steps) {
                     Ok(()) => Letter::Prepared { call, part, by: id, vote: Ok(()) },
                     Err(Halt::Refuse(error)) => {
                         Letter::Prepared { call, part, by: id, vote: Err(error) }
@@ -233,12 +233,12 @@ impl Shard {
         Ok(())
     }
 
-    fn prepare(&mut self, id: Id, call: Call, steps: &[Step]) -> Result<(), Halt> {
+    fn prepare(&mut self, id: Id, (call, part): (Call, u16), steps: &[Step]) -> Result<(), Halt> {
         if self.state.own.intents.contains_key(&(id, call)) {
             return Ok(());
         }
         self.may_change()?;
-        self.await_turn(id, steps, call.session)?;
+        self.await_turn(id, steps, call.session, part > 0)?;
         let mut draft = self.draft();
         match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
             // If the file is gone, so is its name. Let that part refuse, as it also queues the loser.

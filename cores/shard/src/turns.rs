@@ -46,26 +46,30 @@ impl Turns {
 }
 
 impl Shard {
+    /// A rename that `has_intents` must not wait, since the first in the queue may need one of
+    /// them: both replace the same inode. It counts as a loser instead, and lets go.
     pub(crate) fn await_turn(
         &mut self,
         dir: Id,
         steps: &[Step],
         session: SessionId,
+        has_intents: bool,
     ) -> Result<(), Halt> {
         for step in steps {
             let Step::Name { name, from, to: Some(_), or: Error::Raced } = step else { continue };
             let key = (dir, name.hashed());
             let has_lost = self.draft().name(dir, key.1)?.map(|(_, entry)| entry) != *from;
             let (turns, since) = (&mut self.turns.0, self.now.tick);
-            if has_lost && turns.len() < NAMES_MAX {
+            let first = turns.get(&key).and_then(|queue| queue.losers.front());
+            let is_early = !has_lost && first.is_some_and(|first| *first != session);
+            if (has_lost || is_early && has_intents) && turns.len() < NAMES_MAX {
                 let queue = turns.entry(key).or_insert(Queue { losers: VecDeque::new(), since });
                 if queue.losers.len() < LOSERS_MAX && !queue.losers.contains(&session) {
                     queue.losers.push_back(session);
                 }
             }
-            let first = turns.get(&key).and_then(|queue| queue.losers.front());
-            if !has_lost && first.is_some_and(|first| *first != session) {
-                return Err(Wait::File(dir).into());
+            if is_early {
+                return Err(if has_intents { Error::Raced.into() } else { Wait::File(dir).into() });
             }
         }
         Ok(())

@@ -170,7 +170,8 @@ impl Shard {
                     self.begin(op.target(), admitted.call(), admitted.request.answered_below, plan);
                     return Err(Wait::File(op.target()).into());
                 }
-                plan.iter().try_for_each(|(id, steps)| self.await_turn(*id, steps, session))?;
+                plan.iter()
+                    .try_for_each(|(id, steps)| self.await_turn(*id, steps, session, false))?;
                 draft = self.draft();
                 draft.steps(&plan)?;
             }

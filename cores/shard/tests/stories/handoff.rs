@@ -102,6 +102,30 @@ fn a_rename_that_lost_a_race_wins_the_next() {
 }
 
 #[test]
+fn a_rename_across_shards_that_is_not_next_keeps_nothing_from_the_one_that_is() {
+    let mut stage = Stage::new();
+    let [drafts, shot] =
+        ["drafts", "shot"].map(|name| stage.make(A, Id::ROOT, name, Kind::Directory).id);
+    let [latest, slow, quick] =
+        ["latest", "slow", "quick"].map(|name| stage.make(A, drafts, name, Kind::File));
+    assert!(latest.id < shot, "so the replaced file is prepared before its name");
+    stage.hand_over(shot, A, B);
+    let mut publish = |client, from, entry, replaced| {
+        let Op::Rename(it) = rename((drafts, from), entry, (shot, "latest"), Vec::new()) else {
+            panic!()
+        };
+        let op = Op::Rename(Box::new(Rename { replaced, ..*it }));
+        stage.call(client, if op.target() == shot { B } else { A }, op).outcome
+    };
+    assert_eq!(publish(WRITER, "latest", latest, None), Ok(Outcome::Done));
+    assert_eq!(publish(READER, "slow", slow, None), Err(Error::Raced));
+
+    assert_eq!(publish(WRITER, "quick", quick, Some(latest)), Err(Error::Raced));
+    assert_eq!(publish(READER, "slow", slow, Some(latest)), Ok(Outcome::Done));
+    assert_eq!(publish(WRITER, "quick", quick, Some(slow)), Ok(Outcome::Done));
+}
+
+#[test]
 fn of_two_renames_across_shards_that_would_make_a_cycle_only_one_commits() {
     let mut stage = Stage::new();
     let root = Id::ROOT;
