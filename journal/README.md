@@ -1,0 +1,44 @@
+# The journal
+
+One entry for each decision: the problem, what we tried with its numbers, and our wrong guesses. Where an entry says *the starting design*, it means
+the paper design that we were given, which had the five promises, shards with a log each, and a handoff kept safe by nine rules for clients.
+
+## The core
+| | |
+|---|---|
+| [Identity](identity.md) | Ids are paths in the birth tree, so routing needs no I/O and a rename moves nothing |
+| [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
+| [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
+| [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
+| [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
+| [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
+| [The balancer](balancer.md) | Three policies, and why the reluctant one stayed |
+
+## The edges
+| | |
+|---|---|
+| [The store](store.md) | One small contract on a directory, RADOS and S3 |
+| [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
+| [The client](client.md) | What is in the state machine, and who holds its lock |
+| [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
+| [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
+| [Security](security.md) | Mutual TLS with no extra step |
+| [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |
+
+## Speed
+| | |
+|---|---|
+| [The benchmark](benchmark.md) | Measuring without fooling ourselves |
+| [The night](night-speed.md) | Where a render task's wait goes, and each attempt on it |
+| [Overlapping appends](pipelined-log.md) | Less waiting for the log, for more of the store's CPU |
+| [Listings](lean-listings.md) | How much data one should carry |
+| [A shard's cost](shard-cost.md) | Microseconds and bytes in the core |
+| [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
+| [Separate machines](scale.md) | What broke with 4,300 clients on a network |
+
+## Evidence
+| | |
+|---|---|
+| [The model](model.md) | Every order of events in a small handoff |
+| [The simulator](simulator.md) | The real cores under seeded faults |
+| [The independent check](independent-check.md) | Judging what real clients saw, without a search |
