@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
 use crate::threads;
-use crate::wariness::BRIEF_IS_OVER_IN;
+use crate::wariness::{BRIEF_IS_OVER_IN, Wariness};
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
@@ -60,10 +60,12 @@ impl Drop for Changing<'_> {
 
 impl Caches {
     pub fn new(kernel: Kernel, visitor: Option<Visitor>) -> Arc<Caches> {
+        let mut ledger = Ledger::new();
+        ledger.wariness = Wariness::of_a_new_mount(now());
         Arc::new(Caches {
             kernel,
             visitor,
-            ledger: Mutex::new(Ledger::new()),
+            ledger: Mutex::new(ledger),
             promising: RwLock::new(()),
             making_way: Arc::default(),
         })

@@ -14,6 +14,8 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// After the kernel has taken it in. It rounds a timeout up to its own tick, which may come late.
 pub const BRIEF_IS_OVER_IN: Duration = Duration::from_millis(150);
 const WARY_FOR: Duration = Duration::from_secs(60);
+/// A new mount has had no time to see what the others are doing.
+const WARY_AT_FIRST_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Wariness {
@@ -24,6 +26,10 @@ pub struct Wariness {
 }
 
 impl Wariness {
+    pub fn of_a_new_mount(now: Tick) -> Wariness {
+        Wariness { until: now + WARY_AT_FIRST_FOR, ..Wariness::default() }
+    }
+
     /// Returns whether the mount was at ease until now.
     pub fn alarm(&mut self, now: Tick) -> bool {
         std::mem::replace(&mut self.until, now + WARY_FOR) <= now
