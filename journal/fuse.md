@@ -41,11 +41,50 @@ afterwards, but a call takes two seconds, and renames queue behind it.
 
 Before the last two steps the independent check found 25 to 344 calls a run beyond the documented bound. After them,
 `baton-check run DIR --faults none --seconds 90`, on a machine at a load of 120, had one wait of a whole lease, and its longest
-change took 2.98 s. That is not zero. We first widened the documented bound to cover it, which was wrong: the bound stands, and this is
-[a known miss](../docs/semantics.md#how-long-a-call-can-take).
+change took 2.98 s. That is not zero.
 
 Two ways to zero were turned down on paper. Linux 6.16 can expire every name of a mount without a lock, but that also detaches
 whatever is mounted below them. Never caching names would cost a round trip for each step of every path.
+
+### The bound was widened, and put back
+We then added a read lease to the documented bound (`90e238f`), and the judge followed (`35dc979`). That fitted a limit to the
+system, which is wrong. Both were put back (`dc04c5d`, `193d58d`), and we went on with the system.
+
+**Make the wait cheap** (`27e6daa`). Five steps had each closed one way into the deadlock, and there was always another. But it lasts
+only as long as the name's timeout. So a mount that has seen a directory change parents, or a notice stuck for 150 ms, is *wary* for
+a minute, and gives names 100 ms. The acknowledgement goes out 150 ms after the threads that were told have been seen to run, not
+after the reply, since a late thread starts its timeout late. At first we only shortened new promises, and three runs of four still
+waited over a second, just after mounting; so a mount that grows wary also takes back the long ones.
+
+**It was not only the kernel** (`c83dcb7`). With no slow notice left in the logs, a run still had renames of 5.3 s, one of them through
+the library. Several were replacing one name, which stayed hidden for over a second at a time. A rename across shards had prepared
+the file that it replaces, and waited for its turn at the name; the rename whose turn it was needed that file. Only the half second
+after which an absent loser is passed over broke the tie. Now a rename that holds intents never waits for a turn: it lets go and
+queues. We read this from the history and the code, and a story test confirms that the turn was lost.
+
+**A new mount begins wary**, for 2 s (`b72fd21`). In a run with every fault, a mount that had just started held a change up for most
+of a lease, a server was then cut off, and the call took 4.39 s.
+
+Runs of `baton-check run DIR`, on 32 busy cores at loads of 25 to 170. "Short" has the flags of `testing/check/tests/short_run.rs`.
+
+| Build | Runs | Failed | Runs with a notice stuck for over 1 s | Longest change with no fault |
+|---|---|---:|---:|---:|
+| Before (`193d58d`) | 4 of `--faults none --seconds 90`, 2 short | 1 | 4 | 4.62 s |
+| Brief timeouts alone | 4 with no faults | 0 | 3 | 4.82 s, behind others |
+| `27e6daa` | 4 with no faults, 5 short, 1 of `--each-once` | 2 | 1 | 5.35 s |
+| `c83dcb7` | 5 with no faults, 2 short | 0 | 0 | 2.97 s |
+| `b72fd21` | 1 with no faults, 1 short, 1 of `--faults unmount,kill-mount,isolate-server --seconds 90` | 0 | 0 | 1.81 s |
+
+One run each of `27e6daa` and `c83dcb7` was held to two cores. These are too few runs to give a rate, and `--each-once` was not
+repeated on the last two builds.
+
+The night renames no directories, and in five runs no mount logged a stuck notice. Its median wait was 77 to 99 ms, against 68 to
+95 ms before. Its p99 was 133 to 348 ms against 106 to 705 ms, and the worse in three pairs of five. At a load of 110 that shows no
+more than that the median hardly moved. The night was not run again after `b72fd21`.
+
+**What is left.** A mount that has been at ease for a minute still pays up to a lease for its first collision, and a takeover during
+the same call can then pass the bound: [a known miss](../docs/semantics.md#how-long-a-call-can-take). Brief timeouts at all times would
+close it, at the price of a round trip for every name not used in the last 100 ms. We did not measure that.
 
 ## A directory that another mount has moved
 The kernel keeps one copy of a directory. To give it a new parent it needs a lock that every `rename` between directories holds,
