@@ -41,3 +41,9 @@ Changes wait once 48 MiB are dirty. We built no rival to this: shedding load wou
 
 Lease traffic is first within its link, not among links, so a renewal waits one round of all busy links. That is 0.2 s with 4,300 flooding
 clients, and was up to 1.7 s when the machine was badly crowded as well. The figures are in [docs/scale-failures.md](../docs/scale-failures.md).
+
+## A client that is cut off from one healthy server
+No takeover tells of that, so the client waited 2 s for TCP to give up, and half a second more for a direct dial, before it tried a relay. On an overloaded machine
+the independent check timed three syncs at up to 4.3 s that way, against a bound of 4. A shorter patience for TCP would break links, and so empty caches, whenever a
+network is congested. Instead, when a shard falls silent, the dialer tries both ways, and gives the link up only if the host refuses or ignores it and answers through
+another server. That should take about 0.9 s. We reasoned this from the code: the logs do not show where those 4.3 s went.

@@ -225,19 +225,41 @@ impl Dialer {
         *surveyed = clock::tick();
     }
 
-    /// No takeover tells of a relay that has fallen silent, since the shard behind it is well.
-    async fn test_relay(&self, path: Path) {
-        let (cluster, hello) = (self.cluster(), self.hello(Purpose::Survey));
-        let relay = cluster.servers.iter().find(|server| Some(server.shard) == path.relay);
-        let Some((relay, host)) = relay.zip(cluster.host_of(path.shard)) else { return };
+    /// No takeover tells of a way that has broken, since the shard at its end is well.
+    async fn test_path(&self, path: Path) {
+        let cluster = self.cluster();
+        let Some(host) = cluster.host_of(path.shard) else { return };
+        let is_broken = match cluster.servers.iter().find(|it| Some(it.shard) == path.relay) {
+            Some(relay) => !self.answers_through(relay, host).await,
+            // Giving a link up costs the cache, so there must be a better way.
+            None => match any_but(&cluster, host) {
+                Some(relay) => !self.accepts(host).await && self.answers_through(relay, host).await,
+                None => false,
+            },
+        };
+        if is_broken {
+            let links = self.0.links.lock().remove(&path).into_iter().flat_map(|it| it.by_term);
+            links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
+        }
+    }
+
+    /// Only its kernel need answer. It is greeted so that it does not log a stranger.
+    async fn accepts(&self, host: &Server) -> bool {
+        let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await else {
+            return false;
+        };
+        let hello = self.hello(Purpose::Survey);
+        _ = timeout(HEDGE, greeting::call(stream, None, self.credential(), &hello)).await;
+        true
+    }
+
+    async fn answers_through(&self, relay: &Server, host: &Server) -> bool {
+        let hello = self.hello(Purpose::Survey);
         let through = async {
             let stream = TcpStream::connect(&relay.address).await?;
             greeting::call(stream, Some(host.shard), self.credential(), &hello).await
         };
-        if !matches!(timeout(CONNECT, through).await, Ok(Ok(_))) {
-            let links = self.0.links.lock().remove(&path).into_iter().flat_map(|it| it.by_term);
-            links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
-        }
+        matches!(timeout(CONNECT, through).await, Ok(Ok(_)))
     }
 
     fn credential(&self) -> Option<&Credential> {
@@ -300,11 +322,14 @@ async fn greet_host(
     if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
         return Ok((greeting::call(stream, None, credential, hello).await?, None));
     }
-    let others: Vec<_> = cluster.servers.iter().filter(|server| *server != host).collect();
-    let relay = fastrand::choice(others).ok_or(Error::Silent)?;
+    let relay = any_but(cluster, host).ok_or(Error::Silent)?;
     let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;
     let greeted = greeting::call(stream, Some(host.shard), credential, hello);
     Ok((timeout(2 * CONNECT, greeted).await??, Some(relay.shard)))
+}
+
+fn any_but<'a>(cluster: &'a Cluster, host: &Server) -> Option<&'a Server> {
+    fastrand::choice(cluster.servers.iter().filter(|server| *server != host).collect::<Vec<_>>())
 }
 
 /// Asks the servers in a random order, so that one with old news is not believed for long.
@@ -345,7 +370,7 @@ async fn watch_for_silence(dialer: Weak<Shared>) {
         let silent: Vec<Path> = shared.links.lock().iter().filter_map(is_silent).collect();
         if !silent.is_empty() {
             let dialer = Dialer(shared);
-            let tests = silent.into_iter().map(|path| dialer.test_relay(path));
+            let tests = silent.into_iter().map(|path| dialer.test_path(path));
             tokio::join!(dialer.refresh(), futures::future::join_all(tests));
         }
     }

@@ -139,6 +139,31 @@ async fn a_relayed_link_outlasts_a_quiet_host_but_not_a_silent_relay() {
 }
 
 #[tokio::test]
+async fn a_direct_link_outlasts_a_quiet_host_but_not_one_that_only_others_can_reach() {
+    let farm = Farm::start().await;
+    let door = baton_net::listen("127.0.0.1:0").await.unwrap();
+    farm.told.lock().servers[0].address = door.local_addr().unwrap().to_string();
+    let host = farm.clone();
+    let admitting = tokio::spawn(async move {
+        while let Ok((stream, _)) = door.accept().await {
+            tokio::spawn(host.clone().serve(ShardId(0), stream));
+        }
+    });
+    let dialer = farm.dialer().await;
+    let mut link = dial(&dialer).await;
+    link.0.send(&ToShard::Renew { nonce: 0 });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(term_behind(&mut link).await, 1);
+
+    admitting.abort();
+    link.0.send(&ToShard::Renew { nonce: 0 });
+    assert!(
+        timeout(Duration::from_secs(10), link.1.recv()).await.expect("it is given up").is_err()
+    );
+    assert_eq!(term_behind(&mut dial(&dialer).await).await, 1);
+}
+
+#[tokio::test]
 async fn a_burst_larger_than_the_socket_arrives_whole_and_in_order() {
     let farm = Farm::start().await;
     let (sender, mut receiver) = dial(&farm.dialer().await).await;
