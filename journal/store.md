@@ -92,3 +92,9 @@ directory's single append ranged from 1.1 to 1.8 ms between runs. Median / p99 i
   about ten million.
 - A process keeps its connections to Ceph until it ends. That spares us any question of an
   asynchronous operation outliving its connection.
+
+## A reserve that the shards spent themselves
+A full store keeps a reserve, so that deletions can still be logged. On a quiet machine, a test filled a small disk with small files so fast that 15 MB were
+still dirty when it was declared full. Writing those back took the whole reserve of 11 MB, and then nothing could be deleted. On a loaded machine write-back had
+always kept up. A shard now refuses new files once the room left is less than twice what it has dirty. Each shard counts only its own, so many busy shards on a
+tiny disk could still do it; adding room gets them going again.

@@ -21,7 +21,7 @@ mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -69,7 +69,8 @@ struct Node {
     limits: Limits,
     started: Tick,
     store: Arc<dyn Store>,
-    store_is_full: AtomicBool,
+    /// Bytes that the store can still take for metadata, short of its reserve.
+    room: AtomicU64,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
@@ -108,7 +109,7 @@ impl Server {
             limits,
             started: clock::tick(),
             store,
-            store_is_full: AtomicBool::new(false),
+            room: AtomicU64::new(u64::MAX),
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),

@@ -18,8 +18,7 @@ pub async fn run(node: Arc<Node>) {
     loop {
         let mut pause = OTHERWISE;
         if let Ok(usage) = node.store.metadata_usage().await {
-            let is_full = usage.available == 0;
-            match (node.store_is_full.swap(is_full, Relaxed), is_full) {
+            match (node.room.swap(usage.available, Relaxed) == 0, usage.available == 0) {
                 (false, true) => tracing::error!("no room for new files; delete some, or add room"),
                 (true, false) => tracing::info!("there is room for new files again"),
                 _ => {}

@@ -306,7 +306,9 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
-        self.shard.set_store_full(self.node.store_is_full.load(Relaxed));
+        // What is dirty has yet to go into pages, and perhaps into a checkpoint before that.
+        let owed = 2 * status.dirty_bytes as u64;
+        self.shard.set_store_full(self.node.room.load(Relaxed) <= owed);
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
         let run =
