@@ -13,7 +13,8 @@
 //!    lapse the cache is kept, and one renewal makes it usable again.
 //! 2. When a link breaks, drop all that it sponsors. A successor is always a new link, and knows
 //!    nothing of its predecessor's readers. A grant from another link than a home's sponsor
-//!    replaces all that was cached of that home.
+//!    replaces all that was cached of that home. On [`ToClient::Resumed`], take no grant from the
+//!    reply to any request that has already been sent by another link: an `Adopted` may be lost.
 //! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
 //!    same link, once every cache above (the kernel's) has dropped it too.
 //! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
@@ -129,6 +130,8 @@ pub enum ToClient {
     },
     /// The first message on a link: who probably owns what.
     Map(Vec<(Id, ShardId)>),
+    /// The second, if the session may have missed messages here. Its unanswered revocations follow.
+    Resumed,
     Renewed {
         nonce: u64,
         lease: Duration,

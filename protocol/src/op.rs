@@ -60,6 +60,11 @@ pub enum Op {
         id: Id,
         lock: Lock,
     },
+    /// A rename onto this name lost a race and will not be tried again, so keep no turn for it.
+    Forgo {
+        dir: Id,
+        name: Name,
+    },
     /// `Outcome::Garbage`: those of the blocks that no extent uses or ever can. They may be deleted.
     FindGarbage {
         id: Id,
@@ -291,6 +296,7 @@ impl Op {
             Op::Lookup { dir, .. }
             | Op::ReadDir { dir, .. }
             | Op::Move { dir, .. }
+            | Op::Forgo { dir, .. }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }
             | Op::Unlink { dir, .. } => *dir,

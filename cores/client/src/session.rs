@@ -175,6 +175,7 @@ impl Core {
                 requests.redirected(turn, links, (link, seq), (subtree, shard));
             }
             ToClient::Map(map) => requests.map.greeted(link.shard, map),
+            ToClient::Resumed => requests.distrust_sent(Some(link)),
             ToClient::Renewed { nonce, lease } => {
                 let asked = if is_off(Defence::LeaseFromSending) { turn.now } else { Tick(nonce) };
                 links.extend_lease(link, asked.min(turn.now), lease);

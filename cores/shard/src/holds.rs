@@ -162,7 +162,7 @@ impl Shard {
         let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, hold)) = writer else { return Ok(()) };
         let lease = self.config.leases.read;
-        let reader = self.readers.of_session(writer);
+        let reader = self.readers.of_mut(writer);
         let heard = reader.as_ref().map_or(hold.heard, |reader| reader.heard.max(hold.heard));
         let prod = self.nudges.prods.entry((id, writer)).or_default();
         if prod.answered >= arrived || self.served.since(heard) >= lease {
@@ -190,7 +190,7 @@ impl Shard {
     pub(crate) fn recall_buffer(&mut self, id: Id, session: SessionId) -> Result<(), Wait> {
         let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, _)) = writer else { return Ok(()) };
-        if let Some(reader) = self.readers.of_session(writer).filter(|reader| reader.is_linked())
+        if let Some(reader) = self.readers.of_mut(writer).filter(|reader| reader.is_linked())
             && !self.nudges.recalls.contains_key(&id)
         {
             // A recall that overtook the grant would mean nothing to its writer.
@@ -232,7 +232,7 @@ impl Shard {
     pub(crate) fn renew_crowded_out(&mut self) {
         for ((_, session), hold) in &mut self.state.own.holds {
             if self.served.since(hold.heard) > self.config.leases.write / 4
-                && let Some(reader) = self.readers.latest(*session)
+                && let Some(reader) = self.readers.of(*session)
                 && reader.is_crowded()
             {
                 hold.renew(reader.heard);

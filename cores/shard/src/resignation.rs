@@ -59,7 +59,7 @@ impl Shard {
         // Readers wait for a buffering writer by when its session was heard, and of that the
         // successor will know only what the holds say.
         for ((_, session), hold) in &mut self.state.own.holds {
-            if let Some(writer) = self.readers.latest(*session).filter(|_| hold.buffers()) {
+            if let Some(writer) = self.readers.of(*session).filter(|_| hold.buffers()) {
                 hold.renew(writer.heard);
             }
         }

@@ -191,7 +191,7 @@ impl Shard {
         self.io.counters.messages += 1;
         match message {
             ToShard::Request(request) => {
-                let admitted = self.admit(id, request);
+                let admitted = self.admit(link, id, request);
                 self.waiting.ready.extend(admitted.map(Work::Request));
             }
             ToShard::Renew { nonce } => {
@@ -283,6 +283,9 @@ impl Shard {
             self.advance_offers();
             self.discard_unclaimed_deposits();
             self.repeat_orders();
+            if self.ticks.is_multiple_of(8) {
+                self.repeat_votes();
+            }
             self.write_back_some();
             self.collect_garbage();
         }
@@ -398,6 +401,9 @@ impl Shard {
             _ => {}
         }
         let stamp = self.log.push(edit.clone());
+        if let Edit::Transaction { .. } | Edit::Intent { .. } | Edit::Import { .. } = edit {
+            self.post.decided = stamp;
+        }
         self.state.apply(edit, stamp, self.served);
     }
 

@@ -17,7 +17,7 @@ use crate::handoff::{Deposit, Ownership, Paid};
 use crate::holds::Hold;
 use crate::namespace::Step;
 use crate::pages::{Dirty, Key};
-use crate::transaction::Transaction;
+use crate::transaction::{Intent, Transaction};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
 /// before the log is durable up to its stamp.
@@ -58,7 +58,7 @@ pub enum Edit {
     Intent {
         id: Id,
         call: Call,
-        steps: Option<Vec<Step>>,
+        intent: Option<Intent>,
     },
     /// The commit point of a move.
     Export {
@@ -113,7 +113,7 @@ pub struct Cargo {
     /// Unlinked, and not yet reaped.
     pub orphans: BTreeMap<Id, Served>,
     pub transactions: BTreeMap<(Id, Call), Transaction>,
-    pub intents: BTreeMap<(Id, Call), Vec<Step>>,
+    pub intents: BTreeMap<(Id, Call), Intent>,
 }
 
 /// The durable half of a bundle.
@@ -165,7 +165,7 @@ impl State {
             Edit::Transaction { id, call, transaction } => {
                 set(&mut own.transactions, (id, call), transaction);
             }
-            Edit::Intent { id, call, steps } => set(&mut own.intents, (id, call), steps),
+            Edit::Intent { id, call, intent } => set(&mut own.intents, (id, call), intent),
             Edit::Export { to, region } => {
                 self.ownership.assign(&region, false);
                 self.exports += 1;
@@ -224,7 +224,7 @@ impl Cargo {
     pub fn intents_on(&self, id: Id) -> impl Iterator<Item = &Step> {
         let first = (id, Call { session: SessionId(0), seq: Seq(0) });
         let intents = self.intents.range(first..).take_while(move |((of, _), _)| *of == id);
-        intents.flat_map(|(_, steps)| steps)
+        intents.flat_map(|(_, intent)| &intent.steps)
     }
 
     /// A copy with other dirty keys.

@@ -4,6 +4,9 @@
 //! and participants can each move or be taken over at any point. Parts are prepared one at a time
 //! in order of id, so transactions cannot deadlock. A prepared part is an **intent**, which hides
 //! what it will change from every reader until the verdict, so no observer sees half of it.
+//!
+//! A log loses only its end, so steps on one shard need not wait for each other to be durable. Only
+//! a letter that leaves the shard waits, and so a transaction pays for its shards, not its parts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,6 +25,8 @@ use crate::{Event, Shard};
 /// Orders that are waiting at a participant. Any beyond it will be sent again.
 const ORDERS_MAX: usize = 1 << 16;
 const EARLY_MAX: usize = 1024;
+/// An order to prepare brings so many of the next parts, in case the same shard owns them.
+const LATER_MAX: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
@@ -40,9 +45,19 @@ impl Transaction {
     }
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    pub steps: Vec<Step>,
+    coordinator: Id,
+    part: u16,
+    /// The last round of reminders saw it too.
+    #[serde(skip)]
+    lingers: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    Prepare(Vec<Step>),
+    Prepare { steps: Vec<Step>, later: Vec<(Id, Vec<Step>)> },
     Commit,
     Abort,
 }
@@ -59,8 +74,18 @@ pub struct Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Letter {
     Order(Order),
-    Prepared { call: Call, part: u16, by: Id, vote: Result<(), Error> },
-    Finished { call: Call, part: u16 },
+    /// With `goes_on`, the next part needs no order of its own.
+    Prepared {
+        call: Call,
+        part: u16,
+        by: Id,
+        vote: Result<(), Error>,
+        goes_on: bool,
+    },
+    Finished {
+        call: Call,
+        part: u16,
+    },
 }
 
 #[derive(Default)]
@@ -68,6 +93,10 @@ pub struct Post {
     orders: BTreeMap<(Call, u16), (Id, Order)>,
     /// Letters that wait for the log, in order of stamp.
     outgoing: VecDeque<(Stamp, Id, Letter)>,
+    /// Letters to this shard itself.
+    local: VecDeque<(Id, Letter)>,
+    /// The last edit that an order may depend on.
+    pub decided: Stamp,
     /// Letters for a subtree that is on its way here.
     early: Vec<(Id, Letter)>,
 }
@@ -99,14 +128,41 @@ impl Shard {
         let Some(it) = self.state.own.transactions.get_mut(&(coordinator, call)) else { return };
         it.resend_at = self.now.tick + self.config.leases.read / 16;
         let pending = (0..).zip(&it.parts).filter(|(part, _)| !it.obeyed.contains(part));
+        let mut orders = Vec::new();
         for (part, (id, steps)) in pending.take(if it.verdict.is_none() { 1 } else { usize::MAX }) {
+            let later = it.parts.iter().skip(usize::from(part) + 1).take(LATER_MAX);
             let phase = match it.verdict {
-                None => Phase::Prepare(steps.clone()),
+                None => Phase::Prepare { steps: steps.clone(), later: later.cloned().collect() },
                 Some(Ok(())) => Phase::Commit,
                 Some(Err(_)) => Phase::Abort,
             };
-            let order = Order { coordinator, call, part, answered: answered.clone(), phase };
-            self.post.outgoing.push_back((self.log.latest, *id, Letter::Order(order)));
+            orders
+                .push((*id, Order { coordinator, call, part, answered: answered.clone(), phase }));
+        }
+        for (id, order) in orders {
+            self.post(self.post.decided, id, Letter::Order(order));
+        }
+    }
+
+    /// An intent that a stray order made has no coordinator to end it, unless it keeps asking.
+    pub(crate) fn repeat_votes(&mut self) {
+        let mut votes = Vec::new();
+        for (&(by, call), intent) in &mut self.state.own.intents {
+            if std::mem::replace(&mut intent.lingers, true) {
+                let (part, vote, goes_on) = (intent.part, Ok(()), false);
+                votes
+                    .push((intent.coordinator, Letter::Prepared { call, part, by, vote, goes_on }));
+            }
+        }
+        votes.into_iter().for_each(|(to, vote)| self.post(self.post.decided, to, vote));
+    }
+
+    fn post(&mut self, after: Stamp, to: Id, letter: Letter) {
+        if self.state.ownership.owns(to) {
+            self.post.local.push_back((to, letter));
+        } else {
+            let place = self.post.outgoing.partition_point(|it| it.0 <= after);
+            self.post.outgoing.insert(place, (after, to, letter));
         }
     }
 
@@ -114,6 +170,13 @@ impl Shard {
     pub(crate) fn send_letters(&mut self) -> bool {
         let durable = self.log.durable;
         let mut any = false;
+        while let Some((to, letter)) = self.post.local.pop_front() {
+            match self.state.ownership.owns(to) {
+                true => self.deliver(to, letter, 0),
+                false => self.post(self.log.latest, to, letter),
+            }
+            any = true;
+        }
         while let Some((_, to, letter)) = self.post.outgoing.pop_front_if(|it| it.0 <= durable) {
             self.deliver(to, letter, 3);
             any = true;
@@ -145,18 +208,18 @@ impl Shard {
             }
             return;
         }
-        let (call, part, vote) = match letter {
+        let (call, part, vote, goes_on) = match letter {
             Letter::Order(order) => return self.take_order(to, order),
             // Only a stray order can have prepared a part of a transaction that is over.
-            Letter::Prepared { call, part, by, vote: Ok(()) }
+            Letter::Prepared { call, part, by, vote: Ok(()), .. }
                 if !self.state.own.transactions.contains_key(&(to, call)) =>
             {
                 let (answered, phase) = (Watermark::default(), Phase::Abort);
                 let abort = Letter::Order(Order { coordinator: to, call, part, answered, phase });
-                return self.post.outgoing.push_back((self.log.latest, by, abort));
+                return self.post(self.log.latest, by, abort);
             }
-            Letter::Prepared { call, part, vote, .. } => (call, part, Some(vote)),
-            Letter::Finished { call, part } => (call, part, None),
+            Letter::Prepared { call, part, vote, goes_on, .. } => (call, part, Some(vote), goes_on),
+            Letter::Finished { call, part } => (call, part, None, false),
         };
         let Some(it) = self.state.own.transactions.get_mut(&(to, call)) else { return };
         if vote.is_none() == it.verdict.is_none() || !it.obeyed.insert(part) {
@@ -164,6 +227,7 @@ impl Shard {
         }
         let is_last = it.obeyed.len() == it.parts.len();
         match (vote, it.verdict) {
+            (Some(Ok(())), _) if !is_last && goes_on => {}
             (Some(Ok(())), _) if !is_last => self.give_orders(to, call),
             (Some(verdict), _) => {
                 let decided = Transaction { verdict: Some(verdict), ..it.clone().resumed() };
@@ -187,7 +251,7 @@ impl Shard {
     fn take_order(&mut self, id: Id, order: Order) {
         let (key, has_room) = ((order.call, order.part), self.post.orders.len() < ORDERS_MAX);
         match self.post.orders.get_mut(&key) {
-            Some(_) if matches!(order.phase, Phase::Prepare(_)) => {}
+            Some(_) if matches!(order.phase, Phase::Prepare { .. }) => {}
             Some(waiting) => *waiting = (id, order),
             None if has_room => {
                 self.post.orders.insert(key, (id, order));
@@ -206,16 +270,13 @@ impl Shard {
             let progress = self.state.own.progress(call, Some(part), call.seq);
             let is_over = !matches!(progress, Progress::New)
                 && !self.state.own.intents.contains_key(&(id, call));
+            let vote = |vote, goes_on| Letter::Prepared { call, part, by: id, vote, goes_on };
             let letter = match &order.phase {
-                Phase::Prepare(_) if is_over => {
-                    Letter::Prepared { call, part, by: id, vote: Err(Error::Forgotten) }
-                }
+                Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
                 _ if is_over => Letter::Finished { call, part },
-                Phase::Prepare(steps) => match self.prepare(id, (call, part), steps) {
-                    Ok(()) => Letter::Prepared { call, part, by: id, vote: Ok(()) },
-                    Err(Halt::Refuse(error)) => {
-                        Letter::Prepared { call, part, by: id, vote: Err(error) }
-                    }
+                Phase::Prepare { steps, later } => match self.prepare(id, &order, steps) {
+                    Ok(()) => vote(Ok(()), self.go_on(&order, later)),
+                    Err(Halt::Refuse(error)) => vote(Err(error), false),
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
                 Phase::Commit | Phase::Abort => match self.finish(id, &order) {
@@ -225,7 +286,7 @@ impl Shard {
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
             };
-            self.post.outgoing.push_back((self.log.latest, order.coordinator, letter));
+            self.post(self.log.latest, order.coordinator, letter);
         } else {
             self.deliver(id, Letter::Order(order), 1);
         }
@@ -233,7 +294,17 @@ impl Shard {
         Ok(())
     }
 
-    fn prepare(&mut self, id: Id, (call, part): (Call, u16), steps: &[Step]) -> Result<(), Halt> {
+    /// Returns whether the next part is ours too, and has been taken up.
+    fn go_on(&mut self, order: &Order, later: &[(Id, Vec<Step>)]) -> bool {
+        let next = later.split_first().filter(|((id, _), _)| self.state.ownership.owns(*id));
+        let Some(((id, steps), later)) = next else { return false };
+        let phase = Phase::Prepare { steps: steps.clone(), later: later.to_vec() };
+        self.take_order(*id, Order { part: order.part + 1, phase, ..order.clone() });
+        true
+    }
+
+    fn prepare(&mut self, id: Id, order: &Order, steps: &[Step]) -> Result<(), Halt> {
+        let Order { coordinator, call, part, .. } = *order;
         if self.state.own.intents.contains_key(&(id, call)) {
             return Ok(());
         }
@@ -247,7 +318,8 @@ impl Shard {
         }
         let mut ends = draft.change.ends;
         ends.retain(|cap| !matches!(cap, Cap::Times(_)));
-        let edits = vec![Edit::Intent { id, call, steps: Some(steps.to_vec()) }];
+        let intent = Intent { steps: steps.to_vec(), coordinator, part, lingers: false };
+        let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
         Ok(self.commit(Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
     }
 
@@ -257,13 +329,13 @@ impl Shard {
         let mut draft = self.draft();
         draft.heeds_intents = false;
         if order.phase == Phase::Commit {
-            let steps = self.state.own.intents.get(&(id, call)).into_iter().flatten();
-            steps.into_iter().try_for_each(|step| draft.step(id, step))?;
+            let intent = self.state.own.intents.get(&(id, call));
+            intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
         // Also for a part that was never prepared: a stray order to prepare it may yet arrive.
         let record = Completion { id, outcome: Ok(Outcome::Done) };
         let mut change = draft.change;
-        change.edits.push(Edit::Intent { id, call, steps: None });
+        change.edits.push(Edit::Intent { id, call, intent: None });
         change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
         self.clear_and_apply(change, call.session, |_| None)?;
         self.waiting.wake(Wait::File(id));

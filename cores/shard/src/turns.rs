@@ -33,6 +33,15 @@ impl Turns {
         queue.losers.pop_front_if(|first| *first == session).is_some()
     }
 
+    /// Most losers find, when they look again, that there is nothing left to rename.
+    pub fn leave(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) {
+        let Some(queue) = self.0.get_mut(&name) else { return };
+        if queue.losers.front() == Some(&session) {
+            queue.since = now;
+        }
+        queue.losers.retain(|loser| *loser != session);
+    }
+
     /// Passes over whoever has not come back in time.
     pub fn skip_absent(&mut self, patience: Duration, now: Tick) {
         self.0.retain(|_, queue| {

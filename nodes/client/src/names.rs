@@ -4,6 +4,7 @@
 //! inodes it touches. If another client got in between, the answer is `Raced` and we look again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_client_core::Answer;
@@ -28,6 +29,36 @@ pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+}
+
+/// The shard keeps a name for a rename that has lost a race for it. If that rename ends in any other
+/// way than by winning, those behind it must not be left to wait.
+struct Turn<'a> {
+    client: &'a Client,
+    dir: Id,
+    name: &'a Name,
+    is_kept: AtomicBool,
+}
+
+impl Turn<'_> {
+    async fn ask(&self, rename: Rename) -> Result<()> {
+        let outcome = self.client.driver().ask(Op::Rename(Box::new(rename))).await.map(drop);
+        match outcome {
+            Ok(()) => self.is_kept.store(false, Relaxed),
+            Err(Error::Refused(Refusal::Raced)) => self.is_kept.store(true, Relaxed),
+            Err(_) => {}
+        }
+        outcome
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if self.is_kept.load(Relaxed) {
+            let forgo = Op::Forgo { dir: self.dir, name: self.name.clone() };
+            drop(self.client.driver().begin(|core, ticket| core.call(ticket, forgo)));
+        }
+    }
 }
 
 impl Client {
@@ -123,6 +154,7 @@ impl Client {
         to: &Name,
         mode: RenameMode,
     ) -> Result<()> {
+        let turn = Turn { client: self, dir: to_dir, name: to, is_kept: AtomicBool::new(false) };
         if mode != RenameMode::Exchange
             && from_dir == to_dir
             && self.cached_name(to_dir, to).is_none()
@@ -143,20 +175,21 @@ impl Client {
                 exchange,
                 ancestry,
             };
-            match self.driver().ask(Op::Rename(Box::new(rename))).await {
+            match turn.ask(rename).await {
                 Err(Error::Refused(Refusal::Raced)) => {}
-                outcome => return outcome.map(drop),
+                outcome => return outcome,
             }
         }
-        self.unraced(|| self.try_rename((from_dir, from), (to_dir, to), mode)).await
+        self.unraced(|| self.try_rename((from_dir, from), &turn, mode)).await
     }
 
     async fn try_rename(
         &self,
         (from_dir, from): (Id, &Name),
-        (to_dir, to): (Id, &Name),
+        turn: &Turn<'_>,
         mode: RenameMode,
     ) -> Result<()> {
+        let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
             self.driver().settle(entry.id).await.map(|()| entry)
@@ -194,7 +227,7 @@ impl Client {
         let (from_name, to_name) = (from.clone(), to.clone());
         let rename =
             Rename { from_dir, from_name, entry, to_dir, to_name, replaced, exchange, ancestry };
-        self.driver().ask(Op::Rename(Box::new(rename))).await.map(drop)
+        turn.ask(rename).await
     }
 
     /// (directory, parent) for each step from either up to their lowest common ancestor.

@@ -24,6 +24,7 @@ pub enum Message {
     },
     /// The link broke here. What follows is queued until the client links again.
     Broken,
+    Resumed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -114,6 +115,10 @@ impl Client {
                 }
             }
             Message::Adopted { id } => self.adopt(scope, link, id),
+            Message::Resumed if scope.keeps(Rule::ResumedRefusesLateGrants) => {
+                self.refuse_late_grants();
+            }
+            Message::Resumed => {}
             Message::Broken => {
                 self.links[link].lease = 0;
                 if sponsored.is_some() && scope.keeps(Rule::BrokenLinkEndsItsGrants) {

@@ -27,12 +27,10 @@ pub enum Rule {
     ImporterHonoursItsOwnLease,
     /// A revocation under way moves with its deadline.
     RevocationMovesWithItsDeadline,
-    /// A reader whose link broke is waited for until its lease ends.
+    /// A reader whose link broke is waited for until its lease ends, or it answers on another.
     BrokenLinkIsWaitedOut,
-    /// A wait that only time can end travels as such, not as a reader to be adopted.
-    DeadlinesMoveAsDeadlines,
-    /// A client's word ends only the wait for what was granted or adopted on that same link.
-    AcknowledgementSpeaksForItsLink,
+    /// On that other link the client refuses the grants on their way, for it may have lost an `Adopted`.
+    ResumedRefusesLateGrants,
     /// A shard promises no lease beyond one read lease after its last append.
     PromisesEndWithTheLogLease,
     /// Nor does it answer a read then.

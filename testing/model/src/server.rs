@@ -35,8 +35,14 @@ pub struct Log {
 pub struct Readers {
     /// The client has a capability, and this much of a lease from an earlier owner.
     holder: Option<Ticks>,
-    /// It may have one that only time will end: its link broke, or the revocation was another's.
-    deadline: Ticks,
+    /// Only in a bundle: what is left of a revocation that the importer is to ask for again.
+    revoking: Option<Ticks>,
+}
+
+impl Readers {
+    fn left(self) -> Option<Ticks> {
+        self.holder.max(self.revoking)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -58,10 +64,10 @@ pub struct Server {
     has_resigned: bool,
     /// What is left of a successor's wait.
     fresh: Ticks,
-    /// The read lease promised on the present link.
+    /// The read lease promised on any link.
     promised: Ticks,
     readers: Readers,
-    /// The number and the deadline of a revocation sent on the present link.
+    /// The number and the deadline of a revocation that has been sent.
     revoking: Option<(u8, Ticks)>,
     /// A flush that waits for readers.
     waiting: Option<u8>,
@@ -125,7 +131,7 @@ impl Server {
         if self.log_lease == 0 && scope.keeps(Rule::AnswersEndWithTheLogLease) {
             return None;
         }
-        let grant = self.waiting.is_none().then_some(file.version);
+        let grant = (self.waiting.is_none() && self.revoking.is_none()).then_some(file.version);
         if grant.is_some() {
             self.readers.holder.get_or_insert(0);
         }
@@ -152,7 +158,6 @@ impl Server {
         if scope.own_flush {
             // `Request::handled`: the client sees to its own capability.
             self.readers.holder = None;
-            self.trust_the_client(scope);
         } else if let Some(lease) = self.take_holder(scope) {
             self.revoking = Some((number, lease));
             link.push(Message::Revoke { number });
@@ -167,25 +172,17 @@ impl Server {
         Some(if own { imported.max(self.promised) } else { imported })
     }
 
-    pub fn acknowledged(&mut self, scope: &Scope, number: u8) {
-        if self.revoking.take_if(|(sent, _)| *sent == number).is_some() {
-            self.trust_the_client(scope);
-        }
+    pub fn acknowledged(&mut self, number: u8) {
+        self.revoking.take_if(|(sent, _)| *sent == number);
     }
 
-    fn trust_the_client(&mut self, scope: &Scope) {
-        if !scope.keeps(Rule::AcknowledgementSpeaksForItsLink) {
-            self.readers.deadline = 0;
+    /// What it sends here is the start of the client's next link.
+    pub fn link_broke(&mut self, scope: &Scope, link: &mut Vec<Message>) {
+        if !scope.keeps(Rule::BrokenLinkIsWaitedOut) {
+            (self.readers.holder, self.revoking) = (None, None);
         }
-    }
-
-    pub fn link_broke(&mut self, scope: &Scope) {
-        let revoking = self.revoking.take().map(|(_, deadline)| deadline);
-        let lease = self.take_holder(scope).max(revoking).unwrap_or(0);
-        if scope.keeps(Rule::BrokenLinkIsWaitedOut) {
-            self.readers.deadline = self.readers.deadline.max(lease);
-        }
-        self.promised = 0;
+        link.extend([Message::Broken, Message::Resumed]);
+        link.extend(self.revoking.map(|(number, _)| Message::Revoke { number }));
     }
 
     pub fn heartbeat(&mut self, scope: &Scope) {
@@ -230,17 +227,9 @@ impl Server {
     }
 
     fn pack(&mut self, scope: &Scope) -> Readers {
-        let mut holder = self.take_holder(scope);
-        let mut deadline = std::mem::take(&mut self.readers.deadline);
-        if deadline > 0 && !scope.keeps(Rule::DeadlinesMoveAsDeadlines) {
-            holder = holder.max(Some(std::mem::take(&mut deadline)));
-        }
-        if let Some((_, left)) = self.revoking.take()
-            && scope.keeps(Rule::RevocationMovesWithItsDeadline)
-        {
-            deadline = deadline.max(left);
-        }
-        Readers { holder, deadline }
+        let revoking = self.revoking.take().map(|(_, left)| left);
+        let revoking = revoking.filter(|_| scope.keeps(Rule::RevocationMovesWithItsDeadline));
+        Readers { holder: self.take_holder(scope), revoking }
     }
 
     pub fn bundle(&self, scope: &Scope) -> Option<(Export, Readers)> {
@@ -267,9 +256,14 @@ impl Server {
             readers.holder = readers.holder.and(Some(0));
         }
         self.log = Log { file: Some(export.file), imported: export.id, ..self.log };
-        self.readers = readers;
+        self.readers = Readers { revoking: None, ..readers };
         self.appending = Some((Record::Import, scope.lease));
-        link.extend(readers.holder.map(|_| Message::Adopted { id: export.id }));
+        link.extend(readers.left().map(|_| Message::Adopted { id: export.id }));
+        // No count of reads comes near this number.
+        let number = u8::MAX - export.id;
+        self.revoking = readers.revoking.map(|left| (number, left));
+        link.extend(self.revoking.map(|_| Message::Revoke { number }));
+        self.end_revocation(scope);
         Some(())
     }
 
@@ -278,7 +272,7 @@ impl Server {
     }
 
     pub fn resign(&mut self, scope: &Scope) -> Option<()> {
-        let left = |readers: Readers| readers.holder.unwrap_or(0).max(readers.deadline);
+        let left = |readers: Readers| readers.left().unwrap_or(0);
         let imported = left(self.readers).max(self.outgoing.map_or(0, left));
         let waits = [
             (self.promised, Rule::ResignerWaitsOutItsLeases),
@@ -305,15 +299,14 @@ impl Server {
         if let (Record::Export, Some(Export { id, to, .. })) = (record, self.log.export) {
             let readers = self.outgoing.unwrap_or_else(|| self.pack(scope));
             self.outgoing = Some(readers);
-            link.extend(readers.holder.map(|_| Message::Moved { id, to }));
+            link.extend(readers.left().map(|_| Message::Moved { id, to }));
         }
     }
 
     pub fn tick(&mut self, scope: &Scope) {
         let run_down = |ticks: &mut Ticks| *ticks = ticks.saturating_sub(1);
         for readers in [Some(&mut self.readers), self.outgoing.as_mut()].into_iter().flatten() {
-            readers.holder.iter_mut().for_each(run_down);
-            run_down(&mut readers.deadline);
+            readers.holder.iter_mut().chain(&mut readers.revoking).for_each(run_down);
         }
         [&mut self.log_lease, &mut self.fresh, &mut self.promised].into_iter().for_each(run_down);
         self.appending.iter_mut().for_each(|(_, lease)| run_down(lease));

@@ -163,8 +163,7 @@ impl World {
             Step::ReceiveUnheard { server } => self.receive(scope, server, false),
             Step::Break { server } => {
                 self.history.breaks += 1;
-                self.servers[server].link_broke(scope);
-                self.client.links[server].queue.push(Message::Broken);
+                self.servers[server].link_broke(scope, &mut self.client.links[server].queue);
             }
             Step::NoticeBreak { server } => {
                 let queue = &mut self.client.links[server].queue;
@@ -250,7 +249,7 @@ impl World {
         self.client.receive(scope, server, message);
         match message {
             Message::Revoke { number } if heard && !self.client.links[server].is_broken() => {
-                self.servers[server].acknowledged(scope, number);
+                self.servers[server].acknowledged(number);
             }
             Message::Flushed(seq) if seq > self.history.flushes_answered => {
                 self.history.flushes_answered = seq;

@@ -59,11 +59,10 @@ fn needed_for(rule: Rule) -> (Scope, &'static [&'static str]) {
         | ImporterHonoursExportersLease
         | RevocationMovesWithItsDeadline => (ONE_MOVE, &[FRESH]),
         ImporterHonoursItsOwnLease => (LONG_LEASE, &[FRESH]),
-        BrokenLinkEndsItsGrants | BrokenLinkIsWaitedOut | AcknowledgementSpeaksForItsLink => {
+        BrokenLinkEndsItsGrants | BrokenLinkIsWaitedOut | ResumedRefusesLateGrants => {
             (BROKEN_LINK, &[FRESH])
         }
         AdoptedNamesItsMove => (THERE_AND_BACK, &[FRESH]),
-        DeadlinesMoveAsDeadlines => (ONWARD, &[FRESH]),
         OwnChangeRefusesGrants | OwnChangeRefusesLateGrants => (OWN_FLUSH, &[FRESH]),
         PromisesEndWithTheLogLease
         | AnswersEndWithTheLogLease

@@ -1,8 +1,8 @@
 //! Clients as readers: their links, read leases and capabilities. None of it is logged; a successor
 //! waits out one read lease instead.
 //!
-//! A reader is one *link* of a session. When the link breaks, nobody can tell what it delivered, so
-//! its reader stays behind, unable to acknowledge anything, until its lease is over.
+//! A reader is one session, whatever its link. When a link breaks, nobody can tell what it
+//! delivered, so the reader keeps its capabilities and its lease, and is asked again on its next.
 
 mod revocation;
 mod roll;
@@ -83,6 +83,11 @@ impl Reader {
 
     pub fn is_linked(&self) -> bool {
         matches!(self.link, Link::Up(_))
+    }
+
+    /// The requests of an earlier link have been sent again.
+    pub fn is_on(&self, link: LinkId) -> bool {
+        matches!(self.link, Link::Up(current) if current == link)
     }
 
     /// So many of its requests are waiting here that it may have no room to send others.
@@ -171,11 +176,11 @@ impl Readers {
         self.by_link.get(&link).copied()
     }
 
-    pub fn of_session(&mut self, session: SessionId) -> Option<&mut Reader> {
+    pub fn of_mut(&mut self, session: SessionId) -> Option<&mut Reader> {
         self.all.get_mut(self.by_session.get(&session)?)
     }
 
-    pub fn latest(&self, session: SessionId) -> Option<&Reader> {
+    pub fn of(&self, session: SessionId) -> Option<&Reader> {
         self.all.get(self.by_session.get(&session)?)
     }
 
@@ -191,7 +196,10 @@ impl Readers {
         self.capabilities
     }
 
-    fn add(&mut self, session: SessionId, link: Link) -> ReaderId {
+    fn enrol(&mut self, session: SessionId) -> ReaderId {
+        if let Some(known) = self.by_session.get(&session) {
+            return *known;
+        }
         self.made += 1;
         let reader = Reader {
             session,
@@ -200,13 +208,14 @@ impl Readers {
             heard: Served::default(),
             requests: 0,
             in_flight: Vec::new(),
-            link,
+            link: Link::Awaited(Vec::new()),
             lease_until: Tick(0),
             owed: None,
             held: Vec::new(),
             slow_revocations: 0,
         };
         self.all.insert(ReaderId(self.made), reader);
+        self.by_session.insert(session, ReaderId(self.made));
         ReaderId(self.made)
     }
 
@@ -219,21 +228,25 @@ impl Readers {
         io: &mut Io,
     ) -> &mut Reader {
         self.close(session, io);
-        let awaited = self.by_session.get(&session).copied();
-        let awaited = awaited.filter(|id| matches!(self.all[id].link, Link::Awaited(_)));
-        let id = awaited.unwrap_or_else(|| self.add(session, Link::Broken));
-        self.by_session.insert(session, id);
+        let id = self.enrol(session);
         self.by_link.insert(link, id);
         let reader = self.all.get_mut(&id).expect("just found or added");
         io.send(link, greeting);
         if let Link::Awaited(backlog) = std::mem::replace(&mut reader.link, Link::Up(link)) {
             backlog.into_iter().for_each(|message| io.send(link, message));
+        } else {
+            io.send(link, ToClient::Resumed);
+            for (&cap, revocation) in &self.revocations {
+                if revocation.waiting.contains_key(&id) {
+                    io.send(link, ToClient::Revoke { number: revocation.number, cap });
+                }
+            }
         }
         reader
     }
 
     pub fn close(&mut self, session: SessionId, io: &mut Io) {
-        if let Some(&Reader { link: Link::Up(link), .. }) = self.latest(session) {
+        if let Some(&Reader { link: Link::Up(link), .. }) = self.of(session) {
             io.effects.push(Effect::Close(link));
             self.unlink(link);
         }
@@ -241,8 +254,9 @@ impl Readers {
 
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(reader) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
-            reader.link = Link::Broken;
+            (reader.link, reader.owed) = (Link::Broken, None);
             reader.held.clear();
+            reader.in_flight.clear();
         }
     }
 
@@ -291,17 +305,14 @@ impl Readers {
     /// Forgets readers that can no longer be caching anything, nor be owed a wait for their buffers.
     pub fn forget_departed(&mut self, now: Tick, served: Served) {
         let patience = self.lease * AWAITED_LEASES;
-        self.all.retain(|id, reader| {
-            // Only a session's latest reader speaks for its buffers. The others must not wait for
-            // the served clock, which stands still while the store is dead and clients keep dialling.
-            let is_latest = self.by_session.get(&reader.session) == Some(id);
+        self.all.retain(|_, reader| {
             let has_departed = match reader.link {
                 Link::Up(_) => false,
-                _ if is_latest && served.since(reader.heard) < self.lease => false,
+                _ if served.since(reader.heard) < self.lease => false,
                 Link::Awaited(_) => now >= reader.lease_until + patience,
                 Link::Broken => now >= reader.lease_until + self.lease,
             };
-            if has_departed && is_latest {
+            if has_departed {
                 self.by_session.remove(&reader.session);
             }
             !has_departed
@@ -335,16 +346,13 @@ mod tests {
         };
         let promised = Tick(0) + lease * 10;
         dial(&mut readers, 0);
-        readers.of_session(session).unwrap().lease_until = promised;
+        readers.of_mut(session).unwrap().lease_until = promised;
 
         // The store dies, so the served clock stands still.
         (1..=100).for_each(|link| dial(&mut readers, link));
         readers.unlink(LinkId(100));
-        readers.forget_departed(promised, Served::START);
-        assert_eq!(readers.all.len(), 2, "the first may still cache, and the last may buffer");
-
         readers.forget_departed(promised + lease, Served::START);
-        assert_eq!(readers.all.len(), 1);
-        assert!(readers.latest(session).is_some());
+        assert_eq!(readers.all.len(), 1, "it may still buffer");
+        assert_eq!(readers.of(session).unwrap().lease_until, promised);
     }
 }

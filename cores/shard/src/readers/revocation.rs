@@ -21,7 +21,7 @@ const TIMES_AUDIENCE: usize = 8;
 const STRIKES: u32 = 3;
 
 pub struct Revocation {
-    number: u64,
+    pub number: u64,
     pub waiting: FxHashMap<ReaderId, Tick>,
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::watch::{Holders, Watch};
-use super::{Link, ReaderId, Readers};
+use super::{ReaderId, Readers};
 use crate::io::Io;
 use crate::state::{Served, ids_in};
 
@@ -20,8 +20,6 @@ const SLOTS_CARRIED: usize = 20_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Listed {
     session: SessionId,
-    /// If not, it can acknowledge nothing, and must stay apart from its session's next link.
-    is_reachable: bool,
     lease_left: Duration,
     silent_for: Duration,
 }
@@ -64,7 +62,6 @@ impl Readers {
                 reader.send(ToClient::Moved { id, region: region.clone(), to }, io);
                 readers.push(Listed {
                     session: reader.session,
-                    is_reachable: !matches!(reader.link, Link::Broken),
                     lease_left: reader.lease_until - now,
                     silent_for: served.since(reader.heard),
                 });
@@ -101,26 +98,15 @@ impl Readers {
         let deadline = |left: Duration| now + left.saturating_sub(age);
         let mut adopted = Vec::new();
         for listed in roll.readers {
-            let current = self.by_session.get(&listed.session).copied();
-            let reader_id = match current.filter(|it| !matches!(self.all[it].link, Link::Broken)) {
-                _ if !listed.is_reachable => self.add(listed.session, Link::Broken),
-                Some(current) => current,
-                None => {
-                    let awaited = self.add(listed.session, Link::Awaited(Vec::new()));
-                    self.by_session.insert(listed.session, awaited);
-                    awaited
-                }
-            };
+            let reader_id = self.enrol(listed.session);
             let reader = self.all.get_mut(&reader_id).expect("just found or added");
             if !is_off(Defence::LeasesMove) {
                 reader.lease_until = reader.lease_until.max(deadline(listed.lease_left));
             }
             reader.send(ToClient::Adopted { id, region: region.clone() }, io);
             // A writer may buffer for a lease from when its session was heard, by whichever link.
-            let latest = *self.by_session.entry(listed.session).or_insert(reader_id);
-            let latest = self.all.get_mut(&latest).expect("a session names only a known reader");
             let silent_for = listed.silent_for.as_nanos() as u64;
-            latest.heard = latest.heard.max(Served(served.0.saturating_sub(silent_for)));
+            reader.heard = reader.heard.max(Served(served.0.saturating_sub(silent_for)));
             adopted.push(reader_id);
         }
         let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();

@@ -8,19 +8,20 @@ use std::time::Duration;
 use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, Rights, ToClient};
 use baton_protocol::{Error, LockMode, Op, Outcome, SessionId, Tick};
 
-use crate::Shard;
 use crate::completions::Call;
 use crate::draft::Draft;
 use crate::facts::Facts;
 use crate::readers::ReaderId;
 use crate::state::Stamp;
 use crate::waiting::{Halt, Wait};
+use crate::{LinkId, Shard};
 
 /// Bounds the count of requests by directory that is kept for the balancer.
 const HOMES_COUNTED: usize = 1 << 16;
 
 pub struct Admitted {
     pub reader: ReaderId,
+    link: LinkId,
     pub session: SessionId,
     pub rights: Rights,
     pub request: Request,
@@ -56,7 +57,12 @@ pub struct Answer {
 }
 
 impl Shard {
-    pub(crate) fn admit(&mut self, id: ReaderId, request: Request) -> Option<Box<Admitted>> {
+    pub(crate) fn admit(
+        &mut self,
+        link: LinkId,
+        id: ReaderId,
+        request: Request,
+    ) -> Option<Box<Admitted>> {
         let reader = self.readers.get_mut(id)?;
         let (session, rights, target) = (reader.session, reader.rights, request.op.target());
         // Even a repeat of a request that is waiting shows that the holder is alive.
@@ -77,11 +83,11 @@ impl Shard {
         }
         self.nudges.arrivals += 1;
         let (arrived, since) = (self.nudges.arrivals, self.now.tick);
-        Some(Box::new(Admitted { reader: id, session, rights, request, arrived, since }))
+        Some(Box::new(Admitted { reader: id, link, session, rights, request, arrived, since }))
     }
 
     pub(crate) fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
-        if !self.readers.get(admitted.reader).is_some_and(|reader| reader.is_linked()) {
+        if !self.readers.get(admitted.reader).is_some_and(|reader| reader.is_on(admitted.link)) {
             return Ok(());
         }
         // Past its own lease the shard may have been deposed, and a successor be changing things.

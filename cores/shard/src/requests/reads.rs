@@ -28,6 +28,11 @@ impl Shard {
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
             }
+            Op::Forgo { dir, ref name } => {
+                self.turns.leave((dir, name.hashed()), session, self.now.tick);
+                self.waiting.wake(Wait::File(dir));
+                Outcome::Done
+            }
             Op::FindGarbage { id, ref blocks } => Outcome::Garbage(self.find_garbage(id, blocks)?),
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
             _ => return self.read_namespace(admitted),
@@ -127,7 +132,7 @@ impl Shard {
             of(&mut holders, reader.session, Some(reader)).revoking_for = Some(until - now);
         }
         for (session, hold) in self.state.own.holds_on(id) {
-            let holder = of(&mut holders, session, self.readers.latest(session));
+            let holder = of(&mut holders, session, self.readers.of(session));
             let silence = self.served.since(hold.heard);
             holder.holds_for = Some(self.config.leases.write.saturating_sub(silence));
             (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());

@@ -102,6 +102,42 @@ fn a_rename_that_lost_a_race_wins_the_next() {
 }
 
 #[test]
+fn a_loser_that_gives_up_keeps_nobody_waiting() {
+    let mut stage = Stage::new();
+    let root = Id::ROOT;
+    let [latest, slow, quick] =
+        ["latest", "slow", "quick"].map(|name| stage.make(A, root, name, Kind::File));
+    let lost = stage.call(READER, A, rename((root, "slow"), slow, (root, "latest"), Vec::new()));
+    assert_eq!(lost.outcome, Err(Error::Raced));
+    let Op::Rename(it) = rename((root, "quick"), quick, (root, "latest"), Vec::new()) else {
+        panic!()
+    };
+    let rival =
+        stage.ask(WRITER, A, Op::Rename(Box::new(Rename { replaced: Some(latest), ..*it })));
+    assert_eq!(stage.reply(WRITER, A, &rival), None);
+
+    stage.ask(READER, A, Op::Forgo { dir: root, name: name("latest") });
+    assert_eq!(stage.reply(WRITER, A, &rival).unwrap().outcome, Ok(Outcome::Done));
+}
+
+#[test]
+fn a_rename_across_two_shards_takes_five_appends_however_many_parts_it_has() {
+    let mut stage = Stage::new();
+    let [drafts, shot] =
+        ["drafts", "shot"].map(|name| stage.make(A, Id::ROOT, name, Kind::Directory).id);
+    let draft = stage.make(A, drafts, "draft", Kind::File);
+    let replaced = Some(stage.make(A, shot, "latest", Kind::File));
+    stage.hand_over(shot, A, B);
+    let Op::Rename(it) = rename((drafts, "draft"), draft, (shot, "latest"), Vec::new()) else {
+        panic!()
+    };
+    let before = stage.keys("log/");
+    let request = stage.ask(WRITER, A, Op::Rename(Box::new(Rename { replaced, ..*it })));
+    assert_eq!(stage.reply(WRITER, A, &request).unwrap().outcome, Ok(Outcome::Done));
+    assert_eq!(stage.keys("log/") - before, 5);
+}
+
+#[test]
 fn a_rename_across_shards_that_is_not_next_keeps_nothing_from_the_one_that_is() {
     let mut stage = Stage::new();
     let [drafts, shot] =
@@ -155,7 +191,9 @@ fn an_order_that_turns_up_when_its_session_is_forgotten_hides_nothing_for_good()
 
     stage.pass(Duration::from_secs(3700));
     let message = stage.overheard["order"].clone();
+    stage.losing = Some("order");
     stage.tell(B, Input::Peer { from: ShardId(0), message });
+    stage.losing = None;
     assert_eq!(stage.inode(B, frame.id).unwrap().nlink, 2);
 }
 

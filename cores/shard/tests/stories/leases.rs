@@ -47,6 +47,23 @@ fn a_reader_that_renews_but_never_answers_costs_one_lease() {
 }
 
 #[test]
+fn a_reader_whose_link_broke_is_asked_again_on_its_next() {
+    let mut stage = Stage::new();
+    let id = stage.make(A, Id::ROOT, "texture", Kind::File).id;
+    stage.call(READER, A, Op::GetAttr { id, whole: false });
+    let change = stage.ask(WRITER, A, chmod(id, 0o600));
+    stage.break_link(READER, A);
+
+    stage.send(READER, A, ToShard::Renew { nonce: 0 });
+    assert_eq!(stage.reply(WRITER, A, &change), None, "its kernel may still have the file");
+    let mut next = || stage.take(READER, A, |message| Some(message.clone())).unwrap();
+    let (_map, resumed, revoke) = (next(), next(), next());
+    assert_eq!(resumed, ToClient::Resumed);
+    stage.send(READER, A, ToShard::Revoked { number: revocation(&revoke).unwrap().0 });
+    assert!(stage.reply(WRITER, A, &change).is_some());
+}
+
+#[test]
 fn one_listing_covers_a_directory_and_loses_only_the_name_that_changes() {
     let mut stage = Stage::new();
     let dir = stage.make(A, Id::ROOT, "lib", Kind::Directory).id;

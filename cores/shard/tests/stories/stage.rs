@@ -154,8 +154,11 @@ impl Stage {
         }
     }
 
+    /// What the client has not read is lost, and what it says next goes by a new link.
     pub fn break_link(&mut self, client: Client, to: usize) {
         let link = self.links.iter().position(|link| *link == (client, to)).unwrap();
+        self.links[link].0 = Client(0);
+        self.inboxes.remove(&(client, to));
         self.tell(to, Input::Unlinked(LinkId(link as u64)));
     }
 
