@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_testing::{Clients, Cluster, eventually};
+use baton_testing::{Clients, Cluster, command, eventually, refusal};
 use bytes::Bytes;
 
 const MIB: u64 = 1 << 20;
@@ -84,4 +84,20 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     assert!(clients.run(paths.read("/abandoned")) == filled(2, MIB));
     assert!(clients.run(paths.read("/kept")) == filled(5, MIB));
     assert!(clients.run(unlinked.read(0, MIB as usize)) == filled(1, MIB));
+}
+
+#[test]
+fn no_second_file_system_gets_a_data_store_whose_blocks_it_would_sweep_away() {
+    let scratch = tempfile::tempdir().unwrap();
+    let url = |metadata: &str, data: &str| {
+        format!("{0}/{metadata},data={0}/{data}", scratch.path().display())
+    };
+    let format = |url: &str| command(&["format", url]);
+    assert!(format(&url("film", "blocks")).output().unwrap().status.success());
+    assert!(refusal(format(&url("trial", "blocks"))).contains("another file system"));
+
+    // The URL is given again to each server, so it can be wrong there too.
+    assert!(format(&url("trial", "trial-blocks")).output().unwrap().status.success());
+    let mistaken = ["server", &url("trial", "blocks"), "--name=a", "--listen=127.0.0.1:0"];
+    assert!(refusal(command(&mistaken)).contains("not this file system's"));
 }

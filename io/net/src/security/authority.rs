@@ -50,6 +50,10 @@ impl Authority {
         Ok(Authority { cluster, key: key.serialize_pem(), certificate, issued: Vec::new() })
     }
 
+    pub fn cluster(&self) -> u64 {
+        self.cluster
+    }
+
     /// Returns the credential as PEM. Store the authority before handing that out, or it could not
     /// be revoked. A name may be used again, to replace a credential before it expires.
     pub fn issue(
