@@ -136,7 +136,9 @@ impl Shard {
         self.compaction.blocks_made += 1;
         // No client has session zero, and no other start of any shard has this token.
         let token = Token(self.log.term << 16 | u64::from(self.config.id.0));
-        let block = BlockId { session: SessionId(0), token, number: self.compaction.blocks_made };
+        // But a client's disk cache may have known another file system, or this one before a restore.
+        let number = (self.config.nonce >> 16) + self.compaction.blocks_made;
+        let block = BlockId { session: SessionId(0), token, number };
         let fetched: BTreeMap<_, _> =
             old.iter().filter_map(|it| Some((it.block()?, None))).collect();
         for source in fetched.keys() {

@@ -255,6 +255,30 @@ fn the_disk_cache_outlives_its_client_stays_in_bounds_and_never_serves_damage() 
 }
 
 #[test]
+fn a_disk_cache_that_another_file_system_has_filled_serves_none_of_its_bytes() {
+    let cache = tempfile::tempdir().unwrap();
+    for byte in [1, 2] {
+        on_a_cluster(async |_, host| {
+            // Both shards do just the same, and so compact the same file at the same point.
+            let log = client(&host).paths().create("/log").await.unwrap();
+            for _ in 0..4 {
+                log.append(vec![byte; 10_000].into()).await.unwrap();
+                log.sync().await.unwrap();
+            }
+            let blocks = BlockCache::new(1 << 20).with_disk(cache.path(), 1 << 20).unwrap();
+            let options = Options { blocks: Some(blocks), ..Options::default() };
+            let cached_before = cached_blocks(cache.path()).len();
+            while cached_blocks(cache.path()).len() == cached_before {
+                let reader = Client::new(host.clone(), options.clone());
+                assert!(reader.paths().read("/log").await.unwrap() == vec![byte; 40_000]);
+                reader.shutdown().await.unwrap();
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn two_textures_bring_the_rest_of_their_directory_but_only_into_a_roomy_cache() {
     on_a_cluster(async |_, host| {
         let (artist, path) = (client(&host), |n| format!("/set/{n}"));
