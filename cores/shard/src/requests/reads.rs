@@ -58,8 +58,9 @@ impl Shard {
             }
             _ => {}
         }
-        let latest = self.log.latest;
+        let (latest, last_expiry) = (self.log.latest, self.chores.last_expiry);
         let (mut facts, ownership) = self.facts(admitted);
+        facts.view.saw(last_expiry);
         let mut outcome = Outcome::Done;
         match *op {
             Op::Lookup { dir, .. } | Op::ReadDir { dir, .. } if !dir.is_directory() => {

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Fact, ToClient, ToShard};
 use baton_protocol::*;
+use baton_shard::Event;
 
 use crate::stage::*;
 
@@ -112,6 +113,27 @@ fn a_silent_writer_loses_its_hold_after_the_write_lease_and_is_then_refused() {
 
     let late = flush(id, token, vec![Extent::inline(0, "late".into())]);
     assert_eq!(stage.call(WRITER, A, Op::Flush(late)).outcome, Err(Error::Expired));
+}
+
+#[test]
+fn nobody_caches_a_file_whose_writer_a_successor_would_still_let_buffer() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.pass(LEASES.write - LEASES.read / 4);
+
+    // The hold expires, but that never reaches the log.
+    stage.stalled = vec![A];
+    stage.pass(LEASES.read / 2);
+    assert!(stage.events.contains(&Event::Expired { session: SessionId(WRITER.0), file: id }));
+    let read = stage.ask(READER, A, Op::GetAttr { id, whole: false });
+    let may_cache = stage.reply(READER, A, &read).is_some_and(|reply| inode_in(&reply).1);
+
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+    let keep = stage.ask(WRITER, successor, Op::Keep { id, token });
+    let may_buffer = stage.reply(WRITER, successor, &keep).is_some_and(|reply| inode_in(&reply).1);
+    assert!(!(may_cache && may_buffer), "the reader would miss what is written from now on");
 }
 
 #[test]
