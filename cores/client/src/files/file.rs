@@ -251,6 +251,8 @@ impl File {
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
             Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => self.held(session, token, asked, grant),
+                // It has outlasted the shard's memory. Whatever needs the hold asks again.
+                Err(Error::Refused(Refusal::Forgotten)) => {}
                 Ok(_) => self.refused_hold(session, to_write, Error::BadAnswer),
                 Err(error) => self.refused_hold(session, to_write, error),
             },

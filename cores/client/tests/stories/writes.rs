@@ -209,3 +209,19 @@ fn a_lock_granted_to_a_caller_who_has_gone_is_taken_back() {
     let unlock = Lock { mode: LockMode::Unlock, ..lock };
     assert!(matches!(story.request(A).op, Op::Lock { lock, .. } if lock == unlock));
 }
+
+#[test]
+fn a_first_write_outlasts_an_outage_so_long_that_the_shard_distrusts_its_request() {
+    let mut story = Story::new();
+    let handle = story.act(|core| core.open(frame().id, Access::Write));
+    let write = story.append(handle, "one");
+    let too_old = story.request(A);
+    story.refuse(&too_old, Refusal::Forgotten);
+    assert_eq!(story.outcome(write), None);
+
+    let again = story.request(A);
+    assert!(again.op == too_old.op && again.seq > too_old.seq);
+    let held = Outcome::Held { token: Token(again.seq.0), grant: Some(BUFFERING) };
+    story.reply(A, &again, held, vec![frame_fact(0, 0)]);
+    assert_eq!(story.outcome(write), Some(Ok(0)));
+}
