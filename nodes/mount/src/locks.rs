@@ -43,20 +43,29 @@ impl Locks {
         waiting: Option<RequestId>,
     ) -> Result<()> {
         let lock = convert::lock(&request);
-        if lock.mode != LockMode::Unlock {
-            let owners = self.owners.lock().entry(open.node).or_default().clone();
-            let mut owners = owners.lock().await;
-            owners.retain(|known| (known.kind, known.owner) != (lock.kind, lock.owner));
-            owners.push(Owner { kind: lock.kind, owner: lock.owner, handle: request.handle });
+        if lock.mode == LockMode::Unlock {
+            return Ok(open.file.lock(lock, false).await?);
         }
-        match waiting.filter(|_| lock.mode != LockMode::Unlock) {
-            None => Ok(open.file.lock(lock, false).await?),
+        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle };
+        self.note(open.node, owner).await;
+        match waiting {
+            None => open.file.lock(lock, false).await?,
             Some(request) => tokio::select! {
                 biased;
-                locked = open.file.lock(lock, true) => Ok(locked?),
-                () = self.until_interrupted(request) => Err(Errno::INTR.into()),
+                locked = open.file.lock(lock, true) => locked?,
+                () = self.until_interrupted(request) => return Err(Errno::INTR.into()),
             },
         }
+        // Another thread of the owner may have closed the file meanwhile, and struck it out.
+        self.note(open.node, owner).await;
+        Ok(())
+    }
+
+    async fn note(&self, node: NodeId, owner: Owner) {
+        let owners = self.owners.lock().entry(node).or_default().clone();
+        let mut owners = owners.lock().await;
+        owners.retain(|known| (known.kind, known.owner) != (owner.kind, owner.owner));
+        owners.push(owner);
     }
 
     pub fn interrupt(&self, request: RequestId) {

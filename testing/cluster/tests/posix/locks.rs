@@ -76,6 +76,24 @@ fn a_signal_ends_the_wait_for_a_lock_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_lock_that_was_awaited_while_another_descriptor_closed_still_ends_with_close() {
+    let farm = Farm::start();
+    let [ours, theirs] = farm.both("lock").map(|path| read_write(&path));
+    let open_again = || read_write(&farm.here.join("lock"));
+    let waiting = open_again();
+    fcntl_lock(&theirs, LockExclusive).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| fcntl_lock(&waiting, LockExclusive).unwrap());
+        std::thread::sleep(Duration::from_millis(300));
+        drop(open_again());
+        fcntl_lock(&theirs, Unlock).unwrap();
+    });
+    drop(waiting);
+    fcntl_lock(&theirs, NonBlockingLockExclusive).unwrap();
+    drop(ours);
+}
+
+#[test]
 fn the_locks_of_a_dead_mount_end_with_its_write_lease() {
     let leases = Cluster::builder().leases(Duration::from_secs(1), Duration::from_secs(4));
     let farm = Farm::on(leases.start());
