@@ -4,8 +4,18 @@
 //! a workspace, so the feature alone could reach a release build. Everywhere else [`is_off`] is a
 //! constant, and the code behind it is compiled out.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Defence {
+macro_rules! defences {
+    ($($name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Defence { $($name,)* }
+
+        impl Defence {
+            pub const ALL: &[Defence] = &[$(Defence::$name,)*];
+        }
+    };
+}
+
+defences! {
     LeaseFromSending,
     MovedCapsTheLease,
     OnlyTheImporterAdopts,

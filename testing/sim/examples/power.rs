@@ -5,34 +5,18 @@
 
 #[cfg(debug_assertions)]
 fn main() {
-    use baton_protocol::sabotage::Defence::*;
+    use baton_protocol::sabotage::Defence;
     use baton_sim::{workload, world};
 
     let seeds: u64 =
         std::env::args().nth(1).map_or(2000, |it| it.parse().expect("a number of seeds"));
-    let defences = [
-        LeaseFromSending,
-        MovedCapsTheLease,
-        OnlyTheImporterAdopts,
-        AdoptionNamesTheMove,
-        LateGrantsAreRefused,
-        LeasesMove,
-        RevocationsMove,
-        SuccessorWaits,
-        BrokenLinksDropTheCache,
-        CompletionRecords,
-        SizeCheck,
-        Fence,
-        FencesAreKept,
-        ResignerWaits,
-        WhatIsSentAheadStaysDirty,
-    ];
     std::panic::set_hook(Box::new(|_| {}));
     let fails = |seed: &u64| world::simulate(*seed, false, workload::run(false)).result.is_err();
     let caught = move |defence| {
         baton_protocol::sabotage::without(defence, || (0..seeds).filter(fails).count())
     };
-    let threads = defences.map(|defence| (defence, std::thread::spawn(move || caught(defence))));
+    let start = |&defence| (defence, std::thread::spawn(move || caught(defence)));
+    let threads: Vec<_> = Defence::ALL.iter().map(start).collect();
     for (defence, thread) in threads {
         println!(
             "{:>6} of {seeds} seeds fail without {defence:?}",

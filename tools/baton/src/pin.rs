@@ -2,22 +2,15 @@ use anyhow::bail;
 use baton_net::Errand;
 use baton_net::admin::{Order, Pin};
 
-use crate::output::Output;
-use crate::relocate::{self, Plan};
-use crate::target::{self, Target};
+use crate::relocate::{self, Relocation};
+use crate::target::Target;
 
 /// Move a directory to a server, and keep it and all under it there
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton pin /shows/a/assets --to server-1")]
 pub struct Args {
-    /// From the file system's root, or inside one of this machine's mounts
-    path: String,
-    #[arg(long, value_name = "SERVER")]
-    to: String,
     #[command(flatten)]
-    target: Target,
-    #[command(flatten)]
-    output: Output,
+    relocation: Relocation,
 }
 
 /// Leave a pinned directory to the balancer again
@@ -30,17 +23,15 @@ pub struct UnpinArgs {
     target: Target,
 }
 
-pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> {
-    let (dialer, path) = target.connect_at(&path).await?;
-    let to = target::server_named(&dialer, &to)?;
-    let mut errand = Errand::new(&dialer);
-    let mut plan = Plan::survey(&mut errand, &path, &to).await?;
+pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
+    let (dialer, to, mut errand, mut plan) = relocation.survey().await?;
     let orders = relocate::await_server(&dialer, &to).await?;
     let top = plan.dirs[0];
     plan.dirs.retain(|&dir| dir == top || orders.pins.iter().all(|pin| pin.dirs[0] != dir));
-    dialer.order(Order::Pin(Pin { path, dirs: plan.dirs.clone(), to: to.shard })).await?;
+    let (path, dirs) = (plan.path.clone(), plan.dirs.clone());
+    dialer.order(Order::Pin(Pin { path, dirs, to: to.shard })).await?;
     plan.carry_out(&mut errand, &to).await?;
-    output.print(&plan, || plan.describe("is pinned to"));
+    relocation.output.print(&plan, || plan.describe("is pinned to"));
     Ok(())
 }
 

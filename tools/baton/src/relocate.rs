@@ -26,6 +26,13 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton move /shows/a/shot010 --to server-2")]
 pub struct Args {
+    #[command(flatten)]
+    relocation: Relocation,
+}
+
+// What `move` and `pin` are both told. A doc comment would become their help.
+#[derive(clap::Args)]
+pub struct Relocation {
     /// From the file system's root, or inside one of this machine's mounts
     path: String,
     #[arg(long, value_name = "SERVER")]
@@ -33,7 +40,17 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
-    output: Output,
+    pub output: Output,
+}
+
+impl Relocation {
+    pub async fn survey(&self) -> anyhow::Result<(Dialer, Server, Errand, Plan)> {
+        let (dialer, path) = self.target.connect_at(&self.path).await?;
+        let to = target::server_named(&dialer, &self.to)?;
+        let mut errand = Errand::new(&dialer);
+        let plan = Plan::survey(&mut errand, &path, &to).await?;
+        Ok((dialer, to, errand, plan))
+    }
 }
 
 /// What a path stands for.
@@ -49,11 +66,8 @@ pub struct Plan {
     complete: bool,
 }
 
-pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> {
-    let (dialer, path) = target.connect_at(&path).await?;
-    let to = target::server_named(&dialer, &to)?;
-    let mut errand = Errand::new(&dialer);
-    let mut plan = Plan::survey(&mut errand, &path, &to).await?;
+pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
+    let (dialer, to, mut errand, mut plan) = relocation.survey().await?;
     let orders = await_server(&dialer, &to).await?;
     ensure!(
         !orders.drained.contains(&to.shard),
@@ -65,11 +79,15 @@ pub async fn run(Args { path, to, target, output }: Args) -> anyhow::Result<()> 
         dir.lineage().find_map(pin_of).filter(|pin| pin.to != to.shard)
     };
     if let Some(pin) = pin_against(&plan.dirs[0]) {
-        bail!("{0} is pinned; use `baton pin {path}`, or first `baton unpin {0}`", pin.path);
+        bail!(
+            "{0} is pinned; use `baton pin {1}`, or first `baton unpin {0}`",
+            pin.path,
+            plan.path
+        );
     }
     plan.dirs.retain(|dir| pin_against(dir).is_none());
     plan.carry_out(&mut errand, &to).await?;
-    output.print(&plan, || plan.describe("is served by"));
+    relocation.output.print(&plan, || plan.describe("is served by"));
     Ok(())
 }
 
@@ -93,7 +111,7 @@ pub async fn await_server(dialer: &Dialer, server: &Server) -> anyhow::Result<Or
 
 impl Plan {
     /// Walks breadth first, since what is published by a rename is seldom deep.
-    pub async fn survey(errand: &mut Errand, path: &str, to: &Server) -> anyhow::Result<Plan> {
+    async fn survey(errand: &mut Errand, path: &str, to: &Server) -> anyhow::Result<Plan> {
         let top = target::resolve(errand, path).await?;
         ensure!(top.kind == Kind::Directory, "{path} is not a directory; name the one it is in");
         ensure!(top.id.is_subtree(), "{path} is too deep to move alone; name a directory above it");
