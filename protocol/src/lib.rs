@@ -29,5 +29,7 @@ pub use op::{
     Release, Rename,
 };
 pub use region::Region;
-pub use time::{Leases, Now, Tick, Timestamp, shorten_for_drift, stretch_for_drift};
+pub use time::{
+    ForeignTick, Leases, Now, Sighting, Tick, Timestamp, shorten_for_drift, stretch_for_drift,
+};
 pub use watermark::Watermark;

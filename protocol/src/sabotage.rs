@@ -24,6 +24,7 @@ defences! {
     LeasesMove,
     RevocationsMove,
     SuccessorWaits,
+    SuccessorWaitsFromItsClaim,
     ResignerWaits,
     BrokenLinksDropTheCache,
     CompletionRecords,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Nanoseconds on one node's steady clock, which must count suspend. Never sent to another node.
+/// Nanoseconds on one node's steady clock, which must count suspend. It means nothing elsewhere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tick(pub u64);
 
@@ -23,6 +23,33 @@ impl Sub for Tick {
 
     fn sub(self, earlier: Tick) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A [`Tick`] as another node gets to see it. It means nothing there without a [`Sighting`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignTick(u64);
+
+impl From<Tick> for ForeignTick {
+    fn from(tick: Tick) -> ForeignTick {
+        ForeignTick(tick.0)
+    }
+}
+
+/// The clock of a shard's host in one term had reached `theirs` by the time that ours showed `ours`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sighting {
+    pub term: u64,
+    pub theirs: ForeignTick,
+    pub ours: Tick,
+}
+
+impl Sighting {
+    /// The latest that our clock can show when theirs shows `moment`.
+    pub fn latest(self, moment: ForeignTick) -> Tick {
+        let (seen, moment) = (Tick(self.theirs.0), Tick(moment.0));
+        let before = shorten_for_drift(seen - moment).as_nanos() as u64;
+        Tick(self.ours.0.saturating_sub(before)) + stretch_for_drift(moment - seen)
     }
 }
 

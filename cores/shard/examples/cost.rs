@@ -26,7 +26,15 @@ struct Rig {
 impl Rig {
     fn start(store: HashMap<String, Bytes>, limits: Limits) -> Rig {
         let (id, host, leases) = (ShardId(0), String::new(), Leases::default());
-        let shard = Shard::new(Config { id, host, nonce: 0, succeeds: None, leases, limits });
+        let shard = Shard::new(Config {
+            id,
+            host,
+            nonce: 0,
+            succeeds: None,
+            sighting: None,
+            leases,
+            limits,
+        });
         let wall = Timestamp(1_800_000_000_000_000_000);
         let now = Now { tick: Tick(0), wall };
         let mut rig = Rig { shard, store, now, seq: 0, busy: Duration::ZERO };

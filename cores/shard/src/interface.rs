@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::store::{StoreOp, StoreResult};
-use baton_protocol::{Id, Leases, SessionId, ShardId};
+use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting};
 use serde::{Deserialize, Serialize};
 
 use crate::PeerMessage;
@@ -28,6 +28,8 @@ pub struct Config {
     /// Stop with [`Stop::Deposed`] rather than displace a claim with a later term than this, so
     /// that of several servers who saw the same failure only one takes over.
     pub succeeds: Option<u64>,
+    /// Of its predecessor's clock. Without one, the wait for old leases begins only after replay.
+    pub sighting: Option<Sighting>,
     pub leases: Leases,
     pub limits: Limits,
 }

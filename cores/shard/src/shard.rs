@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, Now, SessionId, ShardId, Tick, stretch_for_drift};
+use baton_protocol::{Id, Now, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::chores::Chores;
@@ -261,16 +261,15 @@ impl Shard {
         self.waiting.wake(Wait::Log);
     }
 
-    fn recovered(&mut self, Recovered { mut state, log, fenced, replayed, took }: Recovered) {
+    fn recovered(&mut self, Recovered { mut state, log, leases_end, replayed, took }: Recovered) {
         // Clients that linked during the replay have sent their watermarks already.
         for (id, session) in std::mem::take(&mut self.state.own.sessions) {
             state.own.session(id).absorb(session);
         }
         self.io.report(Event::Serving { term: log.term, replayed, took });
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
-        let fenced = fenced.filter(|_| !is_off(Defence::SuccessorWaits));
         self.grace_until =
-            fenced.map_or(Tick(0), |at| at + stretch_for_drift(self.config.leases.read));
+            leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
     }
 
     fn keep_house(&mut self) {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use baton_protocol::{Leases, ShardId};
+use baton_protocol::{ForeignTick, Leases, ShardId, Sighting};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +37,11 @@ pub struct Run {
 /// What a server tells every other, ten times a second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// By the clock that its shards go by.
+    pub(crate) sent: ForeignTick,
     pub(crate) hears: BTreeSet<ShardId>,
+    /// It has only just started, so that it means little if it has not heard somebody.
+    pub(crate) is_new: bool,
     /// Those that it hears and that hear it, and itself.
     pub(crate) camp: BTreeSet<ShardId>,
     /// For how long it has tried in vain to write its pulse.
@@ -114,7 +118,7 @@ pub enum Effect {
     /// Answered by [`Input::PulseRead`].
     ReadPulse(ShardId),
     /// Run the shard here, unless its claim has passed the term `succeeds`.
-    Start { shard: ShardId, succeeds: u64, reason: Reason },
+    Start { shard: ShardId, succeeds: u64, sighting: Option<Sighting>, reason: Reason },
     /// Have the shard resign, so that the next server takes it without a wait.
     Resign(ShardId),
     /// Another server has it: close its links and drop it.

@@ -29,7 +29,7 @@ mod pulses;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::{ShardId, Tick};
+use baton_protocol::{ShardId, Sighting, Tick};
 pub use interface::*;
 
 use crate::peers::Peers;
@@ -78,6 +78,8 @@ struct Ward {
     /// When `host` was learnt.
     since: Tick,
     has_served: bool,
+    /// The last heartbeat of a host. It tells a successor when that host's leases end.
+    sighting: Option<Sighting>,
     /// Why this server should take it, and since when.
     wanting: Option<(Reason, Tick)>,
     reading_claim: bool,
@@ -124,6 +126,7 @@ impl Warden {
             Input::Servers(servers) => servers.into_iter().for_each(|server| self.enrol(server)),
             Input::Heartbeat { from, heartbeat } => {
                 heartbeat.hosts.iter().for_each(|&(shard, host)| self.learn(shard, host, out));
+                self.sight(&heartbeat);
                 if heartbeat.hears.contains(&self.config.me) {
                     heartbeat.runs.iter().for_each(|(&shard, run)| self.note(shard, run));
                 }
@@ -190,6 +193,7 @@ impl Warden {
             host: Host { term: 0, server },
             since: self.now,
             has_served: false,
+            sighting: None,
             wanting: None,
             reading_claim: false,
             not_before: self.now,
@@ -210,7 +214,9 @@ impl Warden {
 
     fn heartbeat(&self) -> Heartbeat {
         Heartbeat {
+            sent: self.driver_now.into(),
             hears: self.peers.heard(self.now),
+            is_new: self.now < Tick(0) + 2 * SILENCE,
             camp: self.camp(),
             store_outage: self.pulses.outage(self.now),
             runs: self.runs.clone(),
@@ -227,6 +233,15 @@ impl Warden {
             (ward.has_served, ward.wanting) = (false, None);
             if host.server != self.config.me && self.runs.remove(&shard).is_some() {
                 out.push(Effect::Stop(shard));
+            }
+        }
+    }
+
+    fn sight(&mut self, heartbeat: &Heartbeat) {
+        let (theirs, ours) = (heartbeat.sent, self.driver_now);
+        for (shard, &Run { term, .. }) in &heartbeat.runs {
+            if let Some(ward) = self.shards.get_mut(shard).filter(|ward| ward.host.term == term) {
+                ward.sighting = Some(Sighting { term, theirs, ours });
             }
         }
     }
@@ -301,7 +316,8 @@ impl Warden {
             self.resigning.remove(&shard);
             self.runs.insert(shard, Run::default());
             self.next_round = self.now;
-            out.push(Effect::Start { shard, succeeds: self.shards[&shard].host.term, reason });
+            let Ward { host, sighting, .. } = self.shards[&shard];
+            out.push(Effect::Start { shard, succeeds: host.term, sighting, reason });
         }
     }
 

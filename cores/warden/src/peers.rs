@@ -42,6 +42,9 @@ impl Peers {
         peer.heard_until = now + SILENCE;
         if heartbeat.hears.contains(&self.me) {
             (peer.in_touch_until, peer.expected_until) = (now + SILENCE, now);
+        } else if !heartbeat.is_new {
+            // It has waited out the silence already.
+            peer.in_touch_until = peer.in_touch_until.min(now);
         }
         peer.heartbeat = heartbeat;
     }

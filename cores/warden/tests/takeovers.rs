@@ -240,6 +240,8 @@ fn a_server_that_can_speak_but_not_hear_loses_its_shard_once() {
     for cut in [[(1, 0), (2, 0)], [(0, 1), (0, 2)]] {
         let mut farm = Farm::of(3);
         farm.cut.extend(cut);
+        farm.run(1.0);
+        assert_eq!(farm.hosts(), [1, 1, 2]);
         farm.run(60.0);
         assert_eq!((farm.hosts(), farm.takeovers), (vec![1, 1, 2], 1));
     }

@@ -360,7 +360,16 @@ async fn survey(
 }
 
 /// A paused server's kernel keeps its connections open, so only another server can tell us.
+/// Testing the way to a host that is cut off takes a second, and the news must not wait for that.
 async fn watch_for_silence(dialer: Weak<Shared>) {
+    let survey = |dialer: Dialer, _| async move { dialer.refresh().await };
+    let test = |dialer: Dialer, silent: Vec<Path>| async move {
+        futures::future::join_all(silent.into_iter().map(|path| dialer.test_path(path))).await;
+    };
+    tokio::join!(while_silent(&dialer, survey), while_silent(&dialer, test));
+}
+
+async fn while_silent<F: Future>(dialer: &Weak<Shared>, act: impl Fn(Dialer, Vec<Path>) -> F) {
     loop {
         sleep(HEDGE).await;
         let Some(shared) = dialer.upgrade() else { return };
@@ -369,9 +378,7 @@ async fn watch_for_silence(dialer: Weak<Shared>) {
             |(path, links): (&Path, &Links)| links.silence.is_suspicious(now).then_some(*path);
         let silent: Vec<Path> = shared.links.lock().iter().filter_map(is_silent).collect();
         if !silent.is_empty() {
-            let dialer = Dialer(shared);
-            let tests = silent.into_iter().map(|path| dialer.test_path(path));
-            tokio::join!(dialer.refresh(), futures::future::join_all(tests));
+            act(Dialer(shared), silent).await;
         }
     }
 }

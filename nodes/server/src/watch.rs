@@ -158,9 +158,9 @@ impl Watch {
                 let pulse = read.map(|found| found.map(|(pulse, _)| pulse)).map_err(|_| NoAnswer);
                 Input::PulseRead { server, pulse }
             }),
-            Effect::Start { shard, succeeds, reason } => {
+            Effect::Start { shard, succeeds, sighting, reason } => {
                 info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
-                match Hosted::start(node.clone(), shard, succeeds) {
+                match Hosted::start(node.clone(), shard, succeeds, sighting) {
                     Ok(hosted) => drop(node.shards.lock().insert(shard, hosted)),
                     Err(error) => {
                         warn!(%shard, %error, "cannot start a thread for the shard");

@@ -51,8 +51,15 @@ impl Rig {
         };
         let shards = [0, 1].map(|id| {
             let (host, nonce) = (format!("server-{id}"), life);
-            let config =
-                Config { id: ShardId(id), host, nonce, succeeds: None, leases: LEASES, limits };
+            let config = Config {
+                id: ShardId(id),
+                host,
+                nonce,
+                succeeds: None,
+                sighting: None,
+                leases: LEASES,
+                limits,
+            };
             let mut shard = Shard::new(config);
             shard.set_peers(vec![ShardId(1 - id)]);
             Some(shard)

@@ -1,6 +1,8 @@
 //! Keeps replay short: write the state out, name it in the claim, then trim the log behind it.
 //! The state holds only what is not yet in pages, so its size does not follow the number of files.
 
+use std::time::Duration;
+
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
@@ -76,10 +78,12 @@ impl Checkpoints {
     }
 
     /// A busy owner would win every race for the next position, so it looks at the claim now and
-    /// then, and makes way for a successor.
-    pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
+    /// then, and makes way for a successor. It looks twice as often once its leases depend on that.
+    pub fn poll(&mut self, now: Tick, stalled_for: Duration, config: &Config, io: &mut Io) {
+        let pause = config.leases.read / 8;
+        let pause = if stalled_for > pause { pause / 2 } else { pause };
         match self.claim_read_due {
-            Some(Tick(0)) => self.claim_read_due = Some(now + config.leases.read / 8),
+            Some(Tick(0)) => self.claim_read_due = Some(now + pause),
             Some(due) if due <= now => {
                 (self.claim_read_due, self.claim_read_began) = (None, now);
                 io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));

@@ -7,7 +7,7 @@
 //!
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
-//! of the claim keep its readers' leases going: a successor claims before it fences.
+//! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
 
 mod checkpoint;
 mod recovery;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use baton_protocol::codec::seal;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
-use baton_protocol::{ShardId, Tick};
+use baton_protocol::{ForeignTick, Leases, ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
@@ -37,6 +37,12 @@ const SPACING_MIN: Duration = Duration::from_millis(1);
 /// only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
 
+/// What a read of the claim is good for. It is short, because a successor can claim only once it has
+/// noticed the failure, whereas the last append was made before.
+fn claim_lease(leases: Leases) -> Duration {
+    leases.read * 5 / 8
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogIo {
     ReadClaim,
@@ -52,6 +58,8 @@ pub enum LogIo {
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
     term: u64,
+    /// Its writer promises nothing on the strength of it beyond one read lease from then.
+    started: ForeignTick,
     /// Its writer knew that all before this were there. That tells a lost record from a late one.
     durable_below: u64,
     inos_drawn: u64,
@@ -148,7 +156,7 @@ impl Log {
 
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
-        self.checkpoints.poll(now, config, io);
+        self.checkpoints.poll(now, self.stalled_for(now), config, io);
         if self.append_due().is_none_or(|due| now < due) {
             return;
         }
@@ -156,7 +164,8 @@ impl Log {
         let position = self.position + self.in_flight.len() as u64;
         let key = record_key(config.id, position);
         let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
-        let body = seal(&key, &Record { term, durable_below, inos_drawn, edits });
+        let body =
+            seal(&key, &Record { term, started: now.into(), durable_below, inos_drawn, edits });
         let bytes = body.len();
         io.counters.appends += 1;
         let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
@@ -194,7 +203,7 @@ impl Log {
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
-                    self.unclaimed_until = asked + config.leases.read;
+                    self.unclaimed_until = asked + claim_lease(config.leases);
                 }
             }
             (what, answer) => self.checkpoints.answered(what, answer, io),

@@ -3,17 +3,21 @@
 //! The claim picks one of several candidates and stops the old owner from trimming. The fence stops
 //! it from committing. The claim is read again after the fence, because a candidate that slept may
 //! have put its fence in a position that a later owner had already trimmed.
+//!
+//! The old owner's leases run from its last append, not from our fence. Each record says when it was
+//! started, so most of the wait for them is over by the time that the failure has been noticed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::codec::seal;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
-use baton_protocol::{Id, SessionId, Tick};
+use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
-use super::{Log, LogIo, PIPELINE, Record, record_key};
+use super::{Log, LogIo, PIPELINE, Record, claim_lease, record_key};
 use crate::audit::{Stored, open};
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Edit, Served, Stamp, State};
@@ -36,7 +40,6 @@ enum Phase {
     },
     Confirming {
         fence_started: Tick,
-        fenced: Tick,
     },
     /// An object is missing. That is damage, unless a later owner has trimmed it.
     Missing {
@@ -50,6 +53,10 @@ pub struct Recovery {
     last_answer: Tick,
     claim: Claim,
     claim_version: Option<Version>,
+    /// When the claim was known to be ours.
+    claimed: Tick,
+    /// No record before `position` was started later than this.
+    last_started: Tick,
     state: State,
     position: u64,
     fences: Vec<u64>,
@@ -63,8 +70,8 @@ pub struct Recovery {
 pub struct Recovered {
     pub state: State,
     pub log: Log,
-    /// When the fence was known to stand, unless nobody before it can have a lease left.
-    pub fenced: Option<Tick>,
+    /// When the last lease of any predecessor ends, unless none can have one left.
+    pub leases_end: Option<Tick>,
     pub replayed: u64,
     pub took: Duration,
 }
@@ -78,6 +85,8 @@ impl Recovery {
             last_answer: now,
             claim: Claim::default(),
             claim_version: None,
+            claimed: now,
+            last_started: now,
             state: State::new(config.id),
             position: 0,
             fences: Vec::new(),
@@ -121,6 +130,7 @@ impl Recovery {
             }
             (Phase::Claiming, _, Answer::Won(version)) => {
                 self.claim_version = Some(version);
+                (self.claimed, self.last_started) = (now, now);
                 self.position = self.claim.replay_from();
                 match self.claim.checkpoint {
                     Some(at) => {
@@ -147,17 +157,16 @@ impl Recovery {
                 }
             }
             (&mut Phase::Fencing { started }, _, Answer::Won(_)) => {
-                self.apply(self.fence());
-                let phase = Phase::Confirming { fence_started: started, fenced: now };
-                self.read_claim(phase, config, io);
+                self.apply(self.fence(started));
+                self.read_claim(Phase::Confirming { fence_started: started }, config, io);
             }
             (Phase::Fencing { .. }, ..) => self.read_ahead(config, io),
             (phase, LogIo::ReadClaim, Answer::Found(body, _))
                 if read::<Claim>(&claim_key, &body)?.term == self.claim.term =>
             {
                 return match *phase {
-                    Phase::Confirming { fence_started, fenced } => {
-                        Ok(Some(self.finish(now, fence_started, fenced, config)))
+                    Phase::Confirming { fence_started } => {
+                        Ok(Some(self.finish(now, fence_started, config)))
                     }
                     Phase::Missing { ref key } => Err(missing(key.clone())),
                     _ => unreachable!("the claim is read in no other phase"),
@@ -213,6 +222,8 @@ impl Recovery {
             if record.term >= self.claim.term {
                 return Err(Stop::Deposed);
             }
+            let sighting = config.sighting.filter(|it| it.term == record.term);
+            self.last_started = sighting.map_or(now, |it| it.latest(record.started).min(now));
             self.apply(record);
         }
         if !batch.contains_key(&(self.position + PIPELINE)) {
@@ -226,7 +237,7 @@ impl Recovery {
         let key = record_key(config.id, self.position);
         if !should_be_there {
             self.phase = Phase::Fencing { started: now };
-            let body = seal(&key, &self.fence());
+            let body = seal(&key, &self.fence(now));
             io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
@@ -237,9 +248,15 @@ impl Recovery {
         Ok(())
     }
 
-    fn fence(&self) -> Record {
+    fn fence(&self, started: Tick) -> Record {
         let (durable_below, inos_drawn) = (self.position, self.state.inos_drawn);
-        Record { term: self.claim.term, durable_below, inos_drawn, edits: vec![Edit::Fence] }
+        Record {
+            term: self.claim.term,
+            started: started.into(),
+            durable_below,
+            inos_drawn,
+            edits: vec![Edit::Fence],
+        }
     }
 
     fn apply(&mut self, record: Record) {
@@ -259,7 +276,7 @@ impl Recovery {
         self.position += 1;
     }
 
-    fn finish(&mut self, now: Tick, started: Tick, fenced: Tick, config: &Config) -> Recovered {
+    fn finish(&mut self, now: Tick, started: Tick, config: &Config) -> Recovered {
         let mut state = std::mem::take(&mut self.state);
         state.own.clocks().for_each(|clock| *clock = Served::START);
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
@@ -276,10 +293,15 @@ impl Recovery {
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             ..Log::default()
         };
+        let mut leases_end = self.last_started + stretch_for_drift(config.leases.read);
+        if !is_off(Defence::SuccessorWaitsFromItsClaim) {
+            leases_end =
+                leases_end.max(self.claimed + stretch_for_drift(claim_lease(config.leases)));
+        }
         Recovered {
             state,
             log,
-            fenced: (self.position > PIPELINE && !self.resigned).then_some(fenced),
+            leases_end: (self.position > PIPELINE && !self.resigned).then_some(leases_end),
             replayed: self.position - PIPELINE - self.claim.replay_from(),
             took: now - self.began,
         }

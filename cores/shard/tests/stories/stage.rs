@@ -60,8 +60,15 @@ impl Stage {
     pub fn start(&mut self, id: ShardId) -> usize {
         let nonce = self.starts.len() as u64;
         let (host, limits) = (format!("server-{nonce}"), self.limits);
-        let mut shard =
-            Shard::new(Config { id, host, nonce, succeeds: None, leases: LEASES, limits });
+        let mut shard = Shard::new(Config {
+            id,
+            host,
+            nonce,
+            succeeds: None,
+            sighting: None,
+            leases: LEASES,
+            limits,
+        });
         shard.set_peers(vec![ShardId(0), ShardId(1)]);
         self.starts.push((id, shard));
         self.settle();

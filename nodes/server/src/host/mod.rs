@@ -12,7 +12,7 @@ use std::time::Duration;
 use baton_balancer::Move;
 use baton_net::Connection;
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId};
+use baton_protocol::{SessionId, ShardId, Sighting};
 use baton_shard::{ClientStatus, Config, Input};
 pub use meter::Reading;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -42,12 +42,18 @@ pub struct Hosted {
 }
 
 impl Hosted {
-    pub fn start(node: Arc<Node>, id: ShardId, succeeds: u64) -> std::io::Result<Hosted> {
+    pub fn start(
+        node: Arc<Node>,
+        id: ShardId,
+        succeeds: u64,
+        sighting: Option<Sighting>,
+    ) -> std::io::Result<Hosted> {
         let config = Config {
             id,
             host: node.me.name.clone(),
             nonce: fastrand::u64(..),
             succeeds: Some(succeeds),
+            sighting,
             leases: node.dialer.cluster().leases,
             limits: node.limits,
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
-use baton_protocol::{ShardId, codec};
+use baton_protocol::{ShardId, Sighting, codec};
 use baton_shard::Claim;
 use baton_warden::{Config, Effect, Host, Input, NoAnswer, Pulse, Run, Warden};
 use futures::StreamExt;
@@ -138,9 +138,9 @@ impl Driver {
                     Input::PulseRead { server, pulse: unsealed(&Pulse::key(server), result) }
                 })
             }
-            Effect::Start { shard, succeeds, reason } => {
+            Effect::Start { shard, succeeds, sighting, reason } => {
                 trace!(here, "takes s{shard}: {reason}");
-                self.start(shard, succeeds);
+                self.start(shard, succeeds, sighting);
             }
             Effect::Resign(shard) => {
                 trace!(here, "resigns s{shard}");
@@ -153,13 +153,14 @@ impl Driver {
         }
     }
 
-    fn start(&mut self, shard: ShardId, succeeds: u64) {
+    fn start(&mut self, shard: ShardId, succeeds: u64, sighting: Option<Sighting>) {
         let settings = &self.cluster.settings;
         let config = baton_shard::Config {
             id: shard,
             host: self.number.to_string(),
             nonce: world().dice.any(),
             succeeds: Some(succeeds),
+            sighting,
             leases: settings.leases,
             limits: settings.limits,
         };

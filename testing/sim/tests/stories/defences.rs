@@ -6,7 +6,9 @@
 use baton_client::Access;
 use baton_protocol::message::ToClient;
 use baton_protocol::sabotage::{self, Defence};
+use baton_protocol::store::StoreOp;
 use baton_shard::Limits;
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Rogue, Settings};
 use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, world};
 
@@ -155,6 +157,27 @@ fn a_successor_waits_out_the_read_lease() {
         let dead = stage.cluster.kill_server(stage.server_of(A));
         stage.publish().await;
         cut.lasting(secs(1)).await;
+        dead.heal();
+    });
+}
+
+/// The log stalls for one owner alone, whose last append is long past when it is replaced.
+#[test]
+fn a_successor_also_waits_out_what_was_promised_by_reading_the_claim() {
+    needs(Defence::SuccessorWaitsFromItsClaim, "stale read", async |stage| {
+        let (reader, old, appends) = (stage.reader().await, stage.cluster.host(A), Gate::default());
+        let (machine, over) = (old.pid.machine(), stage.cluster.trouble(Victim::Store));
+        let _stalled = Rule::hold(&appends, move |traffic| {
+            matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
+                if by == machine && key.starts_with("log/"))
+        });
+        sleep(2 * READ_LEASE).await;
+        let cut = stage.cluster.isolate_client(&reader);
+        let dead = stage.cluster.kill_server(old.server);
+        stage.publish().await;
+        cut.lasting(secs(1)).await;
+        appends.open();
+        over();
         dead.heal();
     });
 }

@@ -10,4 +10,5 @@ mod pages;
 mod scale;
 mod seeds;
 mod stage;
+mod takeovers;
 mod traps;
