@@ -267,10 +267,7 @@ impl Dialer {
     }
 
     fn hello(&self, purpose: Purpose) -> Hello {
-        let secret = match purpose {
-            Purpose::Link { session, .. } => self.0.sessions.lock().get(&session).copied(),
-            _ => None,
-        };
+        let secret = purpose.session().and_then(|it| self.0.sessions.lock().get(&it).copied());
         Hello { cluster: Some(self.cluster().id), purpose, secret }
     }
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
+use crate::carriage::Carriage;
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
 use crate::{Cluster, Connection, Error};
@@ -28,7 +29,7 @@ pub struct Hello {
     /// The [`Cluster::id`] that the caller expects, once it knows one.
     pub cluster: Option<u64>,
     pub purpose: Purpose,
-    /// Shows that the session of a [`Purpose::Link`] is the caller's.
+    /// Shows that the session that the purpose names is the caller's.
     pub secret: Option<SessionSecret>,
 }
 
@@ -44,6 +45,19 @@ pub enum Purpose {
     Heartbeats,
     /// One [`crate::admin::Request`] and its reply.
     Admin,
+    /// One block, and then one [`crate::carriage::Carried`].
+    Carriage(Carriage),
+}
+
+impl Purpose {
+    /// The session that the caller acts as.
+    pub(crate) fn session(&self) -> Option<SessionId> {
+        match *self {
+            Purpose::Link { session, .. } => Some(session),
+            Purpose::Carriage(Carriage { block, read: None, .. }) => Some(block.session),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

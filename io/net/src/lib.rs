@@ -15,6 +15,7 @@
 //! ```
 
 pub mod admin;
+pub mod carriage;
 pub mod clock;
 mod cluster;
 mod connection;

@@ -29,6 +29,7 @@
 mod admin;
 mod blocks;
 mod client;
+mod detour;
 mod driver;
 mod file;
 mod host;

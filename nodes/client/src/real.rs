@@ -11,12 +11,14 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
+use crate::detour::Detour;
 use crate::{Host, Link, Space};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
     dialer: Dialer,
     store: Arc<dyn Store>,
+    detour: Arc<Detour>,
     runtime: Handle,
 }
 
@@ -43,7 +45,12 @@ impl RealHost {
 
     /// Its clients' tasks run on the calling runtime.
     pub fn new(dialer: Dialer, store: Arc<dyn Store>) -> Arc<RealHost> {
-        Arc::new(RealHost { dialer, store, runtime: Handle::current() })
+        Arc::new(RealHost {
+            dialer,
+            store,
+            detour: Arc::new(Detour::new()),
+            runtime: Handle::current(),
+        })
     }
 
     pub fn dialer(&self) -> &Dialer {
@@ -102,8 +109,9 @@ impl Host for RealHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        let store = self.store.clone();
-        Box::pin(async move { store.execute(op).await })
+        let (store, dialer, detour) =
+            (self.store.clone(), self.dialer.clone(), self.detour.clone());
+        Box::pin(async move { detour.execute(&*store, &dialer, op).await })
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::host::{Command, Hosted};
 use crate::watch::News;
-use crate::{Node, Roster};
+use crate::{Node, Roster, carriage};
 
 /// Connections that have yet to say what they want. More wait in the kernel's queue.
 const GREETINGS_MAX: usize = 4096;
@@ -88,6 +88,7 @@ async fn serve(
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             node.warden.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
+        Purpose::Carriage(it) => carriage::serve(node, connection, it).await,
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;

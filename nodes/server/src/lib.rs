@@ -7,6 +7,7 @@
 //! | The caller's runtime ([`door`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
 
 mod balance;
+mod carriage;
 pub mod credentials;
 mod door;
 mod gossip;
@@ -34,7 +35,7 @@ use parking_lot::Mutex;
 pub use roster::Roster;
 pub use superblock::{Superblock, format};
 pub use sweep::{Swept, sweep};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::credentials::Security;
 use crate::gossip::Gossip;
@@ -71,6 +72,7 @@ struct Node {
     store: Arc<dyn Store>,
     /// Bytes that the store can still take for metadata, short of its reserve.
     room: AtomicU64,
+    carriages: Semaphore,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
@@ -110,6 +112,7 @@ impl Server {
             started: clock::tick(),
             store,
             room: AtomicU64::new(u64::MAX),
+            carriages: Semaphore::new(carriage::CARRIAGES_MAX),
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),

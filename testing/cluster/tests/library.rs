@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_client::{Access, BlockCache, Client, Options, RealHost, RenameMode};
 use baton_protocol::{Lock, LockKind, LockMode, ShardId, WINDOW};
+use baton_store::{Listing, Store, StoreError, StoreOp, StoreResult, Usage};
 use baton_testing::Cluster;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -193,6 +194,38 @@ fn a_lock_goes_to_the_client_that_is_still_waiting_for_it() {
         let unlock = holder.lock(Lock { mode: LockMode::Unlock, ..lock }, false);
         assert_eq!(tokio::join!(patient.lock(lock, true), unlock), (Ok(()), Ok(())));
         assert_eq!(impatient.test_lock(lock).await, Ok(Some(lock)));
+    });
+}
+
+/// As from behind a firewall that drops everything.
+struct Unreachable;
+
+#[async_trait::async_trait]
+impl Store for Unreachable {
+    async fn execute(&self, _: StoreOp) -> StoreResult {
+        std::future::pending().await
+    }
+
+    fn list(&self, _: &str) -> Listing {
+        Box::pin(futures::stream::pending())
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        std::future::pending().await
+    }
+}
+
+#[test]
+fn a_client_cut_off_from_the_store_holds_up_no_reader_and_can_still_read() {
+    on_a_cluster(async |_, host| {
+        let cut_off = client(&RealHost::new(host.dialer().clone(), Arc::new(Unreachable)));
+        let (other, mut random) = (client(&host), fastrand::Rng::with_seed(5));
+        let [frame, plate] = [(); 2].map(|()| noise(&mut random, WINDOW as usize + 100_000));
+
+        cut_off.paths().write("/frame", frame.clone()).await.unwrap();
+        assert!(other.paths().read("/frame").await == Ok(frame));
+        other.paths().write("/plate", plate.clone()).await.unwrap();
+        assert!(cut_off.paths().read("/plate").await == Ok(plate));
     });
 }
 

@@ -130,13 +130,17 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
     match hello.purpose {
         Purpose::Peer { .. } | Purpose::Heartbeats if role != Role::Server => needs("a server's"),
         Purpose::Admin if !rights.admin => needs("an admin's"),
-        Purpose::Link { session, .. } if hello.secret.map(|s| s.session()) != Some(session) => {
+        Purpose::Carriage(it) if it.read.is_none() && !rights.write => needs("a writer's"),
+        _ if let Some(session) = hello.purpose.session()
+            && hello.secret.map(|secret| secret.session()) != Some(session) =>
+        {
             Err(Error::Refused(format!("the session {session} belongs to another client")))
         }
         Purpose::Survey
         | Purpose::Link { .. }
         | Purpose::Peer { .. }
         | Purpose::Heartbeats
+        | Purpose::Carriage(_)
         | Purpose::Admin => Ok(rights),
     }
 }
