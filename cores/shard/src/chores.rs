@@ -61,8 +61,6 @@ pub struct Chores {
     /// The garbage as it was at this stamp, to be deleted once the log is durable that far.
     condemned: (Stamp, Vec<(Id, BlockId)>),
     deleting: usize,
-    /// Until this is durable, a successor would let that writer buffer again, unseen by readers.
-    pub last_expiry: Stamp,
 }
 
 impl Shard {
@@ -187,7 +185,7 @@ impl Shard {
             }
             draft.set_hold(id, session, None);
             self.commit(draft.change, session, |_| None)?;
-            self.chores.last_expiry = self.log.latest;
+            self.reads_await = self.log.latest;
             self.io.report(Event::Expired { session, file: id });
         }
         Ok(())

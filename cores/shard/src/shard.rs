@@ -19,7 +19,7 @@ use crate::namespace::Step;
 use crate::pages::{Cache, Loaded, WriteBack};
 use crate::readers::{ReaderId, Readers};
 use crate::resignation::Resignation;
-use crate::state::{Edit, Served, State};
+use crate::state::{Edit, Served, Stamp, State};
 use crate::transaction::Post;
 use crate::turns::Turns;
 use crate::waiting::{Wait, Waiting, Work};
@@ -35,6 +35,9 @@ pub struct Shard {
     pub(crate) started: Tick,
     /// Until then a predecessor's readers may be using what they cached.
     pub(crate) grace_until: Tick,
+    /// The last expiry or abort. It changes no key, and yet a reader relies on it: a successor that
+    /// never saw it would let the writer buffer again, or commit the transaction.
+    pub(crate) reads_await: Stamp,
     pub(crate) io: Io,
     pub(crate) log: Log,
     pub(crate) state: State,
@@ -70,6 +73,7 @@ impl Shard {
             served: Served::START,
             started: Tick(0),
             grace_until: Tick(0),
+            reads_await: Stamp::default(),
             io: Io::default(),
             log: Log::default(),
             state: State::default(),

@@ -288,7 +288,8 @@ impl Shard {
             };
             self.post(self.log.latest, order.coordinator, letter);
         } else {
-            self.deliver(id, Letter::Order(order), 1);
+            // It may have come from this shard itself, and then nothing behind it is durable yet.
+            self.post(self.log.latest, id, Letter::Order(order));
         }
         self.post.orders.remove(&(call, part));
         Ok(())
@@ -338,6 +339,9 @@ impl Shard {
         change.edits.push(Edit::Intent { id, call, intent: None });
         change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
         self.clear_and_apply(change, call.session, |_| None)?;
+        if order.phase == Phase::Abort && self.state.ownership.owns(order.coordinator) {
+            self.reads_await = self.log.latest;
+        }
         self.waiting.wake(Wait::File(id));
         Ok(())
     }

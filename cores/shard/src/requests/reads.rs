@@ -58,9 +58,9 @@ impl Shard {
             }
             _ => {}
         }
-        let (latest, last_expiry) = (self.log.latest, self.chores.last_expiry);
+        let (latest, reads_await) = (self.log.latest, self.reads_await);
         let (mut facts, ownership) = self.facts(admitted);
-        facts.view.saw(last_expiry);
+        facts.view.saw(reads_await);
         let mut outcome = Outcome::Done;
         match *op {
             Op::Lookup { dir, .. } | Op::ReadDir { dir, .. } if !dir.is_directory() => {

@@ -5,3 +5,4 @@ mod leases;
 mod rights;
 mod stage;
 mod storage;
+mod transactions;
