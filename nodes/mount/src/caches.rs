@@ -24,6 +24,8 @@ use crate::wariness::{BRIEF_IS_OVER_IN, Wariness};
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+/// After this long behind a directory's lock, all names go instead.
+const NOTICE_PATIENCE: Duration = Duration::from_millis(5);
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -136,6 +138,11 @@ impl Caches {
         }));
         let names = async {
             let mut names = std::pin::pin!(names);
+            if timeout(NOTICE_PATIENCE, &mut names).await.is_ok()
+                || self.kernel.notify(Notice::AllNames)
+            {
+                return;
+            }
             // Even a wait that a brief timeout ends must keep the mount wary.
             let is_stuck = timeout(BRIEF_IS_OVER_IN, &mut names).await.is_err();
             if is_stuck {

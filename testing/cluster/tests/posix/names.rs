@@ -3,12 +3,13 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::sync::Barrier;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use baton_testing::Cluster;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
-use crate::{Farm, in_parallel};
+use crate::{Farm, TIME_LIMIT, in_parallel};
 
 /// `/work/a` and `/work/b`, on different servers.
 fn two_shards() -> Farm {
@@ -98,6 +99,32 @@ fn a_directory_in_use_can_be_renamed_after_another_mount_has_given_it_a_new_pare
         fs::rename(farm.there.join("c/shot"), farm.there.join("b/shot")).unwrap();
         rustix::fs::renameat(&b, "shot", &a, "shot").unwrap();
     }
+}
+
+/// A lookup holds the lock, waiting for a frozen writer of its file. The lease is long, so that a
+/// wait for it cannot be taken for a busy machine.
+#[test]
+fn a_change_does_not_wait_for_a_mount_whose_directory_is_locked_nor_detach_what_is_mounted_there() {
+    const LEASE: Duration = Duration::from_secs(60);
+    let cluster = Cluster::builder().mounts(3).time_limit(TIME_LIMIT).leases(LEASE, LEASE * 2);
+    let farm = Farm::on(cluster.start());
+    farm.bash("mkdir locked logs scratch; touch logs/log; ln logs/log locked/log; sleep 3");
+    let script = format!(
+        "cd $THERE; mount -t tmpfs none scratch; touch scratch/kept
+         coproc {{ exec 3>> {third}/work/logs/log; echo line >&3; echo; read; }}; read <&$COPROC
+         kill -STOP {writer}; trap 'kill -CONT {writer}' EXIT
+         test ! -e locked/new; stat locked/log > /dev/null &
+         sleep 1; test ! -e locked/new; mkdir $HERE/locked/new
+         kill -CONT {writer}; ls -d locked/new scratch/*",
+        third = farm.cluster.mount(2).display(),
+        writer = farm.cluster.pid("mount-2")
+    );
+    fs::write(farm.cluster.dir().join("inside"), script).unwrap();
+    let began = Instant::now();
+    // In a mount namespace of its own, as in a container.
+    let said = farm.bash("unshare --mount --propagation slave bash -euo pipefail $LOCAL/inside");
+    assert_eq!(said, "locked/new\nscratch/kept\n");
+    assert!(began.elapsed() < LEASE / 4, "it took {:?}", began.elapsed());
 }
 
 #[test]
