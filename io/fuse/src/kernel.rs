@@ -35,8 +35,6 @@ pub enum Notice<'a> {
     Name(NodeId, &'a [u8]),
     /// As `Name`, but drop it outright.
     NameGone(NodeId, &'a [u8]),
-    /// As `NameGone`, for every name. Never blocks. Kernels before 6.16 refuse it.
-    AllNames,
 }
 
 impl Kernel {
@@ -44,7 +42,6 @@ impl Kernel {
     pub fn notify(&self, notice: Notice) -> bool {
         const INVAL_INODE: i32 = 2;
         const INVAL_ENTRY: i32 = 3;
-        const INC_EPOCH: i32 = 8;
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
 
@@ -54,7 +51,6 @@ impl Kernel {
             Notice::Pages(node, Range { start, end }) => {
                 (INVAL_INODE, out.u64(node.0).u64(start).u64(end - start))
             }
-            Notice::AllNames => (INC_EPOCH, &mut out),
             Notice::AtLeast(node, size) => return self.lengthen(node, size),
             Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
                 let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };

@@ -17,15 +17,13 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::dentries::NAME_IS_GONE_IN;
 use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
 use crate::threads;
-use crate::wariness::{BRIEF_IS_OVER_IN, Wariness};
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
-/// After this long behind a directory's lock, all names go instead.
-const NOTICE_PATIENCE: Duration = Duration::from_millis(5);
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -62,12 +60,10 @@ impl Drop for Changing<'_> {
 
 impl Caches {
     pub fn new(kernel: Kernel, visitor: Option<Visitor>) -> Arc<Caches> {
-        let mut ledger = Ledger::new();
-        ledger.wariness = Wariness::of_a_new_mount(now());
         Arc::new(Caches {
             kernel,
             visitor,
-            ledger: Mutex::new(ledger),
+            ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
             making_way: Arc::default(),
         })
@@ -136,22 +132,7 @@ impl Caches {
                 }
             })
         }));
-        let names = async {
-            let mut names = std::pin::pin!(names);
-            if timeout(NOTICE_PATIENCE, &mut names).await.is_ok()
-                || self.kernel.notify(Notice::AllNames)
-            {
-                return;
-            }
-            // Even a wait that a brief timeout ends must keep the mount wary.
-            let is_stuck = timeout(BRIEF_IS_OVER_IN, &mut names).await.is_err();
-            if is_stuck {
-                if self.ledger().wariness.alarm(now()) {
-                    tracing::info!("a directory stays locked, so names are cached only briefly");
-                }
-                let _ = timeout(names_until - now(), names).await;
-            }
-        };
+        let names = timeout(names_until - now(), names);
         let pages = join_all(pages.into_iter().map(|node| async move {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
             // If we give up on locked pages, `read` stays exact; only mappings can lag.
@@ -159,9 +140,9 @@ impl Caches {
                 && self.pages(node, |pages| pages.transfers == 0)
             {}
         }));
-        tokio::join!(names, pages);
+        let (names, _) = tokio::join!(names, pages);
         let took = now() - began;
-        if took > 2 * BRIEF_IS_OVER_IN {
+        if names.is_err() || took > NAME_IS_GONE_IN {
             tracing::info!(?took, ?threads_took, ?directories, "the kernel was slow to forget");
         }
     }
@@ -175,7 +156,7 @@ impl Caches {
         let old = self.ledger().places.outside(dir, parent);
         let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
-            self.ledger().uproot([dir, parent, old_parent], now());
+            self.ledger().places.uproot([dir, parent, old_parent], now());
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
             spawn_blocking(move || {
                 kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
@@ -299,13 +280,6 @@ impl Caches {
             if woken_at - asleep_at > MARGIN {
                 let (caches, recall) = (self.clone(), self.ledger().revoke_all());
                 tokio::spawn(async move { caches.recall(recall).await });
-            }
-            if let Some((recall, of)) = self.ledger().recall_long_promises(woken_at) {
-                let caches = self.clone();
-                tokio::spawn(async move {
-                    caches.recall(recall).await;
-                    caches.ledger().wariness.end_recall(of);
-                });
             }
             for (node, id) in self.ledger().sweep(woken_at) {
                 tokio::spawn(self.clone().check_pages(client.clone(), node, id));

@@ -2,13 +2,18 @@
 //!
 //! To take a name back the kernel must lock its directory. It also holds that lock for the whole
 //! of a change that we make there, and that change may be waiting for another mount in the same
-//! plight. So no names are promised in a directory while it is changing.
+//! plight. So no names are promised in a directory while it is changing. That makes such a wait rare,
+//! and a short timeout, whatever the lease, ends those that remain.
 
 use std::time::Duration;
 
 use baton_protocol::{Kind, Name, Tick};
 use rustc_hash::FxHashMap;
 
+/// The longest that the kernel may keep a name without asking.
+pub const NAME_TIMEOUT: Duration = Duration::from_millis(250);
+/// After the kernel has taken it in. It rounds a timeout up to its own tick, which may come late.
+pub const NAME_IS_GONE_IN: Duration = NAME_TIMEOUT.saturating_add(Duration::from_millis(50));
 /// How long after a change we expect another.
 const UNSETTLED_FOR: Duration = Duration::from_secs(3);
 /// Within a burst of our own changes, each would have to clear what the last one was promised.

@@ -15,11 +15,10 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acl;
-use crate::dentries::Dentries;
+use crate::dentries::{Dentries, NAME_IS_GONE_IN, NAME_TIMEOUT};
 use crate::pages::Pages;
 use crate::places::Places;
 use crate::threads::TAKEN_IN_WITHIN;
-use crate::wariness::{BRIEF_IS_OVER_IN, Wariness};
 
 /// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
 pub const MARGIN: Duration = Duration::from_millis(150);
@@ -69,8 +68,8 @@ pub struct Recall {
     pub names: FxHashMap<NodeId, Vec<Name>>,
     /// By when those names will have timed out anyway.
     pub names_until: Tick,
-    /// From then on, only brief timeouts can be running.
-    pub long_names_until: Tick,
+    /// A thread that has begun to take in a listing may not have reached those names yet.
+    pub is_being_listed: bool,
     pub pages: Vec<NodeId>,
 }
 
@@ -78,8 +77,8 @@ impl Recall {
     /// When the names are gone even if no notice gets through, given when the last of `threads`
     /// was seen to have run.
     pub fn names_time_out_at(&self, taken_in_at: Option<Tick>) -> Tick {
-        let briefly = |at: Tick| self.long_names_until.max(at + BRIEF_IS_OVER_IN);
-        taken_in_at.map_or(self.names_until, |at| self.names_until.min(briefly(at)))
+        let taken_in_at = taken_in_at.filter(|_| !self.is_being_listed);
+        taken_in_at.map_or(self.names_until, |at| self.names_until.min(at + NAME_IS_GONE_IN))
     }
 
     fn add_name(&mut self, dir: NodeId, (name, until): (&Name, Tick)) {
@@ -95,7 +94,6 @@ impl Recall {
 
 pub struct Ledger {
     pub places: Places,
-    pub wariness: Wariness,
     nodes: FxHashMap<NodeId, Node>,
     by_id: FxHashMap<Id, NodeId>,
     /// Nodes with promises, and files open through the page cache.
@@ -110,7 +108,6 @@ impl Ledger {
     pub fn new() -> Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
-            wariness: Wariness::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
             live: FxHashSet::default(),
@@ -227,10 +224,9 @@ impl Ledger {
         {
             return Duration::ZERO;
         }
-        let (timeout, until) = self.wariness.promise(timeout, until, now);
-        dir.names.promise(name, until);
+        dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));
         self.tell(asking, asking.node, now);
-        timeout
+        timeout.min(NAME_TIMEOUT)
     }
 
     /// For a reply whose size the kernel takes over even if it has heard a newer one.
@@ -293,19 +289,12 @@ impl Ledger {
         self.told.get(&thread).is_some_and(|told| told.at == at)
     }
 
-    /// A directory changes parents. These are it and both of them.
-    pub fn uproot(&mut self, dirs: [NodeId; 3], now: Tick) {
-        self.places.uproot(dirs, now);
-        self.wariness.alarm(now);
-    }
-
     /// A rename carries a name's timeout along to its new place.
     pub fn renamed(&mut self, from: (NodeId, &Name), to: (NodeId, &Name)) {
         let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1));
         if let Some((until, dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
             dir.names.promise(to.1, until);
             self.live.insert(to.0);
-            self.wariness.renamed(until);
         }
     }
 
@@ -408,17 +397,6 @@ impl Ledger {
         self.with_threads(recall)
     }
 
-    /// Every name, if the mount has just grown wary; and what to pass to [`Wariness::end_recall`].
-    pub fn recall_long_promises(&mut self, now: Tick) -> Option<(Recall, Tick)> {
-        self.wariness.start_recall(now).then(|| {
-            let mut recall = Recall::default();
-            for node in &self.live {
-                self.nodes[node].names.all().for_each(|it| recall.add_name(*node, it));
-            }
-            (self.with_threads(recall), self.wariness.long_promises_until())
-        })
-    }
-
     fn with_threads(&self, mut recall: Recall) -> Recall {
         if !recall.attrs.is_empty() || !recall.names.is_empty() {
             let recalled = |node| recall.attrs.contains(node) || recall.names.contains_key(node);
@@ -426,13 +404,8 @@ impl Ledger {
             let waiting =
                 waiting.filter(|(_, told)| told.is_listing || told.about.iter().any(recalled));
             recall.threads = waiting.map(|(&thread, told)| (thread, told.at)).collect();
-            // A thread that has begun to take in a listing may not have reached our names yet.
             let lists = |told: &Told| told.is_listing && recall.names.contains_key(&told.about[0]);
-            recall.long_names_until = if self.told.values().any(lists) {
-                recall.names_until
-            } else {
-                recall.names_until.min(self.wariness.long_promises_until())
-            };
+            recall.is_being_listed = self.told.values().any(lists);
         }
         recall
     }
@@ -482,7 +455,7 @@ mod tests {
     #[test]
     fn a_revocation_takes_back_its_own_name_and_waits_for_the_thread_that_was_told() {
         let mut ledger = Ledger::new();
-        assert_eq!(promise(&mut ledger, "a", None), LEASE - MARGIN);
+        assert_eq!(promise(&mut ledger, "a", None), NAME_TIMEOUT);
         promise(&mut ledger, "b", None);
 
         let recall = revoke(&mut ledger, "a");
@@ -492,42 +465,13 @@ mod tests {
     }
 
     #[test]
-    fn a_wary_mount_waits_only_briefly_for_a_name_that_it_cannot_take_back() {
+    fn a_name_that_cannot_be_taken_back_is_waited_for_from_when_its_thread_has_run() {
         let mut ledger = Ledger::new();
-        ledger.wariness.alarm(NOW);
-        let timeout = promise(&mut ledger, "a", Some(Kind::Directory));
-        assert!(!timeout.is_zero() && timeout < BRIEF_IS_OVER_IN);
+        promise(&mut ledger, "a", Some(Kind::Directory));
 
-        // The timeout starts only when the thread runs, however late that is.
         let (recall, late) = (revoke(&mut ledger, "a"), NOW + 2 * MARGIN);
-        assert_eq!(recall.names_time_out_at(Some(late)), late + BRIEF_IS_OVER_IN);
-        assert!(recall.names_time_out_at(None) > NOW + TAKEN_IN_WITHIN + timeout);
-    }
-
-    #[test]
-    fn a_name_promised_before_the_mount_grew_wary_is_waited_for_in_full() {
-        let mut ledger = Ledger::new();
-        promise(&mut ledger, "a", Some(Kind::Directory));
-        ledger.wariness.alarm(NOW);
-        promise(&mut ledger, "a", Some(Kind::Directory));
-        assert_eq!(revoke(&mut ledger, "a").names_time_out_at(Some(NOW)), NOW + LEASE);
-    }
-
-    #[test]
-    fn a_mount_that_grows_wary_takes_its_long_promises_back_and_misses_none_that_is_renamed() {
-        let mut ledger = Ledger::new();
-        promise(&mut ledger, "a", Some(Kind::Directory));
-        assert!(ledger.recall_long_promises(NOW).is_none());
-        ledger.wariness.alarm(NOW);
-        let (_, first) = ledger.recall_long_promises(NOW).unwrap();
-        ledger.renamed((NodeId::ROOT, &name("a")), (NodeId::ROOT, &name("b")));
-        ledger.wariness.end_recall(first);
-        assert_eq!(revoke(&mut ledger, "b").names_time_out_at(Some(NOW)), NOW + LEASE);
-
-        let (recall, second) = ledger.recall_long_promises(NOW).unwrap();
-        assert!(recall.names[&NodeId::ROOT].contains(&name("b")));
-        ledger.wariness.end_recall(second);
-        assert_eq!(revoke(&mut ledger, "b").names_time_out_at(Some(NOW)), NOW + BRIEF_IS_OVER_IN);
+        assert_eq!(recall.names_time_out_at(Some(late)), late + NAME_IS_GONE_IN);
+        assert!(recall.names_time_out_at(None) > NOW + TAKEN_IN_WITHIN + NAME_TIMEOUT);
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
-//! | `ledger`, `dentries`, `pages`, `size`, `places`, `wariness` | what the kernel may have cached |
+//! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
 //! | `caches`, `changes` | making the kernel forget it |
 
 mod acl;
@@ -27,7 +27,6 @@ mod places;
 mod serve;
 mod size;
 mod threads;
-mod wariness;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -212,7 +212,7 @@ impl FileSystem {
         if let Some(dir) =
             ledger.places.occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
         {
-            ledger.uproot([dir, from.0, to.0], now());
+            ledger.places.uproot([dir, from.0, to.0], now());
         }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
         ledger.places.renamed(from, to, mode == RenameMode::Exchange);

@@ -108,7 +108,7 @@ fn a_change_does_not_wait_for_a_mount_whose_directory_is_locked_nor_detach_what_
     const LEASE: Duration = Duration::from_secs(60);
     let cluster = Cluster::builder().mounts(3).time_limit(TIME_LIMIT).leases(LEASE, LEASE * 2);
     let farm = Farm::on(cluster.start());
-    farm.bash("mkdir locked logs scratch; touch logs/log; ln logs/log locked/log; sleep 3");
+    farm.bash("mkdir locked logs scratch; touch logs/log; ln logs/log locked/log");
     let script = format!(
         "cd $THERE; mount -t tmpfs none scratch; touch scratch/kept
          coproc {{ exec 3>> {third}/work/logs/log; echo line >&3; echo; read; }}; read <&$COPROC
