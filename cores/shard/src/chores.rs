@@ -156,13 +156,6 @@ impl Shard {
         });
     }
 
-    pub(crate) fn evict(&mut self, session: SessionId) {
-        let holds = self.state.own.holds.iter_mut().filter(|((_, of), _)| *of == session);
-        holds.for_each(|(_, hold)| hold.heard = Served::default());
-        self.readers.close(session, &mut self.io);
-        self.start_what_is_due();
-    }
-
     fn is_any_link_jammed(&self) -> bool {
         self.waiting.iter().any(|work| {
             matches!(work, Work::Request(it) if self.now.tick - it.since > self.config.leases.read
@@ -172,7 +165,8 @@ impl Shard {
 
     fn has_expired(&self, id: Id, session: SessionId) -> bool {
         let hold = self.state.own.holds.get(&(id, session));
-        hold.is_some_and(|hold| self.served.since(hold.heard) >= self.config.leases.write)
+        let lease = self.config.leases.write;
+        hold.is_some_and(|hold| hold.is_evicted || self.served.since(hold.heard) >= lease)
     }
 
     fn expire(&mut self, id: Id, session: SessionId) -> Result<(), Halt> {

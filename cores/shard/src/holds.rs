@@ -25,20 +25,19 @@ pub struct Hold {
     pub token: Token,
     pub grant: Option<Grant>,
     pub locks: Vec<Lock>,
-    /// When a request last named it. Zero once an operator has evicted its session.
+    /// When a request last named it.
     pub heard: Served,
+    /// It is honoured no more, and ends as soon as the shard may change things.
+    pub is_evicted: bool,
 }
 
 impl Hold {
     pub fn new(token: Token) -> Hold {
-        Hold { token, grant: None, locks: Vec::new(), heard: Served::default() }
+        Hold { token, grant: None, locks: Vec::new(), heard: Served::default(), is_evicted: false }
     }
 
-    /// Nothing undoes an eviction.
     pub fn renew(&mut self, heard: Served) {
-        if self.heard != Served::default() {
-            self.heard = self.heard.max(heard);
-        }
+        self.heard = self.heard.max(heard);
     }
 
     pub fn buffers(&self) -> bool {
@@ -86,7 +85,7 @@ impl Hold {
 impl Draft<'_> {
     pub fn hold(&self, id: Id, session: SessionId, token: Token) -> Result<Hold, Error> {
         let hold = self.own.holds.get(&(id, session));
-        hold.filter(|hold| hold.token == token).cloned().ok_or(Error::Expired)
+        hold.filter(|hold| hold.token == token && !hold.is_evicted).cloned().ok_or(Error::Expired)
     }
 
     pub fn set_hold(&mut self, id: Id, session: SessionId, hold: Option<Hold>) {

@@ -104,8 +104,11 @@ pub enum Input {
         dir: Id,
         to: ShardId,
     },
-    /// Ends the session's holds and its link.
-    Evict(SessionId),
+    /// Ends the session's holds and its link. Answered by [`Event::Evicted`] with the same number.
+    Evict {
+        session: SessionId,
+        number: u64,
+    },
     /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
     Resign,
 }
@@ -172,6 +175,12 @@ pub enum Event {
     Expired {
         session: SessionId,
         file: Id,
+    },
+    /// The eviction is durable, and no hold of that session had been on its way from here to another
+    /// shard for this long before it. `None` if the shard could not take it.
+    Evicted {
+        number: u64,
+        settled_for: Option<Duration>,
     },
     /// A revocation had to wait out this reader's lease.
     SlowReader {

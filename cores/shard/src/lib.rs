@@ -11,6 +11,7 @@ mod chores;
 mod compaction;
 mod completions;
 mod draft;
+mod eviction;
 mod facts;
 mod handoff;
 mod holds;

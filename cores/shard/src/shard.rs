@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::chores::Chores;
 use crate::compaction::Compaction;
 use crate::draft::{Change, Draft};
+use crate::eviction::Evictions;
 use crate::facts::Listings;
 use crate::handoff::Handoff;
 use crate::holds::Nudges;
@@ -51,6 +52,7 @@ pub struct Shard {
     pub(crate) turns: Turns,
     pub(crate) handoff: Handoff,
     pub(crate) chores: Chores,
+    pub(crate) evictions: Evictions,
     pub(crate) compaction: Compaction,
     pub(crate) load: FxHashMap<Id, u64>,
     pub(crate) store_is_full: bool,
@@ -87,6 +89,7 @@ impl Shard {
             turns: Turns::default(),
             handoff: Handoff::default(),
             chores: Chores::default(),
+            evictions: Evictions::default(),
             compaction: Compaction::default(),
             load: FxHashMap::default(),
             store_is_full: false,
@@ -134,7 +137,7 @@ impl Shard {
                 }
             }
             Input::Move { dir, to } => self.offer(dir, to),
-            Input::Evict(session) => self.evict(session),
+            Input::Evict { session, number } => self.evict(session, number),
             Input::Resign => self.resign(),
         }
         self.run();
@@ -258,6 +261,7 @@ impl Shard {
         if !had_lease && now < until {
             self.readers.renew_owed(now, until, &mut self.io);
         }
+        self.answer_evictions();
         // Changes wait for this, and only what is durable can be written back.
         if self.state.own.dirty.bytes() >= self.config.limits.dirty_bytes && self.is_serving() {
             self.write_back_some();
@@ -270,6 +274,7 @@ impl Shard {
         for (id, session) in std::mem::take(&mut self.state.own.sessions) {
             state.own.session(id).absorb(session);
         }
+        self.evictions.forget_before(self.now.tick);
         self.io.report(Event::Serving { term: log.term, replayed, took });
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
         self.grace_until =
@@ -298,6 +303,7 @@ impl Shard {
             self.forget_early_letters();
             self.readers.forget_departed(now, self.served);
             self.listings.forget_old(now);
+            self.evictions.forget_old(now);
             self.readers.sweep(now);
         }
         if self.ticks.is_multiple_of(4) {

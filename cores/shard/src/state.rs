@@ -36,6 +36,8 @@ pub enum Edit {
         session: SessionId,
         hold: Option<Hold>,
     },
+    /// Marks all of the session's holds.
+    Evict(SessionId),
     Completed {
         call: Call,
         part: Part,
@@ -154,6 +156,10 @@ impl State {
             Edit::Put { home, key, value } => own.dirty.put(home, key, value, stamp, now),
             Edit::Hold { id, session, hold } => {
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
+            }
+            Edit::Evict(session) => {
+                let holds = own.holds.iter_mut().filter(|((_, of), _)| *of == session);
+                holds.for_each(|(_, hold)| hold.is_evicted = true);
             }
             Edit::Completed { call, part, answered_below, record } => {
                 let session = own.session(call.session);

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{Id, SessionId, ShardId, Timestamp};
+use baton_protocol::{Id, SessionId, ShardId, Timestamp, stretch_for_drift};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::greeting::Purpose;
 use crate::latency::Latencies;
@@ -16,6 +18,9 @@ use crate::{Dialer, Error, Server};
 const REPORT: Duration = Duration::from_secs(2);
 /// An order waits for the store.
 const ORDER: Duration = Duration::from_secs(20);
+/// Long enough for a takeover.
+const EVICTION: Duration = Duration::from_secs(5);
+const EVICTION_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -45,6 +50,8 @@ pub enum Order {
 pub enum Reply {
     Status(Box<ServerStatus>),
     Clients(Vec<ClientReport>),
+    /// The shards that have logged it, and for how long none of the session's holds had left each.
+    Evicted(Vec<(ShardId, Duration)>),
     Done,
     Failed(String),
 }
@@ -203,10 +210,36 @@ impl Dialer {
         Ok(lists.flatten().collect())
     }
 
-    /// Returns the names of the servers that did not answer.
-    pub async fn evict(&self, session: SessionId) -> Result<Vec<String>, Error> {
-        let replies = self.ask_all(&Request::Evict(session)).await?.into_iter();
-        Ok(replies.filter(|(_, reply)| reply.is_none()).map(|(server, _)| server.name).collect())
+    /// Returns the shards that may still honour the session, or have passed a hold of its on. Those
+    /// that are being taken over or are in mid-move are asked again for a few seconds.
+    pub async fn evict(&self, session: SessionId) -> Result<Vec<ShardId>, Error> {
+        let (request, deadline) = (Request::Evict(session), Instant::now() + EVICTION);
+        loop {
+            self.refresh().await;
+            let (servers, began) = (self.cluster().servers.clone(), Instant::now());
+            let mut unsure: Vec<_> = servers.iter().map(|server| server.shard).collect();
+            let mut replies: FuturesUnordered<_> =
+                servers.iter().map(|server| self.ask(server, &request)).collect();
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(Reply::Evicted(shards)) => {
+                        let round = stretch_for_drift(began.elapsed());
+                        for (shard, _) in shards.iter().filter(|(_, settled)| *settled > round) {
+                            unsure.retain(|it| it != shard);
+                        }
+                    }
+                    Err(error) if error.is_final() => return Err(error),
+                    _ => {}
+                }
+                if unsure.is_empty() {
+                    break;
+                }
+            }
+            if unsure.is_empty() || Instant::now() >= deadline {
+                return Ok(unsure);
+            }
+            sleep(EVICTION_GAP).await;
+        }
     }
 
     /// Returns once the order is in the store.

@@ -147,15 +147,19 @@ impl Client {
     }
 
     /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
-    pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
+    /// `None` if the change was made, and the file was gone by the time that we heard so.
+    pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let at = self.driver().host.wall();
         if self.driver().with(|core| core.set_attr_buffered(id, &change, at)) {
-            return self.getattr(id).await;
+            return self.getattr(id).await.map(Some);
         }
         let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
         match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
-            Some(attr) => Ok(attr),
-            None => self.getattr(id).await,
+            Some(attr) => Ok(Some(attr)),
+            None => match self.getattr(id).await {
+                Err(Error::Refused(baton_protocol::Error::Stale)) => Ok(None),
+                attr => attr.map(Some),
+            },
         }
     }
 

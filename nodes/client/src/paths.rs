@@ -317,12 +317,12 @@ impl Paths {
         Ok(())
     }
 
-    pub async fn setattr(&self, path: impl AsRef<Path>, change: AttrChange) -> Result<Attr> {
-        Ok(self.client.setattr(self.resolve(path).await?.id, change).await?.value)
+    pub async fn setattr(&self, path: impl AsRef<Path>, change: AttrChange) -> Result<()> {
+        self.client.setattr(self.resolve(path).await?.id, change).await.map(drop)
     }
 
     pub async fn truncate(&self, path: impl AsRef<Path>, size: u64) -> Result<()> {
-        self.setattr(path, truncation(size)).await.map(drop)
+        self.setattr(path, truncation(size)).await
     }
 }
 

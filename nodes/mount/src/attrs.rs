@@ -46,7 +46,7 @@ impl FileSystem {
                 change.mode = Some(acl::without_setid(mode));
             }
         }
-        let attr = self.change(id, change).await?;
+        let attr = self.change(id, change).await?.ok_or(Errno::STALE)?;
         // During a truncate the kernel writes no page back, so dropping one could wait for ever.
         if asked.size.is_none() {
             self.caches.before_telling(&attr.value).await;
@@ -54,7 +54,7 @@ impl FileSystem {
         Ok(Answer::Changed(attr))
     }
 
-    async fn change(&self, id: Id, change: AttrChange) -> Result<Leased<Attr>> {
+    async fn change(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
         let _changing = self.caches.changing(node).await;
         Ok(self.client.setattr(id, change).await?)

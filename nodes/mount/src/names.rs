@@ -172,7 +172,7 @@ impl FileSystem {
         let open = self.open(found.node(), id, flags).await?;
         if flags & libc::O_TRUNC != 0 && access(flags) == baton_client::Access::Write {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
-            found.attr = self.client.setattr(id, change).await?;
+            found.attr = self.client.setattr(id, change).await?.ok_or(Errno::STALE)?;
         }
         Ok(Answer::Created(found, open))
     }

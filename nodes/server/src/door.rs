@@ -7,9 +7,9 @@ use baton_net::admin::{ClientReport, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
 use baton_net::{Cluster, Connection, Error};
-use baton_protocol::ShardId;
 use baton_protocol::message::Rights;
-use baton_shard::Input;
+use baton_protocol::{SessionId, ShardId};
+use futures::future::join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -21,6 +21,8 @@ use crate::{Node, Roster, carriage};
 /// Connections that have yet to say what they want. More wait in the kernel's queue.
 const GREETINGS_MAX: usize = 4096;
 const GREETING: Duration = Duration::from_secs(5);
+/// Less than an operator waits for a server, so that one stalled shard does not hide the others.
+const EVICTION: Duration = Duration::from_millis(1500);
 const CLIENT_NAME_MAX: usize = 255;
 
 pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
@@ -135,10 +137,8 @@ async fn answer(node: &Node, request: Request) -> Reply {
         }
         Request::Evict(session) => {
             tracing::warn!(%session, "evicting a client on an operator's word");
-            for hosted in node.hosted() {
-                hosted.tell(Command::Input(Input::Evict(session))).await;
-            }
-            Reply::Done
+            let answers = join_all(node.hosted().into_iter().map(|it| evict(it, session))).await;
+            Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
@@ -151,6 +151,12 @@ async fn answer(node: &Node, request: Request) -> Reply {
             }
         }
     }
+}
+
+async fn evict(hosted: Hosted, session: SessionId) -> Option<(ShardId, Duration)> {
+    let (reply, answer) = oneshot::channel();
+    hosted.tell(Command::Evict(session, reply)).await;
+    Some((hosted.reading().shard, timeout(EVICTION, answer).await.ok()?.ok()??))
 }
 
 async fn clients_of(node: &Node, hosted: &Hosted) -> impl Iterator<Item = ClientReport> {

@@ -102,6 +102,30 @@ fn caps_names_the_frozen_client_that_a_render_waits_for_and_evict_frees_it() {
     assert_eq!(fs::read_to_string(&ours).unwrap(), "final\n");
 }
 
+/// A successor may change nothing at first, so it cannot end the hold at once.
+#[test]
+fn an_eviction_outlives_the_server_that_took_it() {
+    let cluster =
+        Cluster::builder().leases(Duration::from_secs(4), Duration::from_secs(600)).start();
+    let [ours, theirs] = [0, 1].map(|mount| cluster.mount(mount).join("scene"));
+    fs::write(&ours, "").unwrap();
+    syncfs(&ours).unwrap();
+    let artist = "exec 3<$0; flock 3; echo ready; exec sleep 600";
+    let _artist = Running::until_it_speaks(shell(artist, &ours));
+    let caps = cluster.json(&["caps", "/scene"]);
+    let holder = caps["holders"].as_array().unwrap().iter().find(|it| it["name"] == "mount-0");
+    let session = holder.unwrap()["session"].as_str().unwrap();
+    cluster.pause("mount-0");
+
+    cluster.kill(&cluster.server_of("/"));
+    let successor = cluster.server_of("/");
+    cluster.baton(&["evict", session]);
+    cluster.kill(&successor);
+    let has_locked = shell("timeout -s KILL 30 flock $0 true", &theirs).status().unwrap().success();
+    cluster.resume("mount-0");
+    assert!(has_locked);
+}
+
 #[test]
 fn caps_names_the_process_whose_lock_another_waits_for() {
     let cluster = Cluster::builder().servers(1).start();

@@ -116,7 +116,8 @@ impl Cluster {
     }
 
     pub fn evict(&self, actor: &Actor) {
-        self.running().iter().for_each(|host| host.tell(Input::Evict(session_of(actor.number))));
+        let session = session_of(actor.number);
+        self.running().iter().for_each(|host| host.tell(Input::Evict { session, number: 0 }));
         // A paused server gets to it at any time.
         drop(self.fault("fault: client evicted", Victim::Client(actor.number), || {}));
         self.history.borrow_mut().evicted.insert(actor.number);

@@ -100,14 +100,10 @@ pub async fn evict(EvictArgs { client, target, output }: EvictArgs) -> Result<()
             bail!("several clients are called {who}; give one session: {}", sessions.join(", "))
         }
     };
-    let silent = dialer.evict(SessionId(u64::from_str_radix(session, 16)?)).await?;
-    // The shards of a server that is down have gone to others, who did answer.
-    let status = dialer.status().await?;
-    let shards = status.servers.iter().filter(|server| !silent.contains(&server.name));
-    let reached = shards.flat_map(|server| &server.shards).filter(|shard| shard.serving).count();
+    let unsure = dialer.evict(SessionId(u64::from_str_radix(session, 16)?)).await?;
     ensure!(
-        reached >= status.servers.len(),
-        "some shards are not being served, and still honour {who}; see `baton status`, then repeat"
+        unsure.is_empty(),
+        "some shards are not being served, and may still honour {who}; see `baton status`, then repeat"
     );
     output.print(&json!({ "evicted": session }), || {
         format!("Evicted {who}: its locks and unsynced writes are gone. It may connect again.")

@@ -346,6 +346,7 @@ impl Shard {
         let Some((_, consignment)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
             return;
         };
+        self.evictions.departed(&consignment.cargo, self.now.tick);
         let delivery = self.handoff.deliveries.remove(&to);
         let bundled = delivery.as_ref().and_then(Delivery::short).map_or(consignment, |it| &it.1);
         let (dir, bytes) = (bundled.region.root, bundled.cargo.bytes() as u64);

@@ -29,6 +29,38 @@ fn an_append_sent_again_after_a_move_lands_once() {
 }
 
 #[test]
+fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    let evict = |stage: &mut Stage, at| {
+        stage.events.clear();
+        stage.tell(at, Input::Evict { session: SessionId(WRITER.0), number: 7 });
+        let answer = |event: &Event| match *event {
+            Event::Evicted { number: 7, settled_for } => settled_for,
+            _ => None,
+        };
+        stage.events.iter().find_map(answer).unwrap()
+    };
+    let moment = Duration::from_millis(20);
+    stage.pass(LEASES.read);
+
+    assert!(evict(&mut stage, B) >= LEASES.read);
+    stage.losing = Some("bundle");
+    stage.hand_over(shot, A, B);
+    stage.pass(moment);
+    assert_eq!(evict(&mut stage, A), Duration::ZERO, "it is on its way");
+    stage.losing = None;
+    stage.pass(LEASES.read / 8);
+    assert!(evict(&mut stage, A) < LEASES.read / 8, "it has arrived since B was told");
+
+    assert!(evict(&mut stage, B) >= LEASES.read);
+    let late = flush(id, token, vec![Extent::inline(0, "late".into())]);
+    assert_eq!(stage.call(WRITER, B, Op::Flush(late)).outcome, Err(Error::Expired));
+}
+
+#[test]
 fn a_move_waits_for_no_reader_and_neither_shortens_nor_restarts_a_revocation() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;

@@ -22,7 +22,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
 use super::link::{Inbox, Waiting, flush_all};
@@ -55,6 +55,8 @@ pub struct Driver {
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     commands: mpsc::Sender<Command>,
     wishes: Wishes,
+    /// By number. The core bounds these too.
+    evictions: FxHashMap<u64, oneshot::Sender<Option<Duration>>>,
     meter: Meter,
     reading: watch::Sender<Reading>,
     next_report: Tick,
@@ -92,6 +94,7 @@ impl Driver {
             stores: FuturesUnordered::new(),
             commands,
             wishes: Wishes::default(),
+            evictions: FxHashMap::default(),
             meter: Meter::new(clock::tick()),
             reading,
             next_report: Tick(0),
@@ -196,6 +199,11 @@ impl Driver {
             }
             Command::Input(input) => self.step(input),
             Command::Move(wish) => self.wishes.add(clock::tick(), wish),
+            Command::Evict(session, reply) => {
+                let number = fastrand::u64(..);
+                self.evictions.insert(number, reply);
+                self.step(Input::Evict { session, number });
+            }
             Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
         }
     }
@@ -273,6 +281,9 @@ impl Driver {
                     };
                     self.stores
                         .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
+                }
+                Effect::Report(Event::Evicted { number, settled_for }) => {
+                    self.evictions.remove(&number).map(|reply| reply.send(settled_for));
                 }
                 Effect::Report(event) => {
                     if let Event::Moved { .. } | Event::Imported { .. } = event {

@@ -25,10 +25,20 @@ const COMMANDS_MAX: usize = 1024;
 const CLAIMING: Duration = Duration::from_millis(500);
 
 pub enum Command {
-    Link { connection: Connection, session: SessionId, name: String, rights: Rights },
-    Peer { connection: Connection, from: ShardId },
+    Link {
+        connection: Connection,
+        session: SessionId,
+        name: String,
+        rights: Rights,
+    },
+    Peer {
+        connection: Connection,
+        from: ShardId,
+    },
     Input(Input),
     Move(Move),
+    /// Answered as by [`baton_shard::Event::Evicted`].
+    Evict(SessionId, oneshot::Sender<Option<Duration>>),
     Clients(oneshot::Sender<Vec<ClientStatus>>),
 }
 

@@ -173,6 +173,7 @@ impl Running {
             Event::Imported { .. } => "move: imported",
             Event::Moved { .. } => "move: completed",
             Event::Expired { .. } => "lease: holds expired",
+            Event::Evicted { .. } => "lease: evictions",
             Event::SlowReader { .. } => "lease: readers waited out",
             Event::Checkpointed { .. } => "shard: checkpoints",
             Event::Split { .. } => "shard: pages split",

@@ -268,3 +268,19 @@ fn a_client_that_replays_its_old_changes_changes_nothing() {
         }
     });
 }
+
+/// The answer from a completion record has no attributes, and asking for them finds no file.
+#[test]
+fn a_change_that_was_made_is_not_reported_as_failed_because_its_file_has_gone_since() {
+    tell(async |stage| {
+        let (client, file) = (stage.cluster.client(), stage.file);
+        stage.blame(&client);
+        let unanswered = Rule::lose(sent_to(&client, Some(A), is_reply));
+        let change = client.spawn(async move |client| client.chgrp(file).await);
+        sleep(ms(100)).await;
+        stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
+        sleep(2 * WRITE_LEASE).await;
+        drop(unanswered);
+        assert_eq!(change.await.unwrap(), Ok(()));
+    });
+}
