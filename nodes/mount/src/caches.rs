@@ -24,6 +24,8 @@ use crate::threads;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+/// The same, where giving up fails a call.
+const LAST_TRY_PATIENCE: Duration = Duration::from_secs(1);
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -152,16 +154,19 @@ impl Caches {
     /// The caller may itself hold the lock that this needs. Then the kernel fails the call, lets go
     /// of the lock and walks the path once more, and it is that walk which waits here.
     /// Returns whether there was such a name.
-    pub async fn make_way(&self, dir: NodeId, parent: NodeId) -> bool {
+    pub async fn make_way(&self, dir: NodeId, parent: NodeId, thread: u32) -> bool {
         let old = self.ledger().places.outside(dir, parent);
         let has_moved = old.is_some();
         if let Some((old_parent, name)) = old {
             self.ledger().places.uproot([dir, parent, old_parent], now());
             let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
-            spawn_blocking(move || {
+            let dropped = spawn_blocking(move || {
                 kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
                 drop(busy);
             });
+            if threads::is_making_a_name(thread) {
+                let _ = timeout(LAST_TRY_PATIENCE, dropped).await;
+            }
         }
         if Arc::strong_count(&self.making_way) > 1 {
             let _ = timeout(LOCK_PATIENCE, self.making_way.write()).await;

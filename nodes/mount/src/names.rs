@@ -78,7 +78,7 @@ impl FileSystem {
         if let Answer::Found(found) = &answer
             && found.entry.value.kind == Kind::Directory
         {
-            let has_moved = self.caches.make_way(found.node(), dir.node).await;
+            let has_moved = self.caches.make_way(found.node(), dir.node, dir.thread).await;
             let moved_to = has_moved.then(|| (dir.node, found.name.clone()));
             self.second_tries.found(&self.caches, dir.thread, found.node(), moved_to);
         }

@@ -21,12 +21,25 @@ pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
 }
 
+fn is_in(thread: u32, calls: &[libc::c_long]) -> bool {
+    let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    call.split(' ').next().and_then(|it| it.parse().ok()).is_some_and(|it| calls.contains(&it))
+}
+
 /// Whether it is known to be in one of the common calls that change no directory's name.
 pub fn is_only_looking(thread: u32) -> bool {
     use libc::{SYS_chdir, SYS_faccessat, SYS_newfstatat, SYS_openat, SYS_statx};
-    let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
-    let number = call.split(' ').next().and_then(|number| number.parse().ok());
-    [SYS_statx, SYS_newfstatat, SYS_openat, SYS_faccessat, SYS_chdir].map(Some).contains(&number)
+    is_in(thread, &[SYS_statx, SYS_newfstatat, SYS_openat, SYS_faccessat, SYS_chdir])
+}
+
+/// The kernel looks the new name up just once in these calls, whatever the answer.
+pub fn is_making_a_name(thread: u32) -> bool {
+    use libc::*;
+    #[cfg(target_arch = "x86_64")]
+    if is_in(thread, &[SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink]) {
+        return true;
+    }
+    is_in(thread, &[SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat])
 }
 
 /// The kernel turns every fatal signal into a pending `SIGKILL`.

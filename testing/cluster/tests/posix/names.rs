@@ -101,6 +101,25 @@ fn a_directory_in_use_can_be_renamed_after_another_mount_has_given_it_a_new_pare
     }
 }
 
+/// The kernel gives the last step of a `mkdir` no second try.
+#[test]
+fn making_a_name_that_a_moved_directory_has_taken_says_so_while_its_old_parent_is_locked() {
+    let farm = two_shards();
+    farm.bash("mkdir a/shot");
+    farm.cluster.move_to("/work/a/shot", "server-2");
+    farm.bash("mv $THERE/a/shot $THERE/b/shot; test ! -e a/other");
+    farm.cluster.pause("server-1");
+    let made = std::thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(farm.here.join("a/other")).unwrap());
+        std::thread::sleep(Duration::from_millis(100));
+        let making = scope.spawn(|| fs::create_dir(farm.here.join("b/shot")));
+        std::thread::sleep(Duration::from_millis(200));
+        farm.cluster.resume("server-1");
+        making.join().unwrap()
+    });
+    assert_eq!(made.unwrap_err().kind(), ErrorKind::AlreadyExists);
+}
+
 /// A lookup holds the lock, waiting for a frozen writer of its file. The lease is long, so that a
 /// wait for it cannot be taken for a busy machine.
 #[test]
