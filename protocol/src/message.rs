@@ -100,6 +100,8 @@ pub enum ToShard {
     },
     /// The session is over and caches nothing, so nobody need wait for its read lease.
     Goodbye,
+    /// First on a link, from a session that will cache nothing. It is given no lease.
+    Visiting,
     /// Sent ahead of a request whose own watermark is held far back by others that are waiting.
     Answered(Watermark),
 }

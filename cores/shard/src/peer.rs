@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::Id;
+use baton_protocol::{Id, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::handoff::{Paid, Subtrees};
@@ -52,6 +52,7 @@ pub enum Message {
         letter: Letter,
         hops: u8,
     },
+    Goodbye(SessionId),
 }
 
 impl PeerMessage {
@@ -69,6 +70,7 @@ impl PeerMessage {
             Message::Letter { letter: Letter::Order(_), .. } => "order",
             Message::Letter { letter: Letter::Prepared { .. }, .. } => "prepared",
             Message::Letter { letter: Letter::Finished { .. }, .. } => "finished",
+            Message::Goodbye(_) => "goodbye",
         }
     }
 }

@@ -214,10 +214,8 @@ impl Shard {
                 self.state.own.session(session).advance(&watermark, self.served);
             }
             ToShard::Answered(_) => self.readers.close(session, &mut self.io),
-            ToShard::Goodbye => {
-                self.readers.say_goodbye(id);
-                self.readers.close(session, &mut self.io);
-            }
+            ToShard::Goodbye => self.readers.say_goodbye(session, &mut self.io),
+            ToShard::Visiting => reader.is_visiting = true,
         }
     }
 

@@ -165,8 +165,9 @@ impl Errand {
                         Err(error) if !error.is_final() => continue,
                         link => link?,
                     };
+                sender.queue(&ToShard::Visiting);
                 let (answers, inbox) = mpsc::channel(16);
-                tokio::spawn(listen(sender.clone(), receiver, answers));
+                tokio::spawn(listen(receiver, answers));
                 self.links.insert(owner, (sender, inbox));
             }
             let (sender, inbox) = self.links.get_mut(&owner).expect("just linked");
@@ -198,24 +199,17 @@ impl Drop for Errand {
     fn drop(&mut self) {
         self.dialer.end_session(self.session);
         for (sender, _) in self.links.values() {
-            sender.send(&ToShard::Goodbye);
             sender.close();
         }
     }
 }
 
-/// Gives back whatever is revoked, also while the errand is busy elsewhere.
-async fn listen(
-    sender: Sender<ToShard>,
-    mut receiver: Receiver<ToClient>,
-    answers: mpsc::Sender<ToClient>,
-) {
+/// Keeps the link drained, also while the errand is busy elsewhere.
+async fn listen(mut receiver: Receiver<ToClient>, answers: mpsc::Sender<ToClient>) {
     while let Ok(message) = receiver.recv().await {
-        match message {
-            ToClient::Revoke { number, .. } => sender.send(&ToShard::Revoked { number }),
+        if let ToClient::Reply(_) | ToClient::Redirect { .. } = message {
             // When there is no room the request is sent again.
-            ToClient::Reply(_) | ToClient::Redirect { .. } => drop(answers.try_send(message)),
-            _ => {}
+            _ = answers.try_send(message);
         }
     }
 }

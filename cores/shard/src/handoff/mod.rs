@@ -163,6 +163,7 @@ impl Shard {
         let (now, lease) = (self.now.tick, self.config.leases.read);
         match message {
             Message::Owns(subtrees) => self.hear_of_subtrees(from, subtrees),
+            Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.io),
             _ if !self.is_serving() => {}
             Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
             Message::Offer { dir } => {

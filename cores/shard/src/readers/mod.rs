@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Fact, IN_FLIGHT_MAX, Reply, Rights, ToClient};
-use baton_protocol::{Id, Outcome, Seq, SessionId, Tick};
+use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +46,12 @@ pub struct Reader {
     pub requests: u64,
     /// Its requests that are waiting, or whose replies are.
     pub in_flight: Vec<Seq>,
+    /// It caches nothing, so nobody is to wait for it, here or after a move.
+    pub is_visiting: bool,
     link: Link,
     lease_until: Tick,
+    /// The shards that moves have told of it.
+    carried_to: Vec<ShardId>,
     /// A renewal that came when the shard could promise nothing.
     owed: Option<u64>,
     /// Replies that wait for the log.
@@ -110,6 +114,9 @@ impl Reader {
     }
 
     fn renew(&mut self, now: Tick, until: Tick) -> Duration {
+        if self.is_visiting {
+            return Duration::ZERO;
+        }
         self.lease_until = self.lease_until.max(until);
         until - now
     }
@@ -208,6 +215,8 @@ impl Readers {
             heard: Served::default(),
             requests: 0,
             in_flight: Vec::new(),
+            is_visiting: false,
+            carried_to: Vec::new(),
             link: Link::Awaited(Vec::new()),
             lease_until: Tick(0),
             owed: None,

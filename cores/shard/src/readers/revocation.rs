@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::{Reader, ReaderId, Readers};
 use crate::Event;
 use crate::io::Io;
+use crate::peer::Message;
 use crate::waiting::Wait;
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when
@@ -159,11 +160,14 @@ impl Readers {
         self.revocations.remove(&cap).inspect(|ended| _ = self.by_number.remove(&ended.number))
     }
 
-    pub fn say_goodbye(&mut self, id: ReaderId) {
-        if let Some(reader) = self.all.get_mut(&id) {
-            reader.lease_until = Tick(0);
-            self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&id));
-        }
+    /// The session may have ended before it heard of a move, so the news follows the move.
+    pub fn say_goodbye(&mut self, session: SessionId, io: &mut Io) {
+        self.close(session, io);
+        let Some(&id) = self.by_session.get(&session) else { return };
+        self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&id));
+        let reader = self.all.get_mut(&id).expect("a session names only a known reader");
+        reader.lease_until = Tick(0);
+        reader.carried_to.drain(..).for_each(|to| io.tell(to, Message::Goodbye(session)));
     }
 
     /// Returns the capabilities whose last holders' leases have just run out.

@@ -60,6 +60,9 @@ impl Readers {
             *places.entry(reader).or_insert_with(|| {
                 let reader = self.all.get_mut(&reader)?;
                 reader.send(ToClient::Moved { id, region: region.clone(), to }, io);
+                if !reader.carried_to.contains(&to) {
+                    reader.carried_to.push(to);
+                }
                 readers.push(Listed {
                     session: reader.session,
                     lease_left: reader.lease_until - now,

@@ -81,6 +81,22 @@ fn a_move_waits_for_no_reader_and_neither_shortens_nor_restarts_a_revocation() {
 }
 
 #[test]
+fn an_importer_waits_neither_for_a_visitor_nor_for_a_reader_that_left_without_hearing_of_it() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let id = stage.make(A, shot, "texture", Kind::File).id;
+    let operator = Client(3);
+    stage.send(operator, A, ToShard::Visiting);
+    assert_eq!(stage.call(operator, A, Op::GetAttr { id, whole: false }).lease, Duration::ZERO);
+    stage.call(READER, A, Op::GetAttr { id, whole: false });
+    stage.hand_over(shot, A, B);
+    stage.send(READER, A, ToShard::Goodbye);
+
+    let change = stage.ask(WRITER, B, chmod(id, 0o600));
+    assert!(stage.reply(WRITER, B, &change).is_some());
+}
+
+#[test]
 fn a_move_rolls_forward_when_the_exporter_dies_before_the_importer_hears() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
