@@ -73,6 +73,11 @@ impl Scope {
         self.without != Some(rule)
     }
 
+    /// Shorter than the read lease, so with a lease of one tick there is none.
+    fn claim_lease(&self) -> Ticks {
+        self.lease - 1
+    }
+
     /// Visits every reachable state, or stops at a counterexample: with one thread, a shortest one.
     pub fn check(self, threads: usize) -> Verdict {
         let search = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);

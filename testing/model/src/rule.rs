@@ -31,14 +31,18 @@ pub enum Rule {
     BrokenLinkIsWaitedOut,
     /// On that other link the client refuses the grants on their way, for it may have lost an `Adopted`.
     ResumedRefusesLateGrants,
-    /// A shard promises no lease beyond one read lease after its last append.
+    /// A shard promises no lease beyond one read lease after its last append, or less after reading its claim.
     PromisesEndWithTheLogLease,
     /// Nor does it answer a read then.
     AnswersEndWithTheLogLease,
     /// That lease counts from when the append began.
     LogLeaseCountsFromTheStart,
-    /// A successor commits nothing until one read lease after its fence.
+    /// A successor commits nothing until one read lease after its predecessor's last append began.
     SuccessorWaitsToCommit,
+    /// That may be an append of whose success the predecessor has yet to hear.
+    UnheardAppendsCount,
+    /// Nor until what was promised on a read of the claim has run out.
+    SuccessorWaitsFromItsClaim,
     /// Nor does it send a bundle until then.
     SuccessorWaitsToExport,
     /// A successor adopts nobody from an import that it replays.

@@ -61,6 +61,8 @@ pub struct Server {
     /// An append whose outcome has not been heard, and the log lease that it will bring.
     appending: Option<(Record, Ticks)>,
     log_lease: Ticks,
+    /// What a read of the claim is still good for. It renews readers, and nothing else.
+    claim_lease: Ticks,
     has_resigned: bool,
     /// What is left of a successor's wait.
     fresh: Ticks,
@@ -86,8 +88,12 @@ impl Server {
         Server { shard, log, log_lease: scope.lease, ..Server::default() }
     }
 
-    pub fn successor(scope: &Scope, shard: u8, log: Log, link: &mut Vec<Message>) -> Server {
-        let mut server = Server { log, fresh: scope.lease, ..Server::first(scope, shard) };
+    /// It learns from the log just when our last append began, which is the least that it may wait.
+    pub fn successor(&self, scope: &Scope, log: Log, link: &mut Vec<Message>) -> Server {
+        let unheard = self.appending.filter(|_| scope.keeps(Rule::UnheardAppendsCount));
+        let claim = scope.keeps(Rule::SuccessorWaitsFromItsClaim).then(|| scope.claim_lease());
+        let fresh = self.log_lease.max(unheard.map_or(0, |it| it.1)).max(claim.unwrap_or(0));
+        let mut server = Server { log, fresh, ..Server::first(scope, self.shard) };
         if log.resigned {
             server.fresh = 0;
             server.log.resigned = !scope.keeps(Rule::ResignationCountsOnce);
@@ -118,7 +124,7 @@ impl Server {
     /// Every reply renews the read lease, whoever owns the file.
     pub fn renew(&mut self, scope: &Scope) -> Ticks {
         let honest = scope.keeps(Rule::PromisesEndWithTheLogLease);
-        let lease = if honest { self.log_lease } else { scope.lease };
+        let lease = if honest { self.log_lease.max(self.claim_lease) } else { scope.lease };
         self.promised = self.promised.max(lease);
         lease
     }
@@ -187,6 +193,10 @@ impl Server {
 
     pub fn heartbeat(&mut self, scope: &Scope) {
         self.log_lease = scope.lease;
+    }
+
+    pub fn read_claim(&mut self, scope: &Scope) {
+        self.claim_lease = scope.claim_lease();
     }
 
     /// Returns the flush that it applied.
@@ -309,6 +319,7 @@ impl Server {
             readers.holder.iter_mut().chain(&mut readers.revoking).for_each(run_down);
         }
         [&mut self.log_lease, &mut self.fresh, &mut self.promised].into_iter().for_each(run_down);
+        run_down(&mut self.claim_lease);
         self.appending.iter_mut().for_each(|(_, lease)| run_down(lease));
         self.revoking.iter_mut().for_each(|(_, deadline)| run_down(deadline));
         self.end_revocation(scope);

@@ -55,6 +55,9 @@ pub enum Step {
     Heartbeat {
         server: usize,
     },
+    ReadClaim {
+        server: usize,
+    },
     Resign {
         server: usize,
     },
@@ -120,6 +123,8 @@ impl World {
                 |message: &Message| matches!(message, Message::Reply { grant: None, .. });
             allow(!link.is_broken() && !link.queue.iter().any(renewing), Step::Renew { server });
             allow(!link.is_broken() && history.reads < scope.reads, Step::Read { server });
+            let is_unclaimed = self.store[usize::from(state.shard)].1 == server;
+            allow(is_unclaimed && scope.takeovers > 0, Step::ReadClaim { server });
             if state.is_appending() {
                 allow(true, Step::Appended { server });
                 continue;
@@ -216,11 +221,12 @@ impl World {
                     Some(())
                 });
             }
+            Step::ReadClaim { server } => self.servers[server].read_claim(scope),
             Step::TakeOver { shard } => {
                 let (log, appender) = &mut self.store[usize::from(shard)];
+                let (old, mut link) = (self.servers[*appender], Link::default());
                 *appender = self.servers.len();
-                let mut link = Link::default();
-                self.servers.push(Server::successor(scope, shard, *log, &mut link.queue));
+                self.servers.push(old.successor(scope, *log, &mut link.queue));
                 *log = self.servers[*appender].log;
                 self.client.links.push(link);
             }

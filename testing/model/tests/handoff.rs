@@ -26,6 +26,7 @@ const ONWARD: Scope = Scope { shards: 3, moves: 2, ..ONE_MOVE };
 const OWN_FLUSH: Scope = Scope { own_flush: true, breaks: 1, ..ONE_MOVE };
 const EXPIRY: Scope = Scope { expiry: true, flushes: 2, ..ONE_MOVE };
 const LONG_LEASE: Scope = Scope { lease: 2, ..ONE_MOVE };
+const STALLED_LOG: Scope = Scope { moves: 0, takeovers: 1, ..LONG_LEASE };
 
 const THREADS: usize = 4;
 
@@ -40,6 +41,7 @@ fn with_every_rule_nothing_goes_wrong() {
         OWN_FLUSH,
         EXPIRY,
         LONG_LEASE,
+        STALLED_LOG,
     ] {
         let verdict = scope.check(THREADS);
         assert_eq!(verdict.counterexample, None, "in {scope:?}");
@@ -59,6 +61,7 @@ fn needed_for(rule: Rule) -> (Scope, &'static [&'static str]) {
         | ImporterHonoursExportersLease
         | RevocationMovesWithItsDeadline => (ONE_MOVE, &[FRESH]),
         ImporterHonoursItsOwnLease => (LONG_LEASE, &[FRESH]),
+        SuccessorWaitsFromItsClaim => (STALLED_LOG, &[FRESH]),
         BrokenLinkEndsItsGrants | BrokenLinkIsWaitedOut | ResumedRefusesLateGrants => {
             (BROKEN_LINK, &[FRESH])
         }
@@ -69,6 +72,7 @@ fn needed_for(rule: Rule) -> (Scope, &'static [&'static str]) {
         | LogLeaseCountsFromTheStart
         | OnlyAdoptedChangesSponsor
         | SuccessorWaitsToCommit
+        | UnheardAppendsCount
         | SuccessorWaitsToExport
         | ReplayAdoptsNobody => (TAKEOVER, &[FRESH]),
         ResignerWaitsOutItsLeases | ResignerWaitsOutImportedLeases | ResignerFallsSilent => {
