@@ -16,7 +16,7 @@ pub enum Condition {
     /// returns means nothing.
     Always,
     Absent,
-    /// Lost if the object has another version, or is gone.
+    /// Lost if the object has another version, or is gone. Not for the records of a log.
     Matches(Version),
 }
 

@@ -19,7 +19,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let put = |key, body: &Bytes, when| StoreOp::Put { key, body: body.clone(), when };
 
     for (writers, each) in [(1, 1000), (16, 200)] {
-        let log = |writer, n| format!("log/latency-{writer}/{n}");
+        let log = |writer, n| format!("log/latency-{writer}/{n:016x}");
         let append = |writer, n| put(log(writer, n), &small, Condition::Absent);
         measure("append 4 KiB", store, writers, each, append).await;
         measure("get 4 KiB", store, writers, each, |w, n| StoreOp::Get { key: log(w, n) }).await;

@@ -6,10 +6,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{StoreError, StoreOp, key};
 
+/// A shard deletes hundreds of log records at once, and nobody waits for that.
+const TRIMS: usize = 16;
+
 /// One bound for each kind of traffic, so that a log append, for which every change waits, never
 /// queues behind uploads or a checkpoint.
 pub struct Lanes {
     log: Arc<Semaphore>,
+    trims: Arc<Semaphore>,
     pages: Arc<Semaphore>,
     blocks: Arc<Semaphore>,
 }
@@ -17,7 +21,7 @@ pub struct Lanes {
 impl Lanes {
     pub fn new(width: usize) -> Self {
         let lane = || Arc::new(Semaphore::new(width));
-        Self { log: lane(), pages: lane(), blocks: lane() }
+        Self { log: lane(), trims: Arc::new(Semaphore::new(TRIMS)), pages: lane(), blocks: lane() }
     }
 
     /// Waits for a place. An operation with a bad key gets none.
@@ -27,7 +31,8 @@ impl Lanes {
         let trims = matches!(op, StoreOp::Delete { .. });
         let lane = match key {
             _ if key::is_block(key) => &self.blocks,
-            _ if key::is_log(key) && !trims => &self.log,
+            _ if key::is_log(key) && trims => &self.trims,
+            _ if key::is_log(key) => &self.log,
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
             _ if key.starts_with("pulse/") || key.starts_with("shard/") => &self.log,
             _ => &self.pages,

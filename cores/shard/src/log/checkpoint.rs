@@ -15,7 +15,9 @@ use crate::io::{Answer, Io, Purpose};
 use crate::state::State;
 use crate::{Claim, Config, Event, Stop};
 
-const DELETES_IN_FLIGHT: usize = 8;
+/// Records are deleted in waves that end at multiples of this. RADOS keeps such a stretch in a few
+/// objects, and removes each with one write if it is asked for all of its records at once.
+const WAVE: u64 = 256;
 /// A shard that has fallen quiet gives this much back to the store without waiting for more.
 const WORTH_TRIMMING: usize = 64 << 10;
 
@@ -166,24 +168,27 @@ impl Checkpoints {
             io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &claim), when);
             self.phase = Phase::Claiming(claim);
         }
-        while self.deleting < DELETES_IN_FLIGHT
-            && let Some(key) = self.trimming.next_key(config.id)
-        {
-            self.deleting += 1;
-            io.delete(Purpose::Log(LogIo::Trim), key);
+        while self.deleting == 0 && !self.trimming.is_done() {
+            for key in self.trimming.next_wave(config.id) {
+                self.deleting += 1;
+                io.delete(Purpose::Log(LogIo::Trim), key);
+            }
         }
     }
 }
 
 impl Trimmed {
-    fn next_key(&mut self, shard: ShardId) -> Option<String> {
-        if let Some(checkpoint) = self.checkpoint.take() {
-            return Some(checkpoint_key(shard, checkpoint));
-        }
+    fn is_done(&self) -> bool {
+        self.checkpoint.is_none() && self.records.is_empty()
+    }
+
+    fn next_wave(&mut self, shard: ShardId) -> Vec<String> {
+        let checkpoint = self.checkpoint.take().map(|at| checkpoint_key(shard, at));
         let is_kept =
             |position: &u64| self.fences.contains(position) && !is_off(Defence::FencesAreKept);
-        let position = self.records.find(|position| !is_kept(position))?;
-        Some(record_key(shard, position))
+        let len = WAVE - self.records.start % WAVE;
+        let spent = self.records.by_ref().take(len as usize).filter(|position| !is_kept(position));
+        checkpoint.into_iter().chain(spent.map(|position| record_key(shard, position))).collect()
     }
 }
 

@@ -2,9 +2,6 @@
 //!
 //! librados owns an operation's [`Pending`] from submission to callback, so a future can be dropped
 //! at any time without freeing memory that is still being written to.
-//!
-//! A short log record is kept in an attribute of an empty object. BlueStore then commits it with
-//! one flush of its disk instead of two, and allocates nothing that trimming must free.
 
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::io;
@@ -12,13 +9,8 @@ use std::ptr::{null, null_mut};
 
 use tokio::sync::oneshot;
 
-use super::ffi::{CREATE_EXCLUSIVE, Handle, Librados};
+use super::ffi::{CREATE_EXCLUSIVE, CREATE_IF_ABSENT, EQUALS, Handle, Librados};
 use super::pool::{Pool, check};
-use crate::key;
-
-/// It counts only while the object is empty.
-const BODY: &CStr = c"body";
-const ATTRIBUTE_MAX: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Outcome {
@@ -26,51 +18,76 @@ pub struct Outcome {
     /// Of the whole object, after a read.
     pub size: u64,
     pub body: Vec<u8>,
-    attribute: Option<Vec<u8>>,
+    /// Those of the object's entries (its "omap") that were asked for, in order.
+    pub entries: Vec<(String, Vec<u8>)>,
 }
 
 pub enum Write<'a> {
     Replace(&'a [u8]),
     Create(&'a [u8]),
-    Swap { version: u64, body: &'a [u8] },
+    Swap {
+        version: u64,
+        body: &'a [u8],
+    },
     Remove,
+    RemoveVersion(u64),
+    /// Creates the object if need be. With `is_new` it fails with `ECANCELED` if the entry is
+    /// there, and not empty.
+    SetEntry {
+        name: &'a CStr,
+        value: &'a [u8],
+        is_new: bool,
+    },
+    RemoveEntries(&'a [CString]),
+}
+
+pub enum Entries<'a> {
+    Named(&'a CStr),
+    After { name: &'a CStr, at_most: u64 },
 }
 
 struct Pending {
     api: &'static Librados,
     outcome: Outcome,
     bytes_read: usize,
-    attributes: Attributes,
+    cursor: Cursor,
     reply: oneshot::Sender<io::Result<Outcome>>,
 }
 
-/// Null unless they were asked for.
-struct Attributes(&'static Librados, Handle);
+/// Over an object's entries.
+struct Cursor {
+    api: &'static Librados,
+    /// Null unless they were asked for.
+    handle: Handle,
+    code: c_int,
+}
 
-impl Attributes {
-    /// Only once the read has succeeded.
-    unsafe fn body(&mut self) -> Option<Vec<u8>> {
-        let (mut name, mut value, mut len) = (null(), null(), 0);
-        // SAFETY: a name and its value are valid until the next call, and the last name is null.
+impl Cursor {
+    /// Only once the operation has succeeded.
+    unsafe fn collect(&mut self) -> io::Result<Vec<(String, Vec<u8>)>> {
+        check(self.code)?;
+        let (mut entries, mut name, mut value, mut len) = (Vec::new(), null(), null(), 0);
+        // SAFETY: a name and its value are valid as long as the cursor, and the last name is null.
         unsafe {
-            while !self.1.is_null()
-                && (self.0.getxattrs_next)(self.1, &mut name, &mut value, &mut len) == 0
-                && !name.is_null()
-            {
-                if CStr::from_ptr(name) == BODY && len > 0 {
-                    return Some(std::slice::from_raw_parts(value.cast(), len).to_vec());
+            while !self.handle.is_null() {
+                check((self.api.omap_get_next)(self.handle, &mut name, &mut value, &mut len))?;
+                if name.is_null() {
+                    break;
                 }
+                let value =
+                    if len > 0 { std::slice::from_raw_parts(value.cast(), len) } else { &[] };
+                entries.push((CStr::from_ptr(name).to_string_lossy().into_owned(), value.to_vec()));
             }
         }
-        None
+        Ok(entries)
     }
 }
 
-impl Drop for Attributes {
+impl Drop for Cursor {
     fn drop(&mut self) {
-        if !self.1.is_null() {
+        if !self.handle.is_null() {
             // SAFETY: the operation that fills it has ended, or never started.
-            unsafe { (self.0.getxattrs_end)(self.1) }
+            unsafe { (self.api.omap_get_end)(self.handle) }
         }
     }
 }
@@ -86,7 +103,7 @@ impl Pool {
     ) -> io::Result<Outcome> {
         let (api, name) = (self.api, CString::new(key)?);
         // SAFETY: everything that librados writes to is inside `pending`.
-        let read = self.submit(key, Vec::with_capacity(len), |io, completion, pending| unsafe {
+        self.submit(key, Vec::with_capacity(len), |io, completion, pending| unsafe {
             let op = (api.create_read_op)();
             (api.read_op_stat)(op, &raw mut (*pending).outcome.size, null_mut(), null_mut());
             // To RADOS, a length of zero means everything.
@@ -95,19 +112,34 @@ impl Pool {
                 let filled = &raw mut (*pending).bytes_read;
                 (api.read_op_read)(op, offset, len, buffer, filled, null_mut());
             }
-            if key::is_log(key) {
-                (api.read_op_getxattrs)(op, &raw mut (*pending).attributes.1, null_mut());
-            }
             let code = (api.aio_read_op_operate)(op, io, completion, name.as_ptr(), flags);
             (api.release_read_op)(op);
             code
-        });
-        let mut outcome = read.await?;
-        if let (0, Some(whole)) = (outcome.size, outcome.attribute.take()) {
-            outcome.size = whole.len() as u64;
-            outcome.body = whole.into_iter().skip(offset as usize).take(len).collect();
-        }
-        Ok(outcome)
+        })
+        .await
+    }
+
+    pub async fn read_entries(&self, key: &str, which: Entries<'_>) -> io::Result<Outcome> {
+        let (api, object) = (self.api, CString::new(key)?);
+        // SAFETY: librados copies the names, and all that it writes to is inside `pending`.
+        self.submit(key, Vec::new(), |io, completion, pending| unsafe {
+            let op = (api.create_read_op)();
+            let cursor = &raw mut (*pending).cursor.handle;
+            let code = &raw mut (*pending).cursor.code;
+            match which {
+                Entries::Named(name) => {
+                    (api.read_op_omap_get_vals_by_keys)(op, &name.as_ptr(), 1, cursor, code);
+                }
+                Entries::After { name, at_most } => {
+                    let (after, prefix, more) = (name.as_ptr(), c"".as_ptr(), null_mut());
+                    (api.read_op_omap_get_vals2)(op, after, prefix, at_most, cursor, more, code);
+                }
+            }
+            let code = (api.aio_read_op_operate)(op, io, completion, object.as_ptr(), 0);
+            (api.release_read_op)(op);
+            code
+        })
+        .await
     }
 
     /// Returns the object's new version.
@@ -116,16 +148,8 @@ impl Pool {
         // SAFETY: librados copies the name and the body before it returns.
         let outcome = self.submit(key, Vec::new(), |io, completion, _| unsafe {
             let op = (api.create_write_op)();
-            let is_new = matches!(write, Write::Create(_));
-            let fill = |body: &[u8]| {
-                if !key::is_log(key) || body.len() > ATTRIBUTE_MAX {
-                    return (api.write_op_write_full)(op, body.as_ptr().cast(), body.len());
-                }
-                (api.write_op_setxattr)(op, BODY.as_ptr(), body.as_ptr().cast(), body.len());
-                if !is_new {
-                    (api.write_op_truncate)(op, 0);
-                }
-            };
+            let fill =
+                |body: &[u8]| (api.write_op_write_full)(op, body.as_ptr().cast(), body.len());
             match write {
                 Write::Replace(body) => fill(body),
                 Write::Create(body) => {
@@ -138,6 +162,24 @@ impl Pool {
                     fill(body);
                 }
                 Write::Remove => (api.write_op_remove)(op),
+                Write::RemoveVersion(version) => {
+                    (api.write_op_assert_exists)(op);
+                    (api.write_op_assert_version)(op, version);
+                    (api.write_op_remove)(op);
+                }
+                Write::SetEntry { name, value, is_new } => {
+                    let name = name.as_ptr();
+                    (api.write_op_create)(op, CREATE_IF_ABSENT, null());
+                    if is_new {
+                        (api.write_op_omap_cmp)(op, name, EQUALS, c"".as_ptr(), 0, null_mut());
+                    }
+                    (api.write_op_omap_set)(op, &name, &value.as_ptr().cast(), &value.len(), 1);
+                }
+                Write::RemoveEntries(names) => {
+                    let names: Vec<_> = names.iter().map(|name| name.as_ptr()).collect();
+                    (api.write_op_assert_exists)(op);
+                    (api.write_op_omap_rm_keys)(op, names.as_ptr(), names.len());
+                }
             }
             let name = name.as_ptr();
             let code = (api.aio_write_op_operate)(op, io, completion, name, null_mut(), flags);
@@ -159,8 +201,8 @@ impl Pool {
         // operation starts, and otherwise never.
         unsafe {
             let io = self.context_for(key)?;
-            let attributes = Attributes(self.api, null_mut());
-            let pending = Pending { api: self.api, outcome, bytes_read: 0, attributes, reply };
+            let cursor = Cursor { api: self.api, handle: null_mut(), code: 0 };
+            let pending = Pending { api: self.api, outcome, bytes_read: 0, cursor, reply };
             let pending = Box::into_raw(Box::new(pending));
             let mut completion = null_mut();
             let made = (self.api.aio_create_completion2)(pending.cast(), done, &mut completion);
@@ -178,14 +220,14 @@ impl Pool {
 unsafe extern "C" fn done(completion: Handle, pending: *mut c_void) {
     // SAFETY: `submit` gave us `pending`, and librados has filled `bytes_read` bytes of the body.
     unsafe {
-        let Pending { api, mut outcome, bytes_read, mut attributes, reply } =
+        let Pending { api, mut outcome, bytes_read, mut cursor, reply } =
             *Box::from_raw(pending.cast());
-        let result = check((api.aio_get_return_value)(completion)).map(|()| {
+        let result = check((api.aio_get_return_value)(completion)).and_then(|()| {
             assert!(bytes_read <= outcome.body.capacity());
             outcome.body.set_len(bytes_read);
-            outcome.attribute = attributes.body();
+            outcome.entries = cursor.collect()?;
             outcome.version = (api.aio_get_version)(completion);
-            outcome
+            Ok(outcome)
         });
         (api.aio_release)(completion);
         let _ = reply.send(result);

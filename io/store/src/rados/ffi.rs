@@ -11,7 +11,9 @@ pub type Handle = *mut c_void;
 pub type Callback = unsafe extern "C" fn(completion: Handle, argument: *mut c_void);
 type Text = *const c_char;
 
+pub const CREATE_IF_ABSENT: c_int = 0;
 pub const CREATE_EXCLUSIVE: c_int = 1;
+pub const EQUALS: u8 = 1;
 /// Read from any replica, and not only from the primary.
 pub const BALANCE_READS: c_int = 1;
 /// On a full pool, fail instead of waiting for room.
@@ -69,8 +71,9 @@ functions! {
     fn write_op_assert_exists(Handle);
     fn write_op_assert_version(Handle, u64);
     fn write_op_write_full(Handle, Text, usize);
-    fn write_op_setxattr(Handle, Text, Text, usize);
-    fn write_op_truncate(Handle, u64);
+    fn write_op_omap_cmp(Handle, Text, u8, Text, usize, *mut c_int);
+    fn write_op_omap_set(Handle, *const Text, *const Text, *const usize, usize);
+    fn write_op_omap_rm_keys(Handle, *const Text, usize);
     fn write_op_remove(Handle);
     fn aio_write_op_operate(Handle, Handle, Handle, Text, *mut c_void, c_int) -> c_int;
     fn release_write_op(Handle);
@@ -78,9 +81,10 @@ functions! {
     fn create_read_op() -> Handle;
     fn read_op_stat(Handle, *mut u64, *mut c_void, *mut c_int);
     fn read_op_read(Handle, u64, usize, *mut c_char, *mut usize, *mut c_int);
-    fn read_op_getxattrs(Handle, *mut Handle, *mut c_int);
-    fn getxattrs_next(Handle, *mut Text, *mut Text, *mut usize) -> c_int;
-    fn getxattrs_end(Handle);
+    fn read_op_omap_get_vals_by_keys(Handle, *const Text, usize, *mut Handle, *mut c_int);
+    fn read_op_omap_get_vals2(Handle, Text, Text, u64, *mut Handle, *mut u8, *mut c_int);
+    fn omap_get_next(Handle, *mut Text, *mut Text, *mut usize) -> c_int;
+    fn omap_get_end(Handle);
     fn aio_read_op_operate(Handle, Handle, Handle, Text, c_int) -> c_int;
     fn release_read_op(Handle);
 }

@@ -1,4 +1,5 @@
-//! A store in a Ceph pool. A key is an object's name, and a version is RADOS's own.
+//! A store in a Ceph pool. A key is an object's name, and a version is RADOS's own. Only the
+//! records of a log are different: they share [`segments`].
 
 #[allow(unsafe_code)]
 mod aio;
@@ -6,6 +7,7 @@ mod aio;
 mod ffi;
 #[allow(unsafe_code)]
 mod pool;
+mod segments;
 
 use std::io;
 
@@ -16,6 +18,7 @@ use serde_json::Value;
 use self::aio::Write;
 pub use self::ffi::exit;
 use self::pool::Pool;
+use self::segments::{Record, Segments};
 use crate::backend::{if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
@@ -32,6 +35,7 @@ pub struct Rados {
     pool: &'static Pool,
     name: String,
     lanes: Lanes,
+    segments: Segments,
 }
 
 impl Rados {
@@ -41,7 +45,8 @@ impl Rados {
             .await
             .unwrap_or_else(|error| Err(error.to_string()))
             .map_err(|why| OpenError(format!("{url}: {why}")))?;
-        Ok(Self { pool, name: url.pool.clone(), lanes: Lanes::new(LANE_WIDTH) })
+        let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
+        Ok(Self { pool, name: url.pool.clone(), lanes, segments })
     }
 
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
@@ -94,7 +99,20 @@ impl Rados {
 #[async_trait]
 impl Store for Rados {
     async fn execute(&self, op: StoreOp) -> StoreResult {
+        let record = Record::of(key::of(&op));
+        if let (Some(record), StoreOp::Delete { .. }) = (&record, &op) {
+            return self.segments.delete(record).await;
+        }
         let _place = self.lanes.enter(&op).await?;
+        if let Some(record) = record {
+            return match op {
+                StoreOp::Put { body, when, .. } => self.segments.put(&record, &body, when).await,
+                StoreOp::GetRange { offset, len, .. } => {
+                    self.segments.get(&record, offset, len).await
+                }
+                _ => self.segments.get(&record, 0, u64::MAX).await,
+            };
+        }
         match op {
             StoreOp::Get { key } => self.read(&key, 0, u64::MAX).await,
             StoreOp::GetRange { key, offset, len } => self.read(&key, offset, len).await,
@@ -118,15 +136,23 @@ impl Store for Rados {
                 Ok((!batch.is_empty()).then(|| (stream::iter(batch).map(Ok), Some(names))))
             })
         });
+        let wanted = prefix.clone();
         batches
             .try_flatten()
-            .try_filter(move |key| ready(key.starts_with(&prefix)))
-            .map_ok(move |key| async move {
-                let read = if_present(pool.read(&key, 0, 0, 0).await).map_err(unavailable)?;
-                Ok(read.map(|read| Listed { key, size: read.size }))
+            .try_filter(move |name| {
+                ready(name.starts_with(&wanted) || segments::may_hold(name, &wanted))
+            })
+            .map_ok(move |name| async move {
+                if segments::is_segment(&name) {
+                    return segments::list(pool, &name).await.map_err(unavailable);
+                }
+                let read = if_present(pool.read(&name, 0, 0, 0).await).map_err(unavailable)?;
+                Ok(Vec::from_iter(read.map(|read| Listed { key: name, size: read.size })))
             })
             .try_buffer_unordered(SIZES_IN_FLIGHT)
-            .try_filter_map(|listed| ready(Ok(listed)))
+            .map_ok(|listed| stream::iter(listed).map(Ok))
+            .try_flatten()
+            .try_filter(move |listed| ready(listed.key.starts_with(&prefix)))
             .boxed()
     }
 

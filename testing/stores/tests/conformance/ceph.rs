@@ -5,12 +5,13 @@ use std::time::Duration;
 use baton_store::Condition::{Absent, Always};
 use baton_store::StoreError;
 use baton_test_stores::LocalCeph;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
 use crate::CEPH;
 use crate::handle::Handle;
+use crate::suite::record;
 
 #[tokio::test]
 async fn the_data_url_reaches_the_blocks_and_nothing_else() {
@@ -53,13 +54,14 @@ async fn rados_rides_out_a_full_cluster_and_a_frozen_daemon() {
 
     be_full_at("0.000001");
     await_blocks(&store, Err(StoreError::Full)).await;
-    store.put("log/0/full", "unlink", Absent).await.unwrap();
+    store.put(&record(0, 0), "unlink", Absent).await.unwrap();
+    store.delete(&record(0, 0)).await;
     store.delete("data/old").await;
     be_full_at("0.95");
     await_blocks(&store, Ok(())).await;
 
     kill_process(Pid::from_raw(ceph.pid("osd.1")).unwrap(), Signal::STOP).unwrap();
-    let keys: Vec<_> = (0..32).map(|n| format!("log/1/{n}")).collect();
+    let keys: Vec<_> = (0..32).map(|n| record(1, n)).collect();
     try_join_all(keys.iter().map(|key| store.put(key, key.clone(), Absent))).await.unwrap();
     for key in &keys {
         assert_eq!(store.body(key).await, key);
@@ -78,13 +80,22 @@ async fn a_bucket_at_its_quota_is_full() {
 }
 
 #[tokio::test]
-async fn each_log_is_placed_as_one_object_would_be() {
+async fn each_log_is_a_few_objects_in_one_place_and_trimming_leaves_none() {
     let store = Handle::create(&CEPH.rados_url("metadata/placed")).await;
-    for key in ["log/1/a", "log/1/b", "log/2/a", "dir/1"] {
+    let records: Vec<_> = (0..256).map(|n| record(1, n)).chain([record(2, 257)]).collect();
+    for key in records.iter().map(String::as_str).chain(["dir/1"]) {
         store.put(key, "x", Absent).await.unwrap();
     }
-    let listed = CEPH.tool("rados", &["--pool", "metadata", "--namespace", "placed", "ls"]);
-    let mut located: Vec<_> = listed.lines().collect();
-    located.sort();
-    assert_eq!(located, ["dir/1", "log/1/a\tlog/1", "log/1/b\tlog/1", "log/2/a\tlog/2"]);
+    let located = || {
+        let listed = CEPH.tool("rados", &["--pool", "metadata", "--namespace", "placed", "ls"]);
+        std::collections::BTreeSet::from_iter(listed.lines().map(String::from))
+    };
+    let first = (0..4).map(|stripe| format!("log/1/00000000000000+{stripe}\tlog/1"));
+    let others = ["dir/1", "log/2/00000000000001+1\tlog/2"].map(String::from);
+    assert_eq!(located(), first.chain(others).collect());
+
+    for part in records.chunks(101) {
+        join_all(part.iter().map(|key| store.delete(key))).await;
+    }
+    assert_eq!(located(), ["dir/1".to_owned()].into());
 }

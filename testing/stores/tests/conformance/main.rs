@@ -40,6 +40,8 @@ on_every_store!(
     a_range_ends_where_the_object_does,
     large_and_empty_objects_come_back_whole,
     a_log_record_reads_the_same_whatever_its_length,
+    trimming_a_log_takes_only_the_records_that_it_names,
+    a_record_survives_the_deletion_of_its_last_neighbour,
     a_key_may_begin_another,
     a_bad_key_is_refused,
     a_condition_that_fails_changes_nothing,

@@ -43,16 +43,59 @@ pub async fn large_and_empty_objects_come_back_whole(store: Handle) {
     assert!(middle == noise[1 << 20..10 << 20]);
 }
 
-/// RADOS keeps the short ones elsewhere.
+/// As a shard names it. RADOS keeps these apart from other objects.
+pub fn record(shard: usize, position: usize) -> String {
+    format!("log/{shard}/{position:016x}")
+}
+
 pub async fn a_log_record_reads_the_same_whatever_its_length(store: Handle) {
-    for (round, len) in [10, 4097, 0, 4096, 70_000, 1, 0].into_iter().enumerate() {
+    for (round, len) in [10, 4097, 0, 4096, 70_000, 1, 0, 16 << 20].into_iter().enumerate() {
         let body = Bytes::from_iter((0..len).map(|at| (at + round) as u8));
-        for (key, when) in [(&*format!("log/0/{round}"), Absent), ("log/1/0", Always)] {
+        for (key, when) in [(&*record(0, round), Absent), (&*record(1, 0), Always)] {
             store.put(key, body.clone(), when).await.unwrap();
+            assert_eq!(store.put(key, "late", Absent).await, Err(StoreError::Lost));
             assert_eq!(store.body(key).await, body);
             assert_eq!(store.range(key, 3, 5).await.unwrap(), body[len.min(3)..len.min(8)]);
             assert_eq!(store.list(key).await, [(key.to_owned(), len as u64)]);
         }
+    }
+}
+
+/// Old records go by the hundred, around a fence, while new ones are appended beside them.
+pub async fn trimming_a_log_takes_only_the_records_that_it_names(store: Handle) {
+    const FENCE: usize = 70;
+    let append = async |positions: std::ops::Range<usize>| {
+        let keys = stream::iter(positions).map(|position| record(0, position));
+        let put = async |key: String| drop(store.put(&key, key.clone(), Absent).await.unwrap());
+        keys.for_each_concurrent(4, put).await;
+    };
+    append(0..520).await;
+    let spent: Vec<_> = (0..520).filter(|&it| it != FENCE).map(|it| record(0, it)).collect();
+    tokio::join!(join_all(spent.iter().map(|key| store.delete(key))), append(520..560));
+
+    let left: Vec<_> = [FENCE].into_iter().chain(520..560).map(|it| record(0, it)).collect();
+    assert_eq!(Vec::from_iter(store.list("log/0/").await.into_iter().map(|it| it.0)), left);
+    for key in &left {
+        assert_eq!(store.put(key, "late", Absent).await, Err(StoreError::Lost));
+        assert_eq!(store.body(key).await, key);
+    }
+    for key in [record(0, FENCE - 4), record(0, 300), record(0, 519)] {
+        assert_eq!(store.get(&key).await, None);
+        store.put(&key, "again", Absent).await.unwrap();
+    }
+}
+
+/// On RADOS they share an object, which the delete empties.
+pub async fn a_record_survives_the_deletion_of_its_last_neighbour(store: Handle) {
+    for round in 0..ROUNDS {
+        let (old, new) = (record(round, 0), record(round, 4));
+        store.put(&old, "old", Absent).await.unwrap();
+        let append = async {
+            tokio::time::sleep(std::time::Duration::from_micros(round as u64 * 250)).await;
+            store.put(&new, "new", Absent).await.unwrap();
+        };
+        tokio::join!(store.delete(&old), append);
+        assert_eq!(store.body(&new).await, "new");
     }
 }
 
@@ -91,7 +134,9 @@ pub async fn a_condition_that_fails_changes_nothing(store: Handle) {
 
 pub async fn one_of_many_creators_wins(store: Handle) {
     for round in 0..ROUNDS {
-        race(&store, &format!("log/{round}/0"), round, Absent).await;
+        for key in [record(round, 0), record(99, round), format!("dir/{round}")] {
+            race(&store, &key, round, Absent).await;
+        }
     }
 }
 
