@@ -53,6 +53,10 @@ impl Heat {
         self.rates.retain(|_, rate| *rate >= COLD * (1.0 - kept));
     }
 
+    pub fn under(&self, dir: Id) -> f64 {
+        self.rates.range(dir..).take_while(|(it, _)| it.is_under(&dir)).map(|(_, rate)| rate).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Id, f64)> {
         self.rates.iter().map(|(&dir, &rate)| (dir, rate))
     }

@@ -57,6 +57,8 @@ pub enum Reason {
         importer: f64,
         mean: f64,
     },
+    /// It is cold, and its siblings turned hot.
+    Ahead,
 }
 
 impl fmt::Display for Reason {
@@ -64,6 +66,7 @@ impl fmt::Display for Reason {
         match self {
             Reason::Pinned => f.write_str("pinned"),
             Reason::Drained => f.write_str("its server is drained"),
+            Reason::Ahead => f.write_str("placed ahead: its siblings turned hot"),
             Reason::Imbalance { dir, exporter, importer, mean } => write!(
                 f,
                 "balance: {dir:.0} requests/s, from a server with {exporter:.0} to one with \

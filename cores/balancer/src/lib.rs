@@ -11,7 +11,10 @@
 //! - A whole plan is made at once and carried out a few moves at a time. The next waits until the
 //!   load has been measured afresh.
 //! - What has moved is left alone for a while.
+//!
+//! The one thing that it does ahead of the load is to deal out the cold siblings of what has moved.
 
+mod families;
 mod heat;
 mod interface;
 mod picture;
@@ -23,6 +26,7 @@ use baton_protocol::{Id, ShardId, Tick};
 pub use heat::summarise;
 pub use interface::*;
 
+use crate::families::Families;
 use crate::heat::Heat;
 use crate::picture::{Picture, owner};
 
@@ -43,6 +47,7 @@ const REST: Duration = Duration::from_secs(30);
 /// For what somebody else has moved.
 const COURTESY: Duration = Duration::from_secs(10);
 const PLAN_MAX: usize = 64;
+/// Or one for each server, if that is more. It takes a second or two to hear that a move is done.
 const IN_FLIGHT_MAX: usize = 8;
 /// A move that has not shown in the reports by then was dropped.
 const IN_FLIGHT: Duration = Duration::from_secs(5);
@@ -62,6 +67,7 @@ pub struct Balancer {
     corrections_left: u32,
     /// Until when each directory is left alone.
     resting: BTreeMap<Id, Tick>,
+    families: Families,
 }
 
 impl Balancer {
@@ -75,6 +81,15 @@ impl Balancer {
         self.reports.insert(report.shard, (now, report));
     }
 
+    /// The directories whose subdirectories it would like to [be told](Balancer::listed) now.
+    pub fn to_list(&mut self, now: Tick, rules: &Rules) -> Vec<Id> {
+        if rules.off { Vec::new() } else { self.families.to_list(now) }
+    }
+
+    pub fn listed(&mut self, parent: Id, children: Vec<Id>) {
+        self.families.listed(parent, children);
+    }
+
     /// The moves to ask for now.
     pub fn decide(&mut self, now: Tick, rules: &Rules) -> Vec<Move> {
         let elapsed = now - self.decided.replace(now).unwrap_or(now);
@@ -83,9 +98,12 @@ impl Balancer {
         self.resting.retain(|_, until| now < *until);
 
         let mut owners = self.owners();
-        self.in_flight.retain(|(since, wish)| {
-            now - *since < IN_FLIGHT && owner(&owners, wish.dir) != Some(wish.to)
-        });
+        self.in_flight.retain(|(_, wish)| owner(&owners, wish.dir) != Some(wish.to));
+        for (_, dropped) in self.in_flight.extract_if(.., |(since, _)| now - *since >= IN_FLIGHT) {
+            // An overloaded server drops moves, and must not then keep their load for a whole rest.
+            self.resting.remove(&dropped.dir);
+            self.families.dropped(dropped.dir);
+        }
         if rules.off {
             self.planned.clear();
         }
@@ -94,8 +112,8 @@ impl Balancer {
         let heat = std::mem::take(&mut self.heat);
         let mut picture = Picture::new(&heat, rules, owners, fresh(&self.reports, now));
         self.watch_strain(now, rules, &picture);
-        let before = self.in_flight.len();
-        while self.in_flight.len() < IN_FLIGHT_MAX
+        let (before, most) = (self.in_flight.len(), IN_FLIGHT_MAX.max(picture.importers().count()));
+        while self.in_flight.len() < most
             && let Some(wish) = picture.obey(|dir| self.is_clear(dir))
         {
             picture.apply(&wish);
@@ -103,22 +121,33 @@ impl Balancer {
             // They were made under other rules.
             self.planned.clear();
         }
-        if !self.in_flight.is_empty() || !self.planned.is_empty() {
+        let shifts_load = self.in_flight.iter().any(|(_, wish)| wish.reason != Reason::Ahead);
+        if shifts_load || !self.planned.is_empty() {
             self.measuring_until = now + SUSTAINED;
         } else if !rules.off && now >= self.measuring_until {
             self.plan(now, &mut picture);
         }
-        self.heat = heat;
 
-        while self.in_flight.len() < IN_FLIGHT_MAX
+        while self.in_flight.len() < most
             && self.planned.front().is_some_and(|next| self.is_clear(next.dir))
             && let Some(wish) = self.planned.pop_front()
         {
             if !rules.drained.contains(&wish.to) && owner(&rules.pins, wish.dir).is_none() {
                 self.resting.insert(wish.dir, now + REST);
+                self.families.relieved(now, wish.dir);
                 self.in_flight.push((now, wish));
             }
         }
+        let mut families = std::mem::take(&mut self.families);
+        while self.in_flight.len() < most
+            && self.planned.is_empty()
+            && !rules.off
+            && let Some(wish) = families.deal(&picture, |dir| self.is_clear(dir))
+        {
+            picture.apply(&wish);
+            self.in_flight.push((now, wish));
+        }
+        (self.heat, self.families) = (heat, families);
         self.in_flight[before..].iter().map(|&(_, wish)| wish).collect()
     }
 

@@ -85,6 +85,27 @@ impl<'a> Picture<'a> {
         Some(Move { dir, from: self.owner(dir)?, to, reason })
     }
 
+    /// The importers that are not busy with more than their share already.
+    pub fn takers(&self) -> impl Iterator<Item = ShardId> {
+        let most = self.rules.busy().max(crate::GROSS * self.mean());
+        self.importers().filter(move |&server| self.load(server) < most)
+    }
+
+    pub fn subtrees(&self) -> usize {
+        self.owners.len()
+    }
+
+    /// The owner of a directory, if nobody has chosen a place for it or for any part of it.
+    pub fn unplaced(&self, dir: Id) -> Option<ShardId> {
+        let is_split = self.owners.range(dir..).next().is_some_and(|(root, _)| root.is_under(&dir));
+        self.owner(dir).filter(|_| !is_split && !self.is_tied(dir))
+    }
+
+    /// Whether it has too little load ever to be moved for that.
+    pub fn is_cold(&self, dir: Id) -> bool {
+        self.heat.under(dir) < WORTHWHILE * self.rules.busy()
+    }
+
     pub fn apply(&mut self, wish: &Move) {
         self.owners.insert(wish.dir, wish.to);
         self.weigh();
@@ -99,7 +120,7 @@ impl<'a> Picture<'a> {
     }
 
     /// Servers that run their own shard and are not drained.
-    fn importers(&self) -> impl Iterator<Item = ShardId> {
+    pub fn importers(&self) -> impl Iterator<Item = ShardId> {
         let at_home = self.hosts.iter().filter(|(shard, server)| shard == server);
         at_home.map(|(&shard, _)| shard).filter(|shard| !self.rules.drained.contains(shard))
     }

@@ -1,6 +1,6 @@
 //! The balancer over a pretend farm, whose load is noisy and whose servers saturate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_balancer::{Balancer, Move, Report, Rules, summarise};
@@ -13,6 +13,8 @@ struct Farm {
     owners: BTreeMap<Id, ShardId>,
     /// What the clients of each directory would ask of a server that kept up.
     demand: BTreeMap<Id, f64>,
+    /// How many of the next moves are dropped.
+    drops: usize,
     rules: Rules,
     balancer: Balancer,
     now: Tick,
@@ -33,6 +35,7 @@ impl Farm {
             servers,
             owners: [(Id::ROOT, ShardId(0))].into(),
             demand: BTreeMap::new(),
+            drops: 0,
             rules: Rules::default(),
             balancer: Balancer::default(),
             now: Tick(0),
@@ -85,8 +88,17 @@ impl Farm {
                 let report = self.report(server);
                 self.balancer.hear(self.now, report);
             }
+            for parent in self.balancer.to_list(self.now, &self.rules) {
+                let all = self.demand.keys().flat_map(|dir| dir.lineage());
+                let children = all.filter(|dir| dir.birthplace() == Some(parent));
+                self.balancer.listed(parent, Vec::from_iter(BTreeSet::from_iter(children)));
+            }
             for wish in self.balancer.decide(self.now, &self.rules) {
                 assert_eq!(self.owner(wish.dir), wish.from.0, "{wish:?}");
+                if let Some(fewer) = self.drops.checked_sub(1) {
+                    self.drops = fewer;
+                    continue;
+                }
                 self.owners.insert(wish.dir, wish.to);
                 let owners = self.owners.clone();
                 let above = |dir: Id| dir.lineage().skip(1).find_map(|id| owners.get(&id));
@@ -180,4 +192,62 @@ fn pins_and_drains_hold_whatever_the_load_and_with_the_balancer_off() {
     assert!(farm.owners.values().all(|owner| owner.0 != 0));
     farm.rules.off = false;
     assert!(farm.run(120).iter().all(|wish| wish.to.0 != 0));
+}
+
+/// Forty-three shots that render all night, and twenty-eight that nobody has touched yet.
+fn full_night(seed: u64) -> Farm {
+    let mut farm = Farm::of(24, seed);
+    (0..71).for_each(|number| farm.heat(shot(number), if number < 43 { 3000.0 } else { 0.0 }));
+    farm
+}
+
+#[test]
+fn a_full_night_is_spread_in_ten_seconds_and_new_shots_have_left_before_their_wave() {
+    for seed in 0..10 {
+        let mut farm = full_night(seed);
+        farm.run(10);
+        assert!(farm.busiest_over_mean() < 1.5, "seed {seed}: {}", farm.busiest_over_mean());
+        farm.run(30);
+        assert_eq!(farm.run(60), [], "seed {seed}");
+
+        let servers: BTreeSet<_> = (43..57).map(|number| farm.owner(shot(number))).collect();
+        assert!(servers.len() >= 10, "seed {seed}: the wave's 14 shots are on {servers:?}");
+        for number in 43..57 {
+            farm.heat(shot(number), 60_000.0);
+            assert_eq!(farm.run(1), [], "seed {seed}");
+            farm.heat(shot(number), 0.0);
+        }
+        assert_eq!(farm.run(300), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn moves_that_an_overloaded_server_drops_are_soon_asked_for_again() {
+    let mut farm = full_night(1);
+    farm.drops = 40;
+    farm.run(25);
+    assert!(farm.busiest_over_mean() < 1.5, "{}", farm.busiest_over_mean());
+}
+
+#[test]
+fn shots_that_are_made_later_are_dealt_out_once_and_not_without_end() {
+    let mut farm = full_night(1);
+    farm.run(60);
+    let parent_of_all = farm.owner(child(Id::ROOT, 0));
+    let later: Vec<_> = (100..124).map(|number| child(child(Id::ROOT, 0), number)).collect();
+    later.iter().for_each(|&shot| farm.heat(shot, 0.0));
+    farm.rules.pins.insert(later[0], ShardId(parent_of_all));
+    farm.run(10);
+    assert_eq!(farm.owner(later[0]), parent_of_all);
+    assert!(BTreeSet::from_iter(later.iter().map(|&shot| farm.owner(shot))).len() >= 20);
+
+    // An operator puts them back.
+    farm.owners.retain(|dir, _| !later.contains(dir));
+    assert_eq!(farm.run(60), []);
+
+    for number in 1000..2500 {
+        farm.demand.insert(shot(number), 0.0);
+        farm.run(u32::from(number % 20 == 0));
+    }
+    assert!(farm.owners.len() <= 32 * 24, "{} subtrees", farm.owners.len());
 }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use baton_balancer::{Balancer, Move, Report, Rules, summarise};
 use baton_net::admin::Orders;
-use baton_net::clock;
+use baton_net::{Errand, ErrandError, clock};
+use baton_protocol::{Id, NameHash};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::gossip::Gossip;
@@ -14,6 +16,9 @@ use crate::host::{Command, Reading};
 use crate::{FIRST_SHARD, Node};
 
 pub const NEWS_MAX: usize = 2048;
+const LISTINGS_MAX: usize = 16;
+/// Of a directory with more names, the balancer learns only a part.
+const LISTED_PAGES: usize = 8;
 
 pub enum News {
     Load(Report),
@@ -22,6 +27,7 @@ pub enum News {
 
 pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
     let mut balancer = Balancer::default();
+    let mut listings = JoinSet::new();
     let mut second = interval(Duration::from_secs(1));
     second.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -33,6 +39,11 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
                     exporter.inspect(|exporter| exporter.suggest(Command::Move(wish)));
                 }
             },
+            Some(listed) = listings.join_next() => {
+                if let Ok(Ok((parent, children))) = listed {
+                    balancer.listed(parent, children);
+                }
+            }
             _ = second.tick() => {
                 node.hosted().iter().for_each(|hosted| report(&node, hosted.reading()));
                 if node.serves(FIRST_SHARD) {
@@ -40,12 +51,27 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
                     for wish in balancer.decide(clock::tick(), &rules) {
                         node.gossip_to_host_of(wish.from, Gossip::Move(wish));
                     }
+                    let room = LISTINGS_MAX - listings.len();
+                    for parent in balancer.to_list(clock::tick(), &rules).into_iter().take(room) {
+                        listings.spawn(subdirectories(Errand::new(&node.dialer), parent));
+                    }
                 } else {
                     balancer = Balancer::default();
                 }
             }
         }
     }
+}
+
+async fn subdirectories(mut errand: Errand, parent: Id) -> Result<(Id, Vec<Id>), ErrandError> {
+    let (mut children, mut next) = (Vec::new(), Some(NameHash::default()));
+    for _ in 0..LISTED_PAGES {
+        let Some(after) = next else { break };
+        let names;
+        (names, next) = errand.read_dir(parent, after).await?;
+        children.extend(names.into_iter().map(|(_, entry)| entry.id).filter(Id::is_directory));
+    }
+    Ok((parent, children))
 }
 
 fn report(node: &Node, Reading { shard, status, busy, loads, .. }: Reading) {

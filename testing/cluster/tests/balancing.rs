@@ -36,6 +36,24 @@ fn hot_shots_are_spread_with_a_reason_then_left_alone_and_a_new_server_gets_its_
 }
 
 #[test]
+fn once_some_shots_have_had_to_move_their_cold_siblings_are_dealt_out_and_so_are_new_ones() {
+    let cluster = Cluster::builder().servers(4).mounts(0).start();
+    let clients = Clients::of(&cluster);
+    let shots: Vec<_> = (0..16).map(|shot| format!("/shots/{shot}")).collect();
+    let (hot, cold, new) = (&shots[..8], &shots[8..12], &shots[12..]);
+    let mut load = Load::new(&clients);
+    hot.iter().for_each(|shot| load.heat(load.file_in(shot), 200));
+    cold.iter().for_each(|shot| _ = load.file_in(shot));
+    let on_the_first = |shots| shots_by_server(&cluster, shots)[0];
+
+    cluster.baton(&["balancer", "on", "--busy-above", "600"]);
+    eventually("the cold shots are dealt out", || on_the_first(cold) <= 2);
+    new.iter().for_each(|shot| _ = load.file_in(shot));
+    eventually("and the new ones", || on_the_first(new) <= 2);
+    assert!(cluster.log("server-0").contains("placed ahead"));
+}
+
+#[test]
 fn pins_drains_and_the_switch_are_obeyed_and_outlast_a_restart() {
     let cluster = Cluster::builder().mounts(0).start();
     let clients = Clients::of(&cluster);

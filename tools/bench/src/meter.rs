@@ -20,12 +20,15 @@ pub struct Meter<'a> {
     /// By what is counted and who counts it. A source that is new has counted from zero.
     last: HashMap<(Count, String), u64>,
     moves: BTreeSet<(Timestamp, Id)>,
+    /// By server, in this phase.
+    requests: HashMap<String, u64>,
 }
 
 impl<'a> Meter<'a> {
     /// Only one process of a run reads the servers.
     pub fn new(operator: Option<&'a Operator>) -> Meter<'a> {
-        Meter { operator, processes: Vec::new(), last: HashMap::new(), moves: BTreeSet::new() }
+        let (processes, last, moves, requests) = Default::default();
+        Meter { operator, processes, last, moves, requests }
     }
 
     pub fn watch(&mut self, count: Count, pids: &[u32]) {
@@ -88,8 +91,14 @@ impl<'a> Meter<'a> {
             _ => {}
         }
         for (count, source, now) in readings {
-            let before = self.last.insert((count, source), now).unwrap_or_default();
+            let before = self.last.insert((count, source.clone()), now).unwrap_or_default();
             run.record().count(phase, count, now.saturating_sub(before));
+            if count == Count::ServerRequests && !source.is_empty() {
+                *self.requests.entry(source).or_default() += now.saturating_sub(before);
+            }
+        }
+        if last_of_phase && let Some(most) = self.requests.drain().map(|(_, it)| it).max() {
+            run.record().count(phase, Count::BusiestServerRequests, most);
         }
     }
 }

@@ -49,6 +49,10 @@ impl Report {
     pub(crate) fn costs(&mut self, record: &Record, calls: f64) {
         let requests = record.counted(Phase::Measured, Count::ServerRequests);
         self.add("server_requests", requests);
+        self.add(
+            "busiest_server_requests",
+            record.counted(Phase::Measured, Count::BusiestServerRequests),
+        );
         self.number(
             "requests_per_million_calls",
             record.measured(Count::ServerRequests) / calls * 1e6,

@@ -41,6 +41,8 @@ pub enum Count {
     /// These two are readings at the end of a phase, not sums over it.
     ServerResidentBytes,
     Subtrees,
+    /// Of the one server that had the most.
+    BusiestServerRequests,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
