@@ -53,7 +53,7 @@ impl Families {
         }
     }
 
-    pub fn to_list(&mut self, now: Tick) -> Vec<Id> {
+    pub fn listings_wanted(&mut self, now: Tick) -> Vec<Id> {
         self.by_parent.retain(|_, family| now < family.until);
         let is_due = |it: &Family| it.relieved.len() == EVIDENCE && it.listing_due <= now;
         let mut due: Vec<_> = self.by_parent.iter_mut().filter(|(_, it)| is_due(it)).collect();

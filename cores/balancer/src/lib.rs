@@ -82,8 +82,8 @@ impl Balancer {
     }
 
     /// The directories whose subdirectories it would like to [be told](Balancer::listed) now.
-    pub fn to_list(&mut self, now: Tick, rules: &Rules) -> Vec<Id> {
-        if rules.off { Vec::new() } else { self.families.to_list(now) }
+    pub fn listings_wanted(&mut self, now: Tick, rules: &Rules) -> Vec<Id> {
+        if rules.off { Vec::new() } else { self.families.listings_wanted(now) }
     }
 
     pub fn listed(&mut self, parent: Id, children: Vec<Id>) {

@@ -88,7 +88,7 @@ impl Farm {
                 let report = self.report(server);
                 self.balancer.hear(self.now, report);
             }
-            for parent in self.balancer.to_list(self.now, &self.rules) {
+            for parent in self.balancer.listings_wanted(self.now, &self.rules) {
                 let all = self.demand.keys().flat_map(|dir| dir.lineage());
                 let children = all.filter(|dir| dir.birthplace() == Some(parent));
                 self.balancer.listed(parent, Vec::from_iter(BTreeSet::from_iter(children)));

@@ -52,7 +52,7 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
                         node.gossip_to_host_of(wish.from, Gossip::Move(wish));
                     }
                     let room = LISTINGS_MAX - listings.len();
-                    for parent in balancer.to_list(clock::tick(), &rules).into_iter().take(room) {
+                    for parent in balancer.listings_wanted(clock::tick(), &rules).into_iter().take(room) {
                         listings.spawn(subdirectories(Errand::new(&node.dialer), parent));
                     }
                 } else {

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use crate::fs::{self, Driver, FileSystem};
 use crate::progress;
 
-const WRITERS: usize = 64;
+const WRITERS: std::ops::RangeInclusive<usize> = 64..=512;
 
 /// `file` gives the path and the data of each file. They are synced, and written by clients
 /// numbered from `first_client`, which leave afterwards.
@@ -21,8 +21,9 @@ pub async fn populate<D: Driver>(
     files: usize,
     file: impl Fn(usize) -> (String, Bytes) + Send + Sync + 'static,
 ) -> Result<()> {
+    let writers = (files / 1000).clamp(*WRITERS.start(), *WRITERS.end());
     let clients: Vec<_> =
-        (0..WRITERS as u32).map(|n| driver.client(first_client + n, None)).collect();
+        (0..writers as u32).map(|n| driver.client(first_client + n, None)).collect();
     let bar = progress::counter("setting up", (directories.len() + files) as u64);
 
     let mut by_depth: BTreeMap<usize, Vec<String>> = BTreeMap::new();
@@ -30,7 +31,7 @@ pub async fn populate<D: Driver>(
         by_depth.entry(path.matches('/').count()).or_default().push(path);
     }
     for level in by_depth.into_values() {
-        let shares = level.chunks(level.len().div_ceil(WRITERS)).map(Vec::from);
+        let shares = level.chunks(level.len().div_ceil(writers)).map(Vec::from);
         try_join_all(clients.iter().zip(shares).map(|(client, paths)| {
             let (writer, bar) = (client.clone(), bar.clone());
             fs::start(client, async move {
@@ -48,7 +49,7 @@ pub async fn populate<D: Driver>(
     try_join_all(clients.iter().enumerate().map(|(share, client)| {
         let (writer, file, bar) = (client.clone(), file.clone(), bar.clone());
         fs::start(client, async move {
-            for number in share * files / WRITERS..(share + 1) * files / WRITERS {
+            for number in share * files / writers..(share + 1) * files / writers {
                 let (path, data) = file(number);
                 let durable = !data.is_empty();
                 let written = fs::put(&writer, &path, data, durable).await;
