@@ -172,7 +172,7 @@ fn read_dir(
         if facts.view.own.holds_on(entry.id).next().is_none()
             && let Ok(inode) = facts.view.inode(entry.id)
             && inode.ctime < settled
-            && inode.xattrs.iter().map(|(_, value)| 64 + value.len()).sum::<usize>() <= 1024
+            && inode.xattrs.iter().map(|it| 4 + it.0.len() + it.1.len()).sum::<usize>() <= 1024
             && inode.target.len() <= 1024
         {
             facts.known_name(dir, name.clone(), Some(*entry), true);

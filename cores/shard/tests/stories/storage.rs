@@ -131,3 +131,18 @@ fn many_small_appends_become_one_block_which_goes_with_the_file() {
     stage.pass(LEASES.read * 2);
     assert_eq!(stage.keys("data/"), 0);
 }
+
+#[test]
+fn a_page_of_names_fits_in_a_message_whatever_attributes_their_files_have() {
+    let mut stage = Stage::new();
+    let dir = stage.make(A, Id::ROOT, "tagged", Kind::Directory).id;
+    let xattrs = (0..16).map(|tag| (vec![tag; 255].into(), Default::default())).collect();
+    let new = NewInode { xattrs, ..NewInode::default() };
+    for file in 0..1024 {
+        let (name, new) = (name(&file.to_string()), new.clone());
+        stage.call_once(A, Op::Create { dir, name, new, write: false });
+    }
+    stage.pass(LEASES.read);
+    let page = stage.call_once(A, Op::ReadDir { dir, after: NameHash(3) });
+    assert!(codec::encode(&page).len() < message::MESSAGE_MAX);
+}
