@@ -56,8 +56,8 @@ Only a client that does not do so is refused, at 8,192 records.
 **A stray order could hide a file for ever.** A participant knows a repeated `Prepare` by its completion record, which goes an hour
 after the session's last change. Letters that outran a move were kept until the next import, however far off, and a paused server
 can hold one as long. The late order won an intent that no coordinator would end. Now such letters are dropped within a quarter of
-a second, and a coordinator answers a vote for a transaction that it does not have with `Abort`. If that answer were lost too, the
-intent would stay: participants do not ask again.
+a second, and a coordinator answers a vote for a transaction that it does not have with `Abort`. A participant repeats its vote
+for as long as it has the intent, in case that answer is lost.
 
 **A read just after a move could miss a buffered write.** Readers wait for a buffering writer until it has been silent for a read
 lease. If its link had just broken, the importer filed when it was last heard under the broken link alone, and took it for silent

@@ -9,8 +9,8 @@ Grants, revocations and renewals share one ordered link. The shard waits only fo
 revocation was sent, because any later renewal is behind the revocation. The starting design counts a renewal only once
 the client has applied all before it; the order of the link gives that for nothing.
 
-A broken link is not resumed. Its reader stays on the books, unable to acknowledge, until its lease ends, and the client
-drops what the link sponsored. That costs a cache per broken connection, and saves a retransmission buffer per client.
+When a link breaks, the client drops what it sponsored. That costs a cache per broken connection, and saves a retransmission buffer per
+client. At first its reader could then acknowledge nothing until its lease ended; [now it is asked again](time-bound.md#a-reader-on-a-new-link).
 
 ## One lease per hold, not per session
 A *hold* is the logged side: the grant to write, the locks, and the claim on an unlinked file. With a write lease per

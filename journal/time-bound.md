@@ -1,0 +1,61 @@
+# Keeping the time bound
+
+## The problem
+One fault may cost a call the read lease and 2 s. A takeover needs the read lease, so everything else has to fit in the 2 s. The independent
+check failed twice on that: 10 of 14.7 million calls were late on 7caf007, with no wrong answer. Our first explanation was the overloaded
+machine. That was wrong, or at least lazy: in the same histories a sync with no fault took 0.1 s at p99, and a rename up to 3.5 s. Each slow
+call turned out to be waiting for a timer.
+
+| What the call waited for | How we knew | Now |
+|---|---|---|
+| A writer that could not reach the store | Readers of two files woke together, 3.7 s after its cut was mended | Its blocks go by way of a server |
+| The lease of a reader whose link was reset | Every write stood still from the first reset until 2 s after the second | It is asked again on its next link |
+| The turn of a rename that had given up | From the code: most losers look again, find their source gone, and never return. Each kept the name for 0.5 s | It says so |
+| The lease of `baton warm`, `gc` or `fsck` | "A writer waited out a reader's lease", for a session that was no mount's, 2.0 s after a move | They get no lease |
+| An append for every part of a transaction | From the code: eight in a row for a rename over a file | Five, between two shards |
+| Another mount's kernel | See [FUSE](fuse.md) | Names last 0.25 s there |
+| The time that it takes to notice a silent server | See [Takeover](takeover.md) | It passes within the read lease |
+
+## A client without a store
+A reader waits for a buffering writer's flush for as long as that writer answers. We weighed three ways out on paper, and built the last.
+
+| Option | Why not, or why |
+|---|---|
+| Stop waiting after a read lease | The reader would miss writes that had returned on a client that still answers. A rival writer would still wait |
+| Put the data in the flush | Megabytes through the shard's one thread and its log, where every other client would feel them. And the client still could not read |
+| *Chosen:* any server stores or fetches the block | Blocks are immutable, so both ways may race. No core changes |
+
+The danger is a store that is slow for everybody, when 4,300 clients would all ask twice. So a block takes the detour only if the store has
+said nothing for a quarter of a read lease, or has answered an operation that began that much later; a queue that moves does neither. A server
+carries 16 at most, and none while its own log is stalled. With a mount cut from RADOS, the longest read elsewhere fell from 11.7 s to 1.2 s.
+
+## A reader on a new link
+We had kept one reader for each link, and only time could end the wait for a broken one. [The model](model.md) had shown why: the link may have
+lost an `Adopted`, and then the client would answer a revocation while the old owner's grant was still on its way. That needs only the barrier
+that `Adopted` would have raised. So a new link begins with `Resumed`, which raises it, and then with the unanswered revocations. We changed the
+model first. It finds a stale read without the barrier and none with it. The shard lost code by this, since a session now has one reader.
+With every connection reset three times, the longest `fsync` fell from 3.7 s to between 0.1 and 1.5 s in three runs.
+
+## Transactions
+Every letter waited for the whole log, even one that a shard wrote to itself. But a log loses only its end, so steps on one shard are durable in
+order anyway. Now a shard prepares all its consecutive parts at once, and only what leaves it waits.
+
+We got that wrong twice, and the simulator's 800 seeds noticed neither; a review did (4ca121f). An order that was waiting on its own shard could
+follow a move ahead of its verdict. And an abort uncovered names, which a reader could cache, while a successor might still have committed.
+
+We did not let the next shard prepare before the last one's intent is durable. After a crash the transaction would hold a later intent and want
+an earlier one, and the order of ids is all that prevents deadlock.
+
+## What it came to
+`baton-check run DIR --store rados --faults none --keep`, one minute, at a load above 100 on 32 cores. The first two ran side by side. The last is the
+quiet part of a later run with faults, so it is a hint and no comparison. Times are p50, p99 and the longest, in ms.
+
+| | 7caf007 | With the turns and the transactions (86beb1a) | With all of the above (93ff35d) |
+|---|---|---|---|
+| Two directories renamed into each other, through the library | 31, 582, 936 | 14, 386, 685 | 3, 156, 238 |
+| The same through a mount | 68, 1,015, 2,267 | 36, 638, 1,827 | 10, 242, 329 |
+| A file renamed or linked across shards, through a mount | 109, 832, 2,180 | 80, 544, 1,330 | 49, 209, 407 |
+| `fsync` through a mount, for scale | 14, 75, 283 | 14, 74, 222 | 10, 45, 242 |
+
+The closest case left is a server that is cut off from its peers and not from the store. It goes on appending, so its leases are real until the
+fence, and a change of names took 3.3 s of the 4.
