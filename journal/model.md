@@ -48,7 +48,8 @@ before the change was answered.
   the second move in order, and so raises no barrier against the first owner's late grant. This takes three shards and 17 steps.
 - A successor adopts nobody from an import that it replays.
 
-With those, both departures from the first design are sound in every scope below.
+With those, both departures from the first design are sound in every scope below. The second and third have since given way to
+[a barrier on every new link](time-bound.md#a-reader-on-a-new-link), which makes the acknowledgement good and the wait short.
 
 ## Keeping up with the code
 
