@@ -5,6 +5,8 @@ use crate::{Id, Ino, Timestamp};
 
 /// The most that the names and values of one inode's extended attributes may add up to.
 pub const XATTR_BYTES_MAX: usize = 128 << 10;
+/// The extended attribute that gives a program some of root's powers.
+pub const FILE_CAPABILITIES: &[u8] = b"security.capability";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
@@ -54,6 +56,13 @@ pub struct Inode {
     /// Where a symlink points.
     pub target: Bytes,
     pub xattrs: Vec<(Bytes, Bytes)>,
+}
+
+impl Inode {
+    /// Every write does this. The kernel leaves it to us where writes bypass its pages.
+    pub fn drop_capabilities(&mut self) {
+        self.xattrs.retain(|(name, _)| name != FILE_CAPABILITIES);
+    }
 }
 
 /// The client works out what is inherited (setgid, default ACLs) from the parent that it caches.
@@ -108,6 +117,10 @@ impl AttrChange {
     /// The other changes can fail, or touch the data.
     pub fn may_ride_in_a_flush(&self) -> bool {
         self.size.is_none() && self.xattr.is_none()
+    }
+
+    pub fn gives_capabilities(&self) -> bool {
+        matches!(&self.xattr, Some((name, Some(_), _)) if name == FILE_CAPABILITIES)
     }
 
     /// Sets the mode, the owner and the times.

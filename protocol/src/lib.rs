@@ -20,7 +20,9 @@ mod watermark;
 
 pub use error::Error;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
-pub use inode::{AttrChange, Entry, Inode, Kind, NewInode, XATTR_BYTES_MAX, XattrMode};
+pub use inode::{
+    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NewInode, XATTR_BYTES_MAX, XattrMode,
+};
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};

@@ -219,6 +219,9 @@ impl File {
     /// Lays the buffered times, mode and owner over what is committed, as the shard will.
     pub fn lay_attributes_over(&self, inode: &mut Inode) {
         for marks in self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]) {
+            if marks.mtime.is_some() {
+                inode.drop_capabilities();
+            }
             inode.mtime = marks.mtime_over(inode.mtime);
             inode.ctime = inode.ctime.max(marks.ctime);
             marks.attrs.iter().for_each(|change| change.apply_to(inode));

@@ -138,6 +138,7 @@ impl Draft<'_> {
         self.collect(flush.id, cut, &mut written)?;
         inode.size = inode.size.max(end);
         inode.data_version += 1;
+        inode.drop_capabilities();
         inode.mtime = inode.mtime.raised_to(flush.mtime);
         inode.ctime = inode.ctime.raised_to(self.wall);
         self.set_inode(flush.id, &inode);

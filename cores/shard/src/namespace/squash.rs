@@ -1,7 +1,7 @@
 //! What a client that may not be root is refused, so that it can plant nothing that would act as
 //! root on another machine. All other permissions are its mount's to check.
 
-use baton_protocol::{AttrChange, Error, Flush, Inode, Kind, NewInode, Op};
+use baton_protocol::{AttrChange, Error, FILE_CAPABILITIES, Flush, Inode, Kind, NewInode, Op};
 
 use crate::draft::Draft;
 use crate::waiting::Halt;
@@ -22,11 +22,12 @@ impl Draft<'_> {
         };
         let denies = |new: &NewInode| {
             let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
-            Ok::<_, Halt>(new.uid == 0 || is_device || target_is(only_root_may_write)?)
+            let is_potent = new.xattrs.iter().any(|(name, _)| name == FILE_CAPABILITIES);
+            Ok::<_, Halt>(new.uid == 0 || is_device || is_potent || target_is(only_root_may_write)?)
         };
         let forbids = |change: &AttrChange| {
             Ok::<_, Halt>(match change {
-                AttrChange { uid: Some(0), .. } => true,
+                _ if change.uid == Some(0) || change.gives_capabilities() => true,
                 AttrChange { mode: None, uid: None, gid: None, xattr: None, .. } => {
                     target_is(only_root_may_write)?
                 }

@@ -78,7 +78,9 @@ impl Shard {
             Op::SetAttr { id, ref change } => {
                 let buffer = self.state.own.buffering(id);
                 let is_licensed = buffer.is_some_and(|(_, hold)| hold.licence().is_some());
-                if change.size.is_some() || change.mtime.is_some() || is_licensed {
+                let a_write_could_undo_it =
+                    change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
+                if a_write_could_undo_it || is_licensed {
                     self.recall_buffer(id, session)?;
                 }
             }

@@ -34,7 +34,12 @@ fn a_squashed_client_can_plant_nothing_that_acts_as_root() {
     stage.call_once(A, chmod(scratch, 0o777));
     let own = created(stage.call(SQUASHED, A, create_as(1000, scratch, Kind::File)));
 
+    let powers = (FILE_CAPABILITIES.into(), bytes::Bytes::from("cap_setuid"));
+    let new = NewInode { uid: 1000, xattrs: vec![powers.clone()], ..NewInode::default() };
+    let xattr = Some((powers.0, Some(powers.1), XattrMode::Any));
     let attempts = [
+        Op::Create { dir: scratch, name: name("potent"), new, write: false },
+        set(own.id, AttrChange { xattr, ..AttrChange::default() }),
         create_as(0, scratch, Kind::File),
         create_as(1000, scratch, Kind::BlockDevice),
         create_as(1000, Id::ROOT, Kind::File),

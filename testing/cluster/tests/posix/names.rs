@@ -187,6 +187,18 @@ fn permissions_and_acls_set_on_one_mount_bind_the_other_at_once() {
 }
 
 #[test]
+fn a_write_costs_a_program_the_capabilities_that_it_had_and_not_those_given_later() {
+    let said = Farm::start().bash(
+        "give() { setfattr -n security.capability -v 0x0100000280000000000000000000000000000000 $1; }
+         count() { getfattr -m capability $1 | grep -c security || true; }
+         echo x > tool; give tool; exec 3>> tool
+         echo y >&3; count tool; count $THERE/tool
+         echo z >&3; give $THERE/tool; sync tool; count tool",
+    );
+    assert_eq!(said, "0\n0\n1\n");
+}
+
+#[test]
 fn extended_attributes_outlast_a_move_and_a_takeover() {
     let farm = Farm::start();
     farm.bash(
