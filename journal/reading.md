@@ -32,6 +32,10 @@ last such edit. Rewriting the keys concerned would have spared the other readers
 | A file's first write failed after an outage of half an hour, although we promise that writes outlast any: its request for a hold was too old | 600070a |
 | A lock outlived `close`, if another thread had closed the file while it was awaited | 77f3980 |
 | A page of 1,024 names could pass the limit on a message, if the files' attributes had long names. Listing that directory would break the link each time | 72fff49 |
+| A `write` left a program its file capabilities, which the kernel leaves to us where writes bypass its pages. And a root-squashed client could give them | 519e041 |
+
+A script of odd calls, run against a local disk too, also showed three differences that only the kernel could close. They are now in
+[semantics.md](../docs/semantics.md): `RWF_APPEND`, the end of file that `sendfile` sees, and a mapped store after another mount's `truncate`.
 
 ## Two cores
 `make test` had never run on a small machine. Held to two cores, which other work used too, it took 17 minutes after the build, and one test failed: a
