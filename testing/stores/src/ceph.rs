@@ -55,6 +55,12 @@ impl LocalCeph {
         std::fs::read_to_string(file).unwrap().trim().parse().unwrap()
     }
 
+    /// Starts a daemon again, once it has finished dying.
+    pub fn restart(&self, daemon: &str) {
+        let again = format!("until {SCRIPT} start $0 {daemon}; do sleep 0.2; done");
+        run(Command::new("timeout").args(["300", "sh", "-c", &again]).arg(&self.dir));
+    }
+
     fn script(&self, verb: &str, arguments: &[&str]) {
         run(Command::new("timeout").args(["300", SCRIPT, verb]).arg(&self.dir).args(arguments));
     }

@@ -68,6 +68,26 @@ async fn rados_rides_out_a_full_cluster_and_a_frozen_daemon() {
     }
 }
 
+/// A busy log overruns its placement group's own, so a daemon that was away must be backfilled. If
+/// another is lost before that is done, the group has one good copy and takes no writes.
+#[tokio::test]
+async fn a_log_goes_on_when_one_daemon_is_lost_just_after_another_has_returned() {
+    let ceph = LocalCeph::start();
+    ceph.tool("ceph", &["config", "set", "osd", "osd_max_pg_log_entries", "250"]);
+    let store = Handle::create(&ceph.rados_url("metadata")).await;
+    let kill = |osd| kill_process(Pid::from_raw(ceph.pid(osd)).unwrap(), Signal::KILL).unwrap();
+
+    kill("osd.1");
+    let keys: Vec<_> = (0..1500).map(|n| format!("log/1/{n}")).collect();
+    for keys in keys.chunks(50) {
+        try_join_all(keys.iter().map(|key| store.put(key, "record", Absent))).await.unwrap();
+    }
+    ceph.restart("osd.1");
+    while !ceph.tool("ceph", &["osd", "stat"]).contains(" 3 up") {}
+    kill("osd.2");
+    store.put("log/1/next", "record", Absent).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_bucket_at_its_quota_is_full() {
     let store = Handle::create(&CEPH.s3_url("blocks/quota")).await;
