@@ -24,10 +24,14 @@ use crate::state::{Edit, Served, Stamp, State};
 use crate::transaction::Post;
 use crate::turns::Turns;
 use crate::waiting::{Wait, Waiting, Work};
-use crate::{ClientStatus, Config, Effect, Event, Input, LinkId, Status};
+use crate::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
 
 /// Housekeeping runs this many times in a read lease, and every eighth time it does more.
 const TICKS_PER_LEASE: u32 = 64;
+/// What a shard may keep dirty however full the store is.
+const DIRTY_BYTES_MIN: usize = 128 << 10;
+/// The smallest record takes a block of the disk, and a log may grow to four times its limit.
+const RECORD_ROOM: u64 = 16 << 10;
 
 pub struct Shard {
     pub(crate) config: Config,
@@ -57,6 +61,8 @@ pub struct Shard {
     pub(crate) load: FxHashMap<Id, u64>,
     pub(crate) store_is_full: bool,
     pub(crate) resignation: Resignation,
+    /// The limits in force are lower while the store is short of room.
+    configured: Limits,
     stage: Stage,
     next_tick: Tick,
     ticks: u64,
@@ -94,6 +100,7 @@ impl Shard {
             load: FxHashMap::default(),
             store_is_full: false,
             resignation: Resignation::None,
+            configured: config.limits,
             stage: Stage::New,
             next_tick: Tick(0),
             ticks: 0,
@@ -101,9 +108,18 @@ impl Shard {
         }
     }
 
-    /// While it is, changes that would take room are refused, so that those that free some fit.
-    pub fn set_store_full(&mut self, is_full: bool) {
-        self.store_is_full = is_full;
+    /// The bytes that the store can take before only its reserve for deletions is left.
+    ///
+    /// What is dirty has yet to go into pages, and perhaps into checkpoints before that. So as the
+    /// room shrinks, each shard keeps less dirty and trims its log sooner. At the end it refuses changes
+    /// that take room.
+    pub fn set_room(&mut self, room: u64) {
+        let share = room / (4 * self.handoff.peers.len() as u64 + 4);
+        let share = usize::try_from(share).unwrap_or(usize::MAX).max(DIRTY_BYTES_MIN);
+        self.config.limits.dirty_bytes = share.min(self.configured.dirty_bytes);
+        self.config.limits.log_records =
+            (share as u64 / RECORD_ROOM).min(self.configured.log_records);
+        self.store_is_full = room <= 2 * self.state.own.dirty.bytes() as u64;
     }
 
     /// The shards that exist, to be told what this one owns and to be moved to.

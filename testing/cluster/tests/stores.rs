@@ -9,7 +9,9 @@ use std::thread;
 use std::time::Duration;
 
 use baton_test_stores::{Disk, LocalCeph};
-use baton_testing::{Builder, Cluster, eventually};
+use baton_testing::{Builder, Clients, Cluster, eventually};
+use bytes::Bytes;
+use futures::future::try_join_all;
 
 const MIB: usize = 1 << 20;
 const READ_LEASE: Duration = Duration::from_millis(500);
@@ -118,6 +120,39 @@ fn a_store_full_of_blocks_says_so_and_can_be_emptied() {
 #[test]
 fn a_store_full_of_small_files_says_so_and_can_be_emptied() {
     a_full_store_says_so_and_can_be_emptied(15_000);
+}
+
+#[test]
+fn many_busy_shards_together_leave_the_room_that_deletions_need() {
+    let disk = Disk::new(96);
+    let cluster = on(disk.path().to_str().unwrap()).servers(12).mounts(0).start();
+    let clients = Clients::of(&cluster);
+    let paths = clients.client().paths();
+    cluster.baton(&["balancer", "off"]);
+    let shots: Vec<_> = (0..12).map(|shard| format!("/shot{shard}")).collect();
+    for (shard, shot) in shots.iter().enumerate() {
+        clients.run(paths.mkdir(shot));
+        cluster.move_to(shot, &format!("server-{shard}"));
+    }
+
+    let fill = async |name: String| {
+        let (paths, bytes) = (clients.client().paths(), Bytes::from(noise(0, 15_000)));
+        for number in 0.. {
+            match paths.write(format!("{name}.{number}"), bytes.clone()).await {
+                Err(error) if error.errno() == libc::ENOSPC => break,
+                written => written?,
+            }
+        }
+        Ok(())
+    };
+    let names = shots.iter().flat_map(|shot| (0..8).map(move |it| format!("{shot}/{it}")));
+    clients.run(try_join_all(names.map(fill)));
+    // By then all that was dirty has been written back.
+    thread::sleep(Duration::from_secs(12));
+    let mut logs = (0..12).map(|shard| cluster.log(&format!("server-{shard}")));
+    assert!(!logs.any(|log| log.contains("the store is full")));
+
+    clients.run(try_join_all(shots.iter().map(|shot| paths.remove_all(shot))));
 }
 
 #[test]

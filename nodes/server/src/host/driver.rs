@@ -131,6 +131,7 @@ impl Driver {
         mut timer: Pin<&mut Sleep>,
     ) -> Poll<ControlFlow<Stop>> {
         let began = clock::tick();
+        self.shard.set_room(self.node.room.load(Relaxed));
         self.take_store_results(cx);
         let more = self.take_commands(cx, commands) | self.visit_links(cx, began + TURN);
         let wake = self.shard.poll(clock::now(), &mut self.effects);
@@ -317,9 +318,6 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
-        // What is dirty has yet to go into pages, and perhaps into a checkpoint before that.
-        let owed = 2 * status.dirty_bytes as u64;
-        self.shard.set_store_full(self.node.room.load(Relaxed) <= owed);
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
         let run =

@@ -74,7 +74,8 @@ impl Running {
         let (mut effects, mut next) = (Vec::new(), None);
         let mut spins = 0;
         loop {
-            self.core.borrow_mut().set_store_full(world().store.room.get() == Room::OnlyToDelete);
+            let is_full = world().store.room.get() == Room::OnlyToDelete;
+            self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
                 self.step(input, &mut effects);
