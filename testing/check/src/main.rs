@@ -33,8 +33,8 @@ enum Command {
         label: String,
         #[arg(long)]
         history: PathBuf,
-        /// takeover, outage, store-full, harmless, or with :SEAT hindered, silent, cut-off, evicted,
-        /// revoked or killed
+        /// takeover, detour, outage, store-full, harmless, or with :SEAT hindered, silent, cut-off,
+        /// evicted, revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,
         #[arg(long, conflicts_with = "effect")]

@@ -301,6 +301,48 @@ fn only_a_path_on_a_mount_waits_its_turn_behind_a_rename() {
 }
 
 #[test]
+fn a_path_waits_only_for_a_directory_that_it_passes_or_a_rename_for_a_rename() {
+    let behind = |change: &Call, call| {
+        let mut story = filled_frame();
+        story.long(ANN, 100, 4000, change.clone(), Done);
+        let reply = if call == Roll { Reply::Count(CROWD) } else { Done };
+        story.long(ANN, 110, 7900, call, reply);
+        story
+    };
+    let in_crowd = Jostle(Stamp(1), true);
+    behind(&in_crowd, Roll).is_lawful();
+    behind(&in_crowd, Jostle(Stamp(2), true)).is_lawful();
+    behind(&in_crowd, ReadAsset(1)).breaks(Promise::NoHang);
+    behind(&in_crowd, Tangle).breaks(Promise::NoHang);
+
+    let in_a = Put(Key::Link(0));
+    behind(&in_a, ReadAsset(0)).is_lawful();
+    behind(&in_a, ReadAsset(4)).is_lawful();
+    behind(&in_a, ReadAsset(1)).breaks(Promise::NoHang);
+    behind(&Put(Key::Link(4)), ReadAsset(0)).breaks(Promise::NoHang);
+
+    // These share no directory, but both are renames between directories.
+    behind(&Put(Key::Link(5)), Tangle).is_lawful();
+    behind(&Tangle, in_crowd).breaks(Promise::NoHang);
+}
+
+#[test]
+fn a_client_without_the_store_works_on_and_holds_nobody_up() {
+    let detour = |story: &Story| story.under(Effect::Detour, 50, 30_000);
+    let takes = |who, call, millis: u64| {
+        let mut story = Story::new().and(ANN, 0, Open(CELLS), Done);
+        story.long(who, 100, 100 + millis, call, Done);
+        detour(&story)
+    };
+    takes(ANN, Sync(CELLS), 3900).is_lawful();
+    takes(ANN, Sync(CELLS), 4100).breaks(Promise::Bounded);
+    takes(BOB, Open(CELLS), 4100).breaks(Promise::NoHang);
+    let (story, old, _) = overwritten();
+    detour(&story).and_reads(BOB, 200, old).breaks(Promise::Coherent);
+    detour(&story).and(ANN, 29_000, Sync(CELLS), Failed(libc::EIO)).breaks(Promise::NoFailure);
+}
+
+#[test]
 fn each_change_within_a_call_has_its_own_bound() {
     let renames_at = |when| {
         let mut story = Story::new();

@@ -92,9 +92,18 @@ impl Store {
     pub fn log(&self, shard: u64) -> Result<BTreeSet<u64>> {
         let names = shell(&match self.kind {
             Kind::Directory => format!("cd '{}'; find log -type f || true", self.url()),
-            Kind::Rados => {
-                format!("timeout 30 rados -c '{}' -p baton ls", self.ceph_conf().display())
-            }
+            // Records are keys of objects. One that has gone since the listing was trimmed; any
+            // other failure must not pass for that.
+            Kind::Rados => format!(
+                r#"rados() {{ timeout 30 rados -c '{}' -p baton "$@"; }}
+                 objects=$(rados ls)
+                 for object in $(echo "$objects" | cut -f 1 | grep '^log/{shard}/'); do
+                   keys=$(rados --object-locator log/{shard} listomapkeys $object 2>&1) ||
+                     echo "$keys" | grep -q 'No such file'
+                   echo "$keys" | grep -v 'No such file' || true
+                 done"#,
+                self.ceph_conf().display()
+            ),
         })?;
         let folder = format!("log/{shard}/");
         let number = |name: &str| {

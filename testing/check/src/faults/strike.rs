@@ -319,10 +319,10 @@ impl<'a> Strike<'a> {
         })
     }
 
-    /// It still answers the servers, and cannot hand over what it has buffered.
+    /// It must carry on by way of a server.
     pub fn cut_client_from_store(&self) -> Result<()> {
         let (seat, host) = self.a_seat();
-        self.noted(Effect::CutOff(seat), &format!("seat {seat}"), || {
+        self.noted(Effect::Detour, &format!("seat {seat}"), || {
             self.cut(&[host], &[&Host::hub()], Way::Both, self.past_takeover())
         })
     }

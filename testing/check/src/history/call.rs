@@ -218,11 +218,6 @@ impl Call {
             )
     }
 
-    pub fn may_take_a_path(&self) -> bool {
-        let on_open_file = self.writes().is_some() && !matches!(self, Call::Open(_));
-        !on_open_file && !matches!(self, Call::SyncAll | Call::Unlock(_) | Call::Reread(_))
-    }
-
     /// How old its answer may be. For a mapping that is the documented tenth of a second, and the
     /// half second for which a machine can stand still without the history knowing.
     pub fn lag(&self) -> Time {

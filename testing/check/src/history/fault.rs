@@ -13,6 +13,8 @@ pub enum Effect {
     Harmless,
     /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
     Takeover,
+    /// A client reaches the servers but not the store: as much time, and no lease starts again.
+    Detour,
     /// No majority, or no store: the time that it lasts.
     Outage,
     /// The machine itself stood still, clients included.
@@ -42,6 +44,7 @@ impl FromStr for Effect {
         Ok(match word {
             "harmless" => Effect::Harmless,
             "takeover" => Effect::Takeover,
+            "detour" => Effect::Detour,
             "outage" => Effect::Outage,
             "store-full" => Effect::StoreFull,
             "hindered" => Effect::Hindered(seat()?),

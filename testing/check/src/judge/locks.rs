@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use super::latest::Latest;
-use super::{Case, Verdict, timing};
+use super::timing::Wait;
+use super::{Case, Verdict};
 use crate::history::{Call, NEVER, Op, Reply, Time};
 use crate::promise::Promise;
 
@@ -107,9 +108,9 @@ fn check_freedom<'h>(
         let others = held.iter().filter(|&&(from, _, stamp)| stamp != wait.stamp && from < end);
         let mut free_from = wait.begin;
         for &(from, until, _) in others.chain([&(end, end, wait.stamp)]) {
-            if from > free_from
-                && let Some(why) = timing::overdue(case, wait.client(), free_from, from, false, 0)
-            {
+            let free =
+                (from > free_from).then(|| Wait::new(case, wait.client(), free_from, from, false));
+            if let Some(why) = free.filter(Wait::is_overdue) {
                 verdict.broken(Promise::Locks, format!("a wait for a free lock {why}"), &[wait]);
             }
             free_from = free_from.max(until);

@@ -11,6 +11,7 @@ mod frames;
 mod latest;
 mod locks;
 mod logs;
+mod queues;
 mod registers;
 mod report;
 mod spots;
@@ -20,12 +21,13 @@ mod trouble;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Call, History, Op, Reply};
+use crate::history::{Call, History, Op, Reply, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use fates::Fates;
 pub use report::Figures;
 pub use timing::Cost;
+use timing::Wait;
 use trouble::Trouble;
 
 /// The leases that the cluster ran with.
@@ -50,6 +52,8 @@ pub struct Verdict<'h> {
     pub checked: BTreeMap<Promise, u64>,
     /// By kind of fault.
     pub costs: BTreeMap<String, Cost>,
+    /// The long calls that kept their bound, each with the time that it had to spare.
+    close_calls: Vec<(Time, Wait, &'h Op)>,
 }
 
 impl<'h> Verdict<'h> {

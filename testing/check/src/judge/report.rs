@@ -6,11 +6,13 @@ use std::fmt::{Display, Formatter, Result, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{Cost, Verdict, Violation};
-use crate::history::{History, NEVER, Op, Reply, SECOND, Time};
+use crate::history::{Fault, History, NEVER, Op, Reply, SECOND, Time};
 use crate::promise::Promise;
 
 /// One bug breaks a promise many times over; the first few show it.
 const WITNESSES_PER_REASON: usize = 3;
+
+const CLOSE_CALLS: usize = 5;
 
 /// What one history or many came to.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct Figures {
     checked: BTreeMap<Promise, u64>,
     broken: BTreeMap<Promise, u64>,
     costs: BTreeMap<String, Cost>,
+    /// Each with the time that it had to spare, the least first.
+    close_calls: Vec<(Time, String)>,
 }
 
 impl Figures {
@@ -34,6 +38,9 @@ impl Figures {
         add_counts(&mut self.chores, more.chores);
         add_counts(&mut self.checked, more.checked);
         add_counts(&mut self.broken, more.broken);
+        self.close_calls.extend(more.close_calls);
+        self.close_calls.sort();
+        self.close_calls.truncate(CLOSE_CALLS);
         for (kind, more) in more.costs {
             let cost = self.costs.entry(kind).or_default();
             *cost = Cost {
@@ -76,6 +83,8 @@ impl Display for Figures {
                 [&self.checked, &self.broken].map(|of| of.get(&promise).unwrap_or(&0));
             writeln!(out, "{:<14}{checked:>12}{broken:>8}", promise.title())?;
         }
+        writeln!(out, "\nThe calls that came closest to their bound, and kept it:")?;
+        self.close_calls.iter().try_for_each(|(_, call)| writeln!(out, "  {call}"))?;
         writeln!(
             out,
             "\nLongest calls, in seconds, that met no other fault and no silent writer:"
@@ -98,7 +107,15 @@ impl Verdict<'_> {
         for found in &self.violations {
             *broken.entry(found.promise).or_default() += 1;
         }
+        let mut close_calls = self.close_calls.clone();
+        close_calls.sort_by_key(|&(spare, ..)| spare);
+        let close_calls = close_calls.iter().take(CLOSE_CALLS).map(|&(spare, wait, op)| {
+            let faults = faults_near(history, op.begin, op.end).map(|fault| fault.kind.as_str());
+            let (faults, at) = (faults.collect::<Vec<_>>(), op.begin - history.first_moment());
+            (spare, format!("{wait}: {} at {:.2} s {faults:?}", describe(history, op), seconds(at)))
+        });
         Figures {
+            close_calls: close_calls.collect(),
             calls: history.ops.len() - history.durable.len(),
             clients: history.clients.len(),
             time: history.last_moment() - history.first_moment(),
@@ -128,6 +145,11 @@ fn seconds(time: Time) -> f64 {
     time as f64 / SECOND as f64
 }
 
+fn faults_near(history: &History, from: Time, to: Time) -> impl Iterator<Item = &Fault> {
+    let near = move |f: &&Fault| f.begin <= to && from <= f.end.saturating_add(5 * SECOND);
+    history.distinct_faults().filter(near)
+}
+
 fn witness(history: &History, found: &Violation, out: &mut impl Write) -> Result {
     writeln!(out, "\nBROKEN ({}): {}", found.promise.title(), found.why)?;
     let (Some(first), Some(last)) = (found.witness.first(), found.witness.last()) else {
@@ -142,10 +164,8 @@ fn witness(history: &History, found: &Violation, out: &mut impl Write) -> Result
         lines.push((op.begin, op.end, describe(history, op)));
     }
     let (from, to) = (first.begin.max(last.begin - last.begin.min(30 * SECOND)), last.end);
-    for fault in history.distinct_faults() {
-        if fault.begin <= to && from <= fault.end.saturating_add(5 * SECOND) {
-            lines.push((fault.begin, fault.end, format!("FAULT {}: {}", fault.kind, fault.label)));
-        }
+    for fault in faults_near(history, from, to) {
+        lines.push((fault.begin, fault.end, format!("FAULT {}: {}", fault.kind, fault.label)));
     }
     let near = |at: Time| last.begin <= at + SECOND && at <= to.saturating_add(SECOND / 10);
     for (at, what) in history.moves.iter().filter(|(at, _)| near(*at)).take(6) {

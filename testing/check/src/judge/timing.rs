@@ -1,11 +1,13 @@
 //! The bound of promise 5, as docs/semantics.md states it, and what each kind of fault cost.
 
 use std::collections::HashMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::queues::Queues;
 use super::{Case, Verdict};
-use crate::history::{Call, Fault, File, History, NEVER, Op, SECOND, Through, Time};
+use crate::history::{Call, Fault, File, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -37,7 +39,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
     let killed: HashMap<u32, Time> =
         case.history.clients.keys().map(|&c| (c, trouble.killed_at(c))).collect();
-    let (last_moment, held_up) = (case.history.last_moment(), held_up_changes(case.history));
+    let (last_moment, queues) = (case.history.last_moment(), Queues::new(case.history));
 
     // A wait for a lock has its bound only while the lock is free.
     for op in case.history.ops.iter().filter(|op| !matches!(op.call, Call::AwaitLock(_))) {
@@ -67,65 +69,65 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         if op.end != NEVER && !silent {
             charge(case, op, took, verdict);
         }
-        if took <= trouble.allowance {
+        // Half of it, so that the report can say which calls came close.
+        if took <= trouble.allowance / 2 {
             continue;
         }
-        // docs/semantics.md: a path waits its turn behind the changes that are held up on its mount,
-        // and a change may wait a read lease for a name that another mount's kernel has locked.
         // Those ahead are judged themselves, so only the time between and after them is this call's.
-        let ahead = held_up.get(&op.client()).filter(|_| op.call.may_take_a_path());
-        let ahead = ahead.into_iter().flatten().copied().filter(|&(_, to)| begin < to && to < end);
-        let grace = if op.call.changes_names() { trouble.read_lease } else { 0 };
+        let ahead = queues.ahead_of(op).filter(|&(_, to)| begin < to && to < end);
         let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
         let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
         breaks.sort();
-        let late = |grace| {
-            let mut from = begin;
-            breaks.iter().find_map(|&(to, next)| {
-                let since = from;
-                from = from.max(next);
-                overdue(case, op.client(), since, to, silent, grace)
-            })
-        };
-        if let Some(why) = late(grace) {
-            verdict.broken(promise, format!("a call {why}"), &[op]);
-        } else if let Some(why) = late(0) {
-            verdict.broken(Promise::Prompt, format!("a change of names {why}"), &[op]);
+        let mut from = begin;
+        let waits = breaks.iter().map(|&(to, next)| {
+            let since = from;
+            from = from.max(next);
+            Wait::new(case, op.client(), since, to, silent)
+        });
+        let worst = waits.max_by_key(|wait| wait.took as i64 - wait.bound as i64);
+        let worst = worst.expect("the call's end is a break");
+        if !worst.is_overdue() {
+            verdict.close_calls.push((worst.bound - worst.took, worst, op));
+        } else if op.call.changes_names() && worst.took <= worst.bound + trouble.read_lease {
+            verdict.broken(Promise::Prompt, format!("a change of names {worst}"), &[op]);
+        } else {
+            verdict.broken(promise, format!("a call {worst}"), &[op]);
         }
     }
 }
 
-/// For each mount, when those changes of names began and ended that were held up.
-fn held_up_changes(history: &History) -> HashMap<u32, Vec<(Time, Time)>> {
-    let mut spans = HashMap::<u32, Vec<_>>::new();
-    for op in history.ops.iter().filter(|op| op.call.changes_names()) {
-        let slow = op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
-        if slow && history.clients[&op.client()].through == Through::Mount {
-            spans.entry(op.client()).or_default().push((op.begin, op.end));
-        }
-    }
-    spans
+/// A client's wait between two moments, and the terms of its bound.
+#[derive(Clone, Copy)]
+pub struct Wait {
+    took: Time,
+    bound: Time,
+    unreachable: Time,
+    k: Time,
+    w: Time,
 }
 
-/// Says by how much, if a client's wait between two moments passed the bound.
-pub fn overdue(
-    case: &Case,
-    client: u32,
-    from: Time,
-    to: Time,
-    silent_rival: bool,
-    grace: Time,
-) -> Option<String> {
-    let trouble = &case.trouble;
-    let took = to.saturating_sub(from + 2 * case.history.clock_error);
-    let stops = |fault: &Fault| fault.is_outage() || trouble.silences(fault, client);
-    let unreachable = trouble.time_under(from, to, stops);
-    let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
-    let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease + grace;
-    let [took_s, bound_s, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
-    (took > bound).then(|| {
-        format!("took {took_s:.2} s; its bound is {bound_s:.2} s (U = {u:.2} s, k = {k}, w = {w})")
-    })
+impl Wait {
+    pub(super) fn new(case: &Case, client: u32, from: Time, to: Time, silent_rival: bool) -> Wait {
+        let trouble = &case.trouble;
+        let took = to.saturating_sub(from + 2 * case.history.clock_error);
+        let stops = |fault: &Fault| fault.is_outage() || trouble.silences(fault, client);
+        let unreachable = trouble.time_under(from, to, stops);
+        let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
+        let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;
+        Wait { took, bound, unreachable, k, w }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.took > self.bound
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Wait { took, bound, unreachable, k, w } = *self;
+        let [took, bound, u] = [took, bound, unreachable].map(|time| time as f64 / SECOND as f64);
+        write!(out, "took {took:.2} s; its bound is {bound:.2} s (U = {u:.2} s, k = {k}, w = {w})")
+    }
 }
 
 /// Whether the client may be silent and still have its write lease at some time in this span.

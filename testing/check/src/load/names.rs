@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use fastrand::Rng;
 
 use super::actor::{if_there, read_to_end};
-use super::tree::{self, BACKDATE, in_shot, shot_of, stamped};
+use super::tree::{self, BACKDATE, in_shot, nest_path, stamped};
 use super::{Access, FileSystem, Rename};
 use crate::history::{Batch, Reply, Spot, Stamp};
 
@@ -38,7 +38,7 @@ pub fn claim(
     rng: &mut Rng,
     step: Step,
 ) -> io::Result<Reply> {
-    let path = in_shot((name % 251) as u8, &format!("claims/{name}"));
+    let path = tree::claim_path(name);
     match rng.u8(..5) {
         0 => won(fs.mkdir(&path)),
         1 => won(fs.open(&path, Access::Create).map(drop)),
@@ -106,13 +106,9 @@ pub fn survey(fs: &dyn FileSystem, batch: Batch) -> io::Result<Reply> {
     })
 }
 
-fn nest_path(nest: u64) -> String {
-    in_shot(shot_of(nest), &format!("nests/{nest}"))
-}
-
 /// Born elsewhere, so that removing it spans shards.
 pub fn dig(fs: &dyn FileSystem, nest: u64, step: Step) -> io::Result<Reply> {
-    let draft = in_shot(shot_of(nest / 7), &format!("drafts/nest-{nest}"));
+    let draft = tree::nest_draft(nest);
     fs.mkdir(&draft)?;
     step();
     fs.rename(&draft, &nest_path(nest), Rename::Replace).map(|()| Reply::Done)

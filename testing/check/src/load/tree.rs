@@ -54,6 +54,18 @@ pub fn batch_path(batch: Batch) -> String {
     in_shot(shot_of(batch), &format!("batches/{batch}"))
 }
 
+pub fn claim_path(name: u64) -> String {
+    in_shot((name % 251) as u8, &format!("claims/{name}"))
+}
+
+pub fn nest_path(nest: u64) -> String {
+    in_shot(shot_of(nest), &format!("nests/{nest}"))
+}
+
+pub fn nest_draft(nest: u64) -> String {
+    in_shot(shot_of(nest / 7), &format!("drafts/nest-{nest}"))
+}
+
 pub const CROWD_PATH: &str = "b/crowd";
 
 /// Long, so that a few thousand make the directory split.

@@ -1,0 +1,102 @@
+//! Which calls Linux itself makes wait for which, on one mount.
+//!
+//! A change of names locks the directory of each name that it changes, and a path cannot be looked
+//! up through a locked directory. A rename between directories also takes one lock for the whole mount.
+
+use std::collections::HashMap;
+
+use crate::history::{Call, File, FrameName, History, Key, LIFE, Op, SECOND, Through, Time};
+use crate::load::tree::{self, in_shot};
+
+/// What a call may touch. Where it chooses by chance, that is every choice.
+#[derive(Default)]
+struct Footprint {
+    /// The paths that it only looks up. A directory that it lists ends in a slash.
+    walks: Vec<String>,
+    changes: Vec<String>,
+    renames_across: bool,
+}
+
+impl Footprint {
+    fn of(call: &Call) -> Footprint {
+        use Call::*;
+        let walks = |walks| Footprint { walks, ..Footprint::default() };
+        let changes = |changes| Footprint { changes, ..Footprint::default() };
+        let renames = |paths| Footprint { renames_across: true, ..changes(paths) };
+        let drafts = || tree::shots().map(|shot| in_shot(shot, "drafts/any"));
+        let knots = || tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest.into(), inside.into()]);
+        match *call {
+            Open(file @ File::Frame(_)) => changes(vec![file.path()]),
+            Put(key @ (Key::Published(_) | Key::Link(_))) => {
+                renames(drafts().chain([key.path()]).collect())
+            }
+            Advance(frame, step) => {
+                let (name, step) = (|hop| FrameName(frame, hop), &LIFE[usize::from(step)]);
+                let changed = step.removes.iter().chain(&step.adds).map(|&hop| name(hop));
+                let changed: Vec<_> = changed.collect();
+                let linked = step.adds.and_then(|hop| hop.checked_sub(1));
+                Footprint {
+                    walks: linked.map(|hop| name(hop).path()).into_iter().collect(),
+                    renames_across: changed.iter().any(|name| name.shot() != changed[0].shot()),
+                    changes: changed.into_iter().map(FrameName::path).collect(),
+                }
+            }
+            Claim(name) => renames(drafts().chain([tree::claim_path(name)]).collect()),
+            Plant(spot) => changes(vec![tree::batch_path(spot.0), spot.path()]),
+            Dig(nest) => renames(vec![tree::nest_draft(nest), tree::nest_path(nest)]),
+            Settle(nest) => changes(vec![tree::nest_path(nest) + "/any"]),
+            Raze(nest) => changes(vec![tree::nest_path(nest), tree::nest_path(nest) + "/any"]),
+            Jostle(name, _) => changes(vec![tree::in_crowd("passing", name.0)]),
+            Tangle => renames(knots().collect()),
+
+            Open(file) | Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => {
+                walks(vec![file.path()])
+            }
+            Put(key) | Get(key) => walks(vec![key.path()]),
+            Probe(name) | Fetch(name) | Grip(name) => walks(vec![name.path()]),
+            List(shot) => walks(vec![in_shot(shot, "frames/")]),
+            Look(spot) => walks(vec![spot.path()]),
+            Survey(batch) | SyncDir(batch) => walks(vec![tree::batch_path(batch) + "/"]),
+            Roll => walks(vec![format!("{}/", tree::CROWD_PATH)]),
+            Inode(shot) | ReadAsset(shot) | Lock(shot) | AwaitLock(shot) | Overrun(shot) => {
+                walks(vec![in_shot(shot, "any")])
+            }
+            Reorient | Census => walks(knots().collect()),
+
+            Close(_) | Write(..) | Append(_) | Truncate(_) | Fill(_) | Backdate(_) | Sync(_)
+            | SyncAll | Reread(_) | Unlock(_) => Footprint::default(),
+        }
+    }
+
+    fn waits_for(&self, other: &Footprint) -> bool {
+        let mut locked = other.changes.iter().map(|path| path.trim_end_matches(|c| c != '/'));
+        let paths = || self.walks.iter().chain(&self.changes);
+        self.renames_across && other.renames_across
+            || locked.any(|dir| paths().any(|path| path.starts_with(dir)))
+    }
+}
+
+/// For each mount, those of its changes of names that were held up.
+pub struct Queues<'h>(HashMap<u32, Vec<(&'h Op, Footprint)>>);
+
+impl<'h> Queues<'h> {
+    pub fn new(history: &'h History) -> Self {
+        let mut held_up = HashMap::<u32, Vec<_>>::new();
+        for op in history.ops.iter().filter(|op| op.call.changes_names()) {
+            let slow = op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
+            if slow && history.clients[&op.client()].through == Through::Mount {
+                held_up.entry(op.client()).or_default().push((op, Footprint::of(&op.call)));
+            }
+        }
+        Queues(held_up)
+    }
+
+    /// When each began and ended that this call would have had to wait for.
+    pub fn ahead_of(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
+        let (footprint, held_up) = (Footprint::of(&op.call), self.0.get(&op.client()));
+        let ahead = held_up.into_iter().flatten();
+        ahead
+            .filter(move |(other, theirs)| other.begin < op.end && footprint.waits_for(theirs))
+            .map(|(other, _)| (other.begin, other.end))
+    }
+}
