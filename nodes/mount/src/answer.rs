@@ -28,6 +28,8 @@ pub enum Answer {
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
     Found(Found),
+    /// A directory, under a node of its own.
+    StandIn(Found),
     /// A new name, for a new inode or an old one.
     Made(Found),
     Created(Found, OpenFile),
@@ -79,6 +81,15 @@ impl FileSystem {
                 |ledger, now| found.enter(ledger, asking, now),
                 |entry| reply.entry(&entry),
             ),
+            Answer::StandIn(Found { name, entry, attr }) => {
+                let mut ledger = caches.ledger();
+                let node = ledger.stand_in(entry.value, &attr.value);
+                ledger.places.found(node, (asking.node, name));
+                drop(ledger);
+                let (attr, name_timeout, attr_timeout) =
+                    (convert::attr(&attr.value), Duration::ZERO, Duration::ZERO);
+                reply.entry(&fuse::Entry { node, attr, name_timeout, attr_timeout });
+            }
             Answer::Made(mut found) => {
                 let Entry { kind, id, .. } = found.entry.value;
                 let is_new_directory = kind == Kind::Directory && !self.client.has_licence(id);
@@ -151,7 +162,7 @@ impl Found {
         let Found { name, entry, attr } = self;
         let node = ledger.remember(entry.value, &attr.value);
         if entry.value.kind == Kind::Directory {
-            ledger.places.put(node, (asking.node, name.clone()));
+            ledger.places.found(node, (asking.node, name.clone()));
         }
         let name_timeout =
             ledger.promise_name(asking, (name, Some(entry.value.kind)), entry.valid_for, now);
@@ -171,7 +182,7 @@ impl Listed {
             let found = found.filter(|found| {
                 let pages = ledger.pages(found.node());
                 !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
-                    && ledger.places.outside(found.node(), asking.node).is_none()
+                    && !ledger.places.has_moved(found.node(), asking.node)
             });
             let known = found.map(|found| found.enter(ledger, asking, now));
             let mode = convert::type_bits(entry.kind);

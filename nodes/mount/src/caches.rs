@@ -12,7 +12,7 @@ use baton_client::{Client, Stale, UpperCache};
 use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice, Visitor};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -24,8 +24,6 @@ use crate::threads;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 const LOCK_PATIENCE: Duration = Duration::from_millis(50);
-/// The same, where giving up fails a call.
-const LAST_TRY_PATIENCE: Duration = Duration::from_secs(1);
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -36,8 +34,6 @@ pub struct Caches {
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
-    /// Shared while the old name of a directory is being dropped.
-    making_way: Arc<tokio::sync::RwLock<()>>,
 }
 
 /// What the client calls when it loses a capability.
@@ -67,7 +63,6 @@ impl Caches {
             visitor,
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
-            making_way: Arc::default(),
         })
     }
 
@@ -149,29 +144,16 @@ impl Caches {
         }
     }
 
-    /// Drops the name that a directory had before another mount moved it into `parent`.
-    ///
-    /// The caller may itself hold the lock that this needs. Then the kernel fails the call, lets go
-    /// of the lock and walks the path once more, and it is that walk which waits here.
-    /// Returns whether there was such a name.
-    pub async fn make_way(&self, dir: NodeId, parent: NodeId, thread: u32) -> bool {
+    /// Starts to drop the name that a directory had before another mount moved it into `parent`.
+    /// Unless it is in use, the kernel then forgets it, and has nothing to move.
+    pub fn make_way(&self, dir: NodeId, parent: NodeId) -> impl Future<Output = ()> + use<> {
         let old = self.ledger().places.outside(dir, parent);
-        let has_moved = old.is_some();
-        if let Some((old_parent, name)) = old {
-            self.ledger().places.uproot([dir, parent, old_parent], now());
-            let (kernel, busy) = (self.kernel.clone(), self.making_way.clone().read_owned().await);
-            let dropped = spawn_blocking(move || {
-                kernel.notify(Notice::NameGone(old_parent, name.as_bytes()));
-                drop(busy);
-            });
-            if threads::is_making_a_name(thread) {
-                let _ = timeout(LAST_TRY_PATIENCE, dropped).await;
-            }
-        }
-        if Arc::strong_count(&self.making_way) > 1 {
-            let _ = timeout(LOCK_PATIENCE, self.making_way.write()).await;
-        }
-        has_moved
+        let dropping = old.map(|(old_parent, name)| {
+            self.ledger().places.uproot(&[dir, parent, old_parent], now());
+            let kernel = self.kernel.clone();
+            spawn_blocking(move || kernel.notify(Notice::NameGone(old_parent, name.as_bytes())))
+        });
+        async { drop(timeout(LOCK_PATIENCE, OptionFuture::from(dropping)).await) }
     }
 
     /// `version`, if given, is a data version that was current before this call.

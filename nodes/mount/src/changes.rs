@@ -6,7 +6,7 @@
 //! we hold it there until the names are gone.
 //!
 //! The kernel also fails a first try by itself, when it meets under a new parent a directory that
-//! another mount has moved (see `places`). That second try is held while we look the name up.
+//! another mount has moved (see `moved`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,21 +18,19 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::caches::Caches;
 use crate::convert::Result;
-use crate::ledger::Recall;
+use crate::ledger::{Asking, Recall};
 use crate::places::Place;
-use crate::threads;
 
 /// A second try that has not reached us after this long has failed in the kernel.
 const SECOND_TRY_WITHIN: Duration = Duration::from_secs(60);
 /// How long its directories are kept clear for it.
 const KEPT_CLEAR_FOR: Duration = Duration::from_secs(3);
 /// How long we hold a thread that may have the very lock that we need.
-const PATIENCE: Duration = Duration::from_millis(500);
+pub const PATIENCE: Duration = Duration::from_millis(500);
 
 /// The threads whose system call may be on its second and last try.
 #[derive(Default)]
@@ -44,16 +42,23 @@ struct SecondTry {
     of: Call,
     clearing: Vec<oneshot::Receiver<()>>,
     keeping_clear: Vec<oneshot::Sender<()>>,
-    /// Where the first try found a directory that had moved.
-    to_visit: Option<Place>,
-    /// We do not know its directories, so we clear each that it passes until then.
-    clears_its_way_until: Tick,
+    met: Option<Met>,
+    /// We do not know its directories, so it is promised none of the names that it looks up.
+    promised_nothing_until: Tick,
+}
+
+/// A directory that the kernel had to move to `place` on the thread's last lookup.
+pub struct Met {
+    pub dir: NodeId,
+    pub place: Place,
+    pub may_change: bool,
 }
 
 /// What we know of the call whose first try has failed. It may have ended since, unseen by us.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 enum Call {
     #[default]
+    HasNotFailed,
     ChangesNothing,
     Naming(Bytes),
     Unknown,
@@ -76,6 +81,20 @@ impl Change {
         let in_the_way = caches.ledger().begin_change(&dirs, may_wait);
         (Change { caches: caches.clone(), dirs }, in_the_way)
     }
+
+    /// For a directory that the kernel has not locked for the change.
+    pub async fn once_clear(caches: &Arc<Caches>, dir: NodeId) -> Change {
+        let (change, in_the_way) = Change::begin(caches, vec![dir], true);
+        change.clear(in_the_way).await;
+        change
+    }
+
+    async fn clear(&self, in_the_way: Option<Recall>) {
+        if let Some(recall) = in_the_way {
+            self.caches.recall(recall).await;
+            self.caches.ledger().cleared(&self.dirs);
+        }
+    }
 }
 
 impl SecondTry {
@@ -87,10 +106,7 @@ impl SecondTry {
             change.dirs.iter().for_each(|dir| _ = change.caches.forget_attrs(*dir));
         }
         tokio::spawn(async move {
-            if let Some(recall) = in_the_way {
-                change.caches.recall(recall).await;
-                change.caches.ledger().cleared(&change.dirs);
-            }
+            change.clear(in_the_way).await;
             drop(cleared);
             let _ = timeout(KEPT_CLEAR_FOR, begun).await;
             drop(change);
@@ -116,37 +132,18 @@ impl SecondTries {
         });
     }
 
-    /// The thread is about to hear of `dir`, which the kernel may have under another parent.
-    pub fn found(&self, caches: &Arc<Caches>, thread: u32, dir: NodeId, moved_to: Option<Place>) {
-        let Some(place) = moved_to.filter(|_| !threads::is_ours(thread)) else {
-            let mut tries = self.0.lock();
-            if let Some(second) =
-                tries.get_mut(&thread).filter(|it| now() < it.clears_its_way_until)
-            {
-                second.clear(Change::begin(caches, vec![dir], true));
-            }
-            return;
-        };
-        // So that a second try has to ask for the parent's permissions before it takes its lock.
-        let (withholding, parent) = (caches.clone(), place.0);
-        drop(caches.ledger().attrs_changing(parent));
-        caches.forget_attrs(parent);
-        tokio::spawn(async move {
-            sleep(PATIENCE).await;
-            withholding.ledger().attrs_changed(parent);
-        });
-        let may_change = !threads::is_only_looking(thread);
-        self.note(thread, |second| {
-            if may_change {
-                second.of = match second.of {
-                    Call::ChangesNothing => Call::Naming(place.1.as_bytes().to_vec().into()),
-                    _ => Call::Unknown,
-                };
-                second.clears_its_way_until = now() + PATIENCE;
-                second.clear(Change::begin(caches, vec![parent], true));
-            }
-            second.to_visit = Some(place);
-        });
+    pub fn met(&self, thread: u32, met: Met) {
+        self.note(thread, |second| second.met = Some(met));
+    }
+
+    pub fn is_on_one(&self, thread: u32) -> bool {
+        let is_on =
+            |it: &SecondTry| it.of != Call::HasNotFailed && now() - it.since < SECOND_TRY_WITHIN;
+        self.0.lock().get(&thread).is_some_and(is_on)
+    }
+
+    pub fn is_promised_nothing(&self, thread: u32) -> bool {
+        self.0.lock().get(&thread).is_some_and(|it| now() < it.promised_nothing_until)
     }
 
     /// Fails with `ESTALE` if names must be cleared first, unless the call cannot be tried again.
@@ -158,7 +155,7 @@ impl SecondTries {
     ) -> Result<Change> {
         let earlier = retrying_thread.and_then(|thread| self.0.lock().remove(&thread));
         let is_second = earlier.as_ref().is_some_and(|second| match &second.of {
-            Call::ChangesNothing => false,
+            Call::HasNotFailed | Call::ChangesNothing => false,
             Call::Naming(name) => names.contains(&name),
             Call::Unknown => true,
         });
@@ -176,22 +173,22 @@ impl SecondTries {
     }
 
     /// Holds a second try back, at a point where it should have no lock yet.
-    pub async fn prepare(&self, caches: &Caches, thread: u32) {
-        let take = |it: &mut SecondTry| (std::mem::take(&mut it.clearing), it.to_visit.take());
-        let (clearing, place) = self.0.lock().get_mut(&thread).map(take).unwrap_or_default();
+    pub async fn prepare(&self, asking: &Asking) -> Option<Met> {
+        let (clearing, met) = self.0.lock().get_mut(&asking.thread).map(|second| {
+            // Had the kernel moved the directory, the thread would have gone on into it.
+            match second.met.as_ref().filter(|met| met.dir != asking.node) {
+                Some(Met { may_change: true, .. }) => {
+                    second.of = Call::Unknown;
+                    second.promised_nothing_until = now() + KEPT_CLEAR_FOR;
+                }
+                Some(_) if second.of == Call::HasNotFailed => second.of = Call::ChangesNothing,
+                _ => {}
+            }
+            (std::mem::take(&mut second.clearing), second.met.take())
+        })?;
         if !clearing.is_empty() {
             let _ = timeout(PATIENCE, futures::future::join_all(clearing)).await;
         }
-        if let Some(((parent, name), visitor)) = place.zip(caches.visitor.clone()) {
-            let until = now() + PATIENCE;
-            let moving = spawn_blocking(move || {
-                // It fails while any rename on this mount holds the lock that all of them share.
-                let look = || visitor.visit(parent)?.look_up(name.as_bytes());
-                while look() == Err(Errno::STALE) && now() < until {
-                    std::thread::sleep(Duration::from_micros(200));
-                }
-            });
-            let _ = timeout(PATIENCE, moving).await;
-        }
+        met
     }
 }

@@ -24,6 +24,8 @@ use crate::threads::TAKEN_IN_WITHIN;
 pub const MARGIN: Duration = Duration::from_millis(150);
 /// An answer that more revocations than this have overtaken is not cached.
 const REVOCATIONS_KEPT: usize = 256;
+/// The nodes of stand-ins count up from here, which no inode number reaches.
+const STAND_INS: u64 = 1 << 63;
 
 /// One request from the kernel, from the moment at which it was read.
 #[derive(Clone, Copy)]
@@ -40,6 +42,8 @@ struct Node {
     id: Id,
     /// Entries sent, less those forgotten.
     lookups: u64,
+    /// They keep it on the books.
+    stand_ins: u32,
     attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
@@ -50,6 +54,23 @@ struct Node {
     attrs_withheld: u32,
     names: Dentries,
     pages: Pages,
+}
+
+impl Node {
+    fn new(id: Id, inode: &Inode) -> Node {
+        Node {
+            id,
+            lookups: 0,
+            stand_ins: 0,
+            attrs_until: Tick(0),
+            acl: acl::xattr(inode, acl::ACCESS).cloned(),
+            ownership: (inode.mode, inode.uid, inode.gid),
+            is_unleased: false,
+            attrs_withheld: 0,
+            names: Dentries::default(),
+            pages: Pages::new(inode),
+        }
+    }
 }
 
 /// A thread that may not yet have put a promise into the kernel's cache.
@@ -96,6 +117,7 @@ pub struct Ledger {
     pub places: Places,
     nodes: FxHashMap<NodeId, Node>,
     by_id: FxHashMap<Id, NodeId>,
+    last_stand_in: NodeId,
     /// Nodes with promises, and files open through the page cache.
     live: FxHashSet<NodeId>,
     told: FxHashMap<u32, Told>,
@@ -110,6 +132,7 @@ impl Ledger {
             places: Places::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
+            last_stand_in: NodeId(STAND_INS),
             live: FxHashSet::default(),
             told: FxHashMap::default(),
             revocations: 0,
@@ -138,23 +161,27 @@ impl Ledger {
 
     /// Counts an entry that is about to be sent. Inode numbers serve as node ids.
     pub fn remember(&mut self, entry: Entry, inode: &Inode) -> NodeId {
-        let node = NodeId(entry.ino.0);
-        let known = self.nodes.entry(node).or_insert_with(|| {
-            self.by_id.insert(entry.id, node);
-            Node {
-                id: entry.id,
-                lookups: 0,
-                attrs_until: Tick(0),
-                acl: acl::xattr(inode, acl::ACCESS).cloned(),
-                ownership: (inode.mode, inode.uid, inode.gid),
-                is_unleased: false,
-                attrs_withheld: 0,
-                names: Dentries::default(),
-                pages: Pages::new(inode),
-            }
-        });
-        known.lookups += 1;
-        node
+        self.book(entry, inode).lookups += 1;
+        NodeId(entry.ino.0)
+    }
+
+    fn book(&mut self, entry: Entry, inode: &Inode) -> &mut Node {
+        self.nodes.entry(NodeId(entry.ino.0)).or_insert_with(|| {
+            self.by_id.insert(entry.id, NodeId(entry.ino.0));
+            Node::new(entry.id, inode)
+        })
+    }
+
+    /// As `remember`, under a new node of which nothing is ever promised.
+    pub fn stand_in(&mut self, entry: Entry, inode: &Inode) -> NodeId {
+        self.book(entry, inode).stand_ins += 1;
+        self.last_stand_in.0 += 1;
+        self.nodes.insert(self.last_stand_in, Node { lookups: 1, ..Node::new(entry.id, inode) });
+        self.last_stand_in
+    }
+
+    pub fn stands_in_for(&self, node: NodeId) -> Option<NodeId> {
+        (node.0 > STAND_INS).then(|| self.node(self.id(node)?)).flatten()
     }
 
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
@@ -177,12 +204,22 @@ impl Ledger {
     pub fn forget(&mut self, node: NodeId, lookups: u64) {
         let Some(known) = self.nodes.get_mut(&node) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
-        if known.lookups == 0 && node != NodeId::ROOT {
-            self.by_id.remove(&known.id);
-            self.nodes.remove(&node);
-            self.live.remove(&node);
-            self.places.remove(node);
+        if known.lookups > 0 || node == NodeId::ROOT {
+            return;
         }
+        self.places.remove(node);
+        if known.stand_ins > 0 {
+            return;
+        }
+        let id = known.id;
+        if let Some(real) = self.stands_in_for(node) {
+            self.each(&[real], |_, real| real.stand_ins -= 1);
+            self.forget(real, 0);
+        } else {
+            self.by_id.remove(&id);
+        }
+        self.nodes.remove(&node);
+        self.live.remove(&node);
     }
 
     /// Whether the node has just changed, or was last described without a lease.
@@ -219,6 +256,7 @@ impl Ledger {
         let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
         dir.names.looked_up();
         if timeout.is_zero()
+            || asking.node.0 > STAND_INS
             || dir.names.is_withheld(kind, now)
             || self.places.is_uprooted(asking.node)
         {
@@ -262,6 +300,7 @@ impl Ledger {
         let timeout = until - (now + MARGIN);
         let may_be_read = known.pages.told(inode, until);
         if timeout.is_zero()
+            || node.0 > STAND_INS
             || !may_be_read
             || known.attrs_withheld > 0
             || known.acl.as_ref() != acl

@@ -9,6 +9,7 @@
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
 //! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
 //! | `caches`, `changes` | making the kernel forget it |
+//! | `moved` | directories that the kernel has under an old parent |
 
 mod acl;
 mod answer;
@@ -21,6 +22,7 @@ mod files;
 mod handles;
 mod ledger;
 mod locks;
+mod moved;
 mod names;
 mod pages;
 mod places;

@@ -74,15 +74,19 @@ impl FileSystem {
     }
 
     pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
-        let answer = self.find(dir.id, name, true).await?;
-        if let Answer::Found(found) = &answer
-            && found.entry.value.kind == Kind::Directory
+        let mut answer = self.find(dir.id, name, true).await?;
+        if let Answer::Found(Found { entry: Leased { valid_for, .. }, .. })
+        | Answer::Absent(Leased { valid_for, .. }) = &mut answer
+            && self.second_tries.is_promised_nothing(dir.thread)
         {
-            let has_moved = self.caches.make_way(found.node(), dir.node, dir.thread).await;
-            let moved_to = has_moved.then(|| (dir.node, found.name.clone()));
-            self.second_tries.found(&self.caches, dir.thread, found.node(), moved_to);
+            *valid_for = Duration::ZERO;
         }
-        Ok(answer)
+        Ok(match answer {
+            Answer::Found(found) if found.entry.value.kind == Kind::Directory => {
+                self.found_directory(dir, found).await
+            }
+            answer => answer,
+        })
     }
 
     async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<Answer> {
@@ -212,7 +216,7 @@ impl FileSystem {
         if let Some(dir) =
             ledger.places.occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
         {
-            ledger.places.uproot([dir, from.0, to.0], now());
+            ledger.places.uproot(&[dir, from.0, to.0], now());
         }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
         ledger.places.renamed(from, to, mode == RenameMode::Exchange);
@@ -228,20 +232,15 @@ impl FileSystem {
         with_entries: bool,
     ) -> Result<Answer> {
         let dir = asking.id;
+        let real = self.caches.ledger().stands_in_for(asking.node).unwrap_or(asking.node);
         let mut listing = Listing::new(size, with_entries);
         if cookie < AFTER_DOT {
-            listing.push(b".", asking.node.0, libc::S_IFDIR, AFTER_DOT, None);
+            listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
         }
         if cookie < AFTER_DOT_DOT {
             let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
             let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
-            listing.push(
-                b"..",
-                parent.unwrap_or(asking.node).0,
-                libc::S_IFDIR,
-                AFTER_DOT_DOT,
-                None,
-            );
+            listing.push(b"..", parent.unwrap_or(real).0, libc::S_IFDIR, AFTER_DOT_DOT, None);
         }
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });

@@ -123,10 +123,13 @@ impl FileSystem {
             rdev,
             ..NewInode::default()
         };
-        if matches!(operation, Lookup { .. } | GetAttr { .. }) {
-            self.second_tries.prepare(&self.caches, caller.thread).await;
+        if matches!(operation, Lookup { .. } | GetAttr { .. })
+            && let Some(met) = self.second_tries.prepare(&asking).await
+        {
+            self.settle(&asking, met).await;
         }
         let _change = self.begin_change(&asking, &operation)?;
+        let _real = self.clear_real_directories(&asking, &operation).await;
         match operation {
             Lookup { name: it } => self.lookup(&asking, name(it)?).await,
             Make { name: it, mode, umask, rdev } => {

@@ -21,25 +21,46 @@ pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
 }
 
-fn is_in(thread: u32, calls: &[libc::c_long]) -> bool {
-    let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
-    call.split(' ').next().and_then(|it| it.parse().ok()).is_some_and(|it| calls.contains(&it))
+/// The system call that a thread is in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Doing {
+    Looking,
+    ChangingNames,
+    /// It will hold on to the directory that it reaches.
+    Entering,
+    Unknown,
 }
 
-/// Whether it is known to be in one of the common calls that change no directory's name.
-pub fn is_only_looking(thread: u32) -> bool {
-    use libc::{SYS_chdir, SYS_faccessat, SYS_newfstatat, SYS_openat, SYS_statx};
-    is_in(thread, &[SYS_statx, SYS_newfstatat, SYS_openat, SYS_faccessat, SYS_chdir])
-}
-
-/// The kernel looks the new name up just once in these calls, whatever the answer.
-pub fn is_making_a_name(thread: u32) -> bool {
-    use libc::*;
-    #[cfg(target_arch = "x86_64")]
-    if is_in(thread, &[SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink]) {
-        return true;
+pub async fn doing(thread: u32) -> Doing {
+    let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    // We may have read its request before it has gone to sleep.
+    let (mut call, started) = (read(), Instant::now());
+    while call.starts_with("running") && started.elapsed() < TAKEN_IN_WITHIN {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        call = read();
     }
-    is_in(thread, &[SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat])
+    let mut words = call.split(' ');
+    let Some(Ok(number)) = words.next().map(str::parse) else { return Doing::Unknown };
+    let third_argument = words.nth(2).and_then(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
+    let creates = third_argument.is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
+    match number {
+        libc::SYS_openat if creates => Doing::ChangingNames,
+        libc::SYS_openat | libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat => {
+            Doing::Looking
+        }
+        libc::SYS_renameat2 | libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_bind => {
+            Doing::ChangingNames
+        }
+        libc::SYS_linkat | libc::SYS_symlinkat | libc::SYS_unlinkat => Doing::ChangingNames,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename | libc::SYS_renameat | libc::SYS_mkdir | libc::SYS_rmdir => {
+            Doing::ChangingNames
+        }
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_link | libc::SYS_symlink | libc::SYS_unlink => Doing::ChangingNames,
+        libc::SYS_chdir | libc::SYS_chroot | libc::SYS_mount => Doing::Entering,
+        _ => Doing::Unknown,
+    }
 }
 
 /// The kernel turns every fatal signal into a pending `SIGKILL`.

@@ -2,14 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use baton_testing::Cluster;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, RenameFlags, fstat, renameat_with, statat};
 use rustix::io::Errno;
 
-use crate::{Farm, TIME_LIMIT, in_parallel};
+use crate::{Farm, TIME_LIMIT, in_parallel, size};
 
 /// `/work/a` and `/work/b`, on different servers.
 fn two_shards() -> Farm {
@@ -118,6 +120,79 @@ fn making_a_name_that_a_moved_directory_has_taken_says_so_while_its_old_parent_i
         making.join().unwrap()
     });
     assert_eq!(made.unwrap_err().kind(), ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn no_call_fails_for_a_directory_in_use_that_another_mount_keeps_moving_while_ours_keeps_renaming()
+{
+    let farm = Farm::start();
+    farm.bash("mkdir -p a/shot/frames b c d; touch c/ball");
+    let _in_use = File::open(farm.here.join("a/shot/frames")).unwrap();
+    let over = AtomicBool::new(false);
+    let bounce = |mount: &Path, [one, other]: [&str; 2]| {
+        fs::rename(mount.join(one), mount.join(other)).unwrap();
+        fs::rename(mount.join(other), mount.join(one)).unwrap();
+    };
+    in_parallel(4, |role| match role {
+        0 => {
+            (0..size(100)).for_each(|_| bounce(&farm.there, ["a/shot", "b/shot"]));
+            over.store(true, SeqCst);
+        }
+        1 => {
+            while !over.load(SeqCst) {
+                bounce(&farm.here, ["c/ball", "d/ball"]);
+            }
+        }
+        _ => {
+            while !over.load(SeqCst) {
+                let dir = farm.here.join(["a", "b"][fastrand::usize(..2)]).join("shot/frames");
+                let outcome = match fastrand::u8(..4) {
+                    0 => fs::metadata(dir).map(drop),
+                    1 => fs::read_dir(dir).map(drop),
+                    2 => fs::write(dir.join("draft"), "x"),
+                    _ => fs::rename(dir.join("draft"), dir.join("final")),
+                };
+                outcome
+                    .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })
+                    .unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn two_directories_in_use_that_another_mount_has_moved_can_be_exchanged() {
+    let farm = Farm::start();
+    farm.bash("mkdir -p a/{x/in-x,y/in-y} b c");
+    let _in_use = ["a/x", "a/y"].map(|dir| File::open(farm.here.join(dir)).unwrap());
+    farm.bash("cd $THERE; mv a/x b; mv a/y c");
+    let [x, y] = ["b/x", "c/y"].map(|dir| farm.here.join(dir));
+    renameat_with(CWD, x, CWD, y, RenameFlags::EXCHANGE).unwrap();
+    assert_eq!(farm.bash("echo b/x/* c/y/*"), "b/x/in-y c/y/in-x\n");
+}
+
+#[test]
+fn a_name_made_through_a_moved_directorys_new_path_is_seen_at_once_through_the_old_descriptor() {
+    let farm = Farm::start();
+    farm.bash("mkdir -p a/shot b");
+    let shot = File::open(farm.here.join("a/shot")).unwrap();
+    let has = |name: &str| statat(&shot, name, AtFlags::empty()).is_ok();
+    for (number, [from, to]) in [["a", "b"], ["b", "a"]].into_iter().enumerate() {
+        fs::rename(farm.there.join(from).join("shot"), farm.there.join(to).join("shot")).unwrap();
+        let (name, links) = (number.to_string(), fstat(&shot).unwrap().st_nlink);
+        assert!(!has(&name));
+        fs::create_dir(farm.here.join(to).join("shot").join(&name)).unwrap();
+        assert!(has(&name) && fstat(&shot).unwrap().st_nlink == links + 1);
+    }
+}
+
+#[test]
+fn a_working_directory_can_reach_its_old_parent_after_another_mount_has_put_that_inside_it() {
+    let said = Farm::start().bash(
+        "mkdir -p outer/inner; touch outer/f; cd outer/inner
+         mv $THERE/outer/inner $THERE; mv $THERE/outer $THERE/inner; echo outer/*",
+    );
+    assert_eq!(said, "outer/f\n");
 }
 
 /// A lookup holds the lock, waiting for a frozen writer of its file. The lease is long, so that a
