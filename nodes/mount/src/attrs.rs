@@ -17,12 +17,9 @@ const FILES: u64 = 1 << 40;
 impl FileSystem {
     pub async fn getattr(&self, asking: &Asking, reading: Option<HandleId>) -> Result<Answer> {
         let attr = self.client.getattr(asking.id).await?;
-        match (reading, self.caches.wants_it_to_end_by(asking.thread)) {
-            (Some(_), _) => self.caches.prepare_to_read(&attr.value).await,
-            (None, None) => self.caches.before_telling(&attr.value).await,
-            // It has grown again, and the page that would have to go first is locked.
-            (None, Some(end)) if attr.value.size > end => return Err(Errno::AGAIN.into()),
-            (None, Some(_)) => {}
+        match reading {
+            Some(_) => self.caches.prepare_to_read(&attr.value).await,
+            None => self.caches.before_telling(&attr.value).await,
         }
         Ok(Answer::Attr(attr))
     }

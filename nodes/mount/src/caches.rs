@@ -14,7 +14,6 @@ use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use rustc_hash::FxHashMap;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -35,8 +34,6 @@ pub struct Caches {
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
-    /// Our threads that ask for attributes only to have a file end by some offset.
-    shortening: Mutex<FxHashMap<u32, u64>>,
 }
 
 /// What the client calls when it loses a capability.
@@ -66,7 +63,6 @@ impl Caches {
             visitor,
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
-            shortening: Mutex::default(),
         })
     }
 
@@ -250,41 +246,6 @@ impl Caches {
             tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
         }
         self.pages(node, |pages| pages.size.end_look(seen.ok()));
-    }
-
-    /// Whether the kernel believes, or can now be made to, that the file is no longer than `end`.
-    ///
-    /// The caller has pages locked. The call that shortens the file sets the size and then waits
-    /// for those, so another thread must watch it.
-    pub async fn ends_by(self: &Arc<Self>, node: NodeId, end: u64) -> bool {
-        let is_in_doubt = self.pages(node, |pages| pages.size.may_seem_longer_than(end));
-        let Some(visitor) = self.visitor.clone().filter(|_| is_in_doubt) else { return true };
-        // No answer that is under way may lengthen it again.
-        self.forget_attrs(node);
-        let caches = self.clone();
-        let watching = spawn_blocking(move || {
-            let file = Arc::new(visitor.visit(node)?);
-            let (mut asking, until) = (None, now() + LOCK_PATIENCE);
-            while file.believed_size()? > end {
-                let (caches, file) = (caches.clone(), file.clone());
-                let ask = move || {
-                    caches.shortening.lock().insert(threads::current(), end);
-                    let _ = file.true_size();
-                    caches.shortening.lock().remove(&threads::current());
-                };
-                let asking = asking.get_or_insert_with(|| spawn_blocking(ask));
-                if asking.is_finished() || now() > until {
-                    return Ok(false);
-                }
-                std::thread::sleep(Duration::from_micros(100));
-            }
-            Ok::<_, baton_fuse::Errno>(true)
-        });
-        !matches!(watching.await, Ok(Ok(false)))
-    }
-
-    pub fn wants_it_to_end_by(&self, thread: u32) -> Option<u64> {
-        self.shortening.lock().get(&thread).copied()
     }
 
     fn wait_for_users_of_the_size(&self, node: NodeId) {

@@ -15,9 +15,6 @@ use crate::serve::{FileSystem, done};
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
 
-/// Each fails only if something else touches the file at that very time.
-const SHORTENING_ATTEMPTS: usize = 100;
-
 pub struct OpenFile {
     pub file: File,
     pub node: NodeId,
@@ -106,7 +103,6 @@ impl FileSystem {
         thread: u32,
     ) -> Result<Answer> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
-        let mut attempts = 0..SHORTENING_ATTEMPTS;
         loop {
             let began_at = self.caches.pages(open.node, |pages| pages.size.newest_version());
             let pieces = open.file.read_pieces(offset, size as usize).await?;
@@ -117,10 +113,6 @@ impl FileSystem {
                 pages.size.newer_than(began_at).is_some_and(|newer| newer > end)
             };
             let is_short = fills_pages && end < offset + size as u64;
-            // The kernel fills the pages up with zeros, and may not heed that the file ends there.
-            if is_short && attempts.next().is_some() && !self.caches.ends_by(open.node, end).await {
-                continue;
-            }
             if !(is_short && self.caches.pages(open.node, is_overtaken)) {
                 return Ok(Answer::Pieces(pieces));
             }

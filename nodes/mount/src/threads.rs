@@ -17,10 +17,6 @@ fn has_bit(thread: u32, field: usize, bit: u64) -> bool {
         .is_some_and(|n| n & bit != 0)
 }
 
-pub fn current() -> u32 {
-    rustix::thread::gettid().as_raw_nonzero().get() as u32
-}
-
 pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
 }

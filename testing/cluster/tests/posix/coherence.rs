@@ -170,28 +170,6 @@ fn no_reader_gets_what_was_cut_off_while_its_mount_keeps_writing() {
 }
 
 #[test]
-fn a_read_that_races_with_a_truncation_returns_no_zeros() {
-    let farm = Farm::start();
-    let [here, there] = farm.both("f");
-    fs::write(&here, "x").unwrap();
-    let (reader, cutter) = (File::open(&there).unwrap(), read_write(&here));
-    let lengthen_or_cut = |number: u64| match number % 2 {
-        1 => cutter.write_all_at(&[b'x'; 10_000], 0).unwrap(),
-        _ => cutter.set_len(100).unwrap(),
-    };
-    race(&farm, size(1000) as u64, lengthen_or_cut, || {
-        let seen = text(&reader);
-        assert!(
-            !seen.contains('\0'),
-            "read {} bytes, zeros from {:?}",
-            seen.len(),
-            seen.find('\0')
-        );
-        u64::MAX
-    });
-}
-
-#[test]
 fn a_size_that_another_mount_has_seen_is_seen_on_the_writers_own() {
     let farm = Farm::start();
     let [here, there] = farm.both("log");
