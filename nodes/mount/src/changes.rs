@@ -160,10 +160,6 @@ impl SecondTries {
             Call::Unknown => true,
         });
         let thread = retrying_thread.filter(|_| !is_second);
-        let thread = thread.filter(|_| {
-            !(std::env::var("BX").is_ok_and(|x| x.contains('B'))
-                && caches.ledger().promises_only_other_subdirectories(&dirs, names, now()))
-        });
         match (thread, Change::begin(caches, dirs, thread.is_some())) {
             (Some(thread), change @ (_, Some(_))) => {
                 self.note(thread, |second| {

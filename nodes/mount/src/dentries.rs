@@ -24,8 +24,6 @@ const BURST_LOOKUPS: u32 = 16;
 #[derive(Default)]
 pub struct Dentries {
     promised: FxHashMap<Name, Tick>,
-    /// Until then, some of them may not be those of subdirectories.
-    pub others_until: Tick,
     /// Our own changes under way, and when the last one ended.
     changing: u32,
     changed_at: Option<Tick>,
@@ -48,10 +46,6 @@ impl Dentries {
         // Every path below a subdirectory needs its name, and few changes touch it.
         let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
         self.changing > 0 || ours || theirs
-    }
-
-    pub fn is_shared(&self, now: Tick) -> bool {
-        self.revoked_at.is_some_and(|at| now < at + UNSETTLED_FOR)
     }
 
     pub fn looked_up(&mut self) {
@@ -87,7 +81,6 @@ impl Dentries {
     /// The kernel has dropped them all, and a change has kept it from getting more.
     pub fn cleared(&mut self) {
         self.promised.clear();
-        self.others_until = Tick(0);
     }
 
     pub fn sweep(&mut self, now: Tick) {

@@ -222,10 +222,6 @@ impl Ledger {
         self.live.remove(&node);
     }
 
-    pub fn is_shared(&self, node: NodeId, now: Tick) -> bool {
-        self.nodes.get(&node).is_some_and(|dir| dir.names.is_shared(now))
-    }
-
     /// Whether the node has just changed, or was last described without a lease.
     pub fn is_contended(&self, node: NodeId, now: Tick) -> bool {
         self.nodes
@@ -267,9 +263,6 @@ impl Ledger {
             return Duration::ZERO;
         }
         dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));
-        if kind != Some(Kind::Directory) {
-            dir.names.others_until = now + NAME_IS_GONE_IN;
-        }
         self.tell(asking, asking.node, now);
         timeout.min(NAME_TIMEOUT)
     }
@@ -357,20 +350,6 @@ impl Ledger {
         }
         self.each(dirs, |_, dir| dir.attrs_withheld += 1);
         Some(self.with_threads(recall))
-    }
-
-    /// Whether the promises in these directories are only of subdirectories, and not of `names`.
-    pub fn promises_only_other_subdirectories(
-        &self,
-        dirs: &[NodeId],
-        names: [&Bytes; 2],
-        now: Tick,
-    ) -> bool {
-        let names = names.map(|name| Name::new(&name[..]).ok());
-        dirs.iter().filter_map(|dir| self.nodes.get(dir)).all(|dir| {
-            dir.names.others_until < now
-                && names.iter().flatten().all(|name| dir.names.get(name).is_none())
-        })
     }
 
     pub fn cleared(&mut self, dirs: &[NodeId]) {

@@ -218,13 +218,6 @@ impl FileSystem {
         {
             ledger.places.uproot(&[dir, from.0, to.0], now());
         }
-        if from.0 != to.0 && std::env::var("BX").is_ok_and(|x| x.contains('A')) {
-            for dir in [from.0, to.0] {
-                if ledger.is_shared(dir, now()) {
-                    ledger.places.uproot(&[dir], now());
-                }
-            }
-        }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
         ledger.places.renamed(from, to, mode == RenameMode::Exchange);
         Ok(Answer::Done)
