@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tick(pub u64);
 
+impl Tick {
+    pub fn earlier_by(self, duration: Duration) -> Tick {
+        Tick(self.0.saturating_sub(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
 impl Add<Duration> for Tick {
     type Output = Tick;
 
@@ -48,8 +54,7 @@ impl Sighting {
     /// The latest that our clock can show when theirs shows `moment`.
     pub fn latest(self, moment: ForeignTick) -> Tick {
         let (seen, moment) = (Tick(self.theirs.0), Tick(moment.0));
-        let before = shorten_for_drift(seen - moment).as_nanos() as u64;
-        Tick(self.ours.0.saturating_sub(before)) + stretch_for_drift(moment - seen)
+        self.ours.earlier_by(shorten_for_drift(seen - moment)) + stretch_for_drift(moment - seen)
     }
 }
 

@@ -37,7 +37,7 @@ impl Evictions {
     }
 
     pub fn forget_old(&mut self, now: Tick) {
-        self.forget_before(Tick(now.0.saturating_sub(MEMORY.as_nanos() as u64)));
+        self.forget_before(now.earlier_by(MEMORY));
     }
 }
 

@@ -109,6 +109,9 @@ pub enum Input {
         session: SessionId,
         number: u64,
     },
+    /// Another server may be about to take it. For a moment it gives shorter leases, which a
+    /// successor has less long to wait for.
+    Warn,
     /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
     Resign,
 }

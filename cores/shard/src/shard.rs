@@ -28,6 +28,8 @@ use crate::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
 
 /// Housekeeping runs this many times in a read lease, and every eighth time it does more.
 const TICKS_PER_LEASE: u32 = 64;
+/// How long a warning lasts, unless it is repeated.
+const WARNING: Duration = Duration::from_millis(500);
 /// What a shard may keep dirty however full the store is.
 const DIRTY_BYTES_MIN: usize = 128 << 10;
 /// The smallest record takes a block of the disk, and a log may grow to four times its limit.
@@ -154,6 +156,7 @@ impl Shard {
             }
             Input::Move { dir, to } => self.offer(dir, to),
             Input::Evict { session, number } => self.evict(session, number),
+            Input::Warn => self.log.warned_until = now.tick + WARNING,
             Input::Resign => self.resign(),
         }
         self.run();

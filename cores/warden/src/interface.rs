@@ -40,6 +40,8 @@ pub struct Heartbeat {
     /// By the clock that its shards go by.
     pub(crate) sent: ForeignTick,
     pub(crate) hears: BTreeSet<ShardId>,
+    /// Those of them that have missed a few heartbeats.
+    pub(crate) misses: BTreeSet<ShardId>,
     /// It has only just started, so that it means little if it has not heard somebody.
     pub(crate) is_new: bool,
     /// Those that it hears and that hear it, and itself.
@@ -119,6 +121,8 @@ pub enum Effect {
     ReadPulse(ShardId),
     /// Run the shard here, unless its claim has passed the term `succeeds`.
     Start { shard: ShardId, succeeds: u64, sighting: Option<Sighting>, reason: Reason },
+    /// Tell the shard that another server may be about to take it. Repeated while that is so.
+    Warn(ShardId),
     /// Have the shard resign, so that the next server takes it without a wait.
     Resign(ShardId),
     /// Another server has it: close its links and drop it.

@@ -174,6 +174,9 @@ impl Warden {
                 out.extend(self.pulses.write(now, self.config.nonce, &self.camp()));
             }
             out.push(Effect::Broadcast(self.heartbeat()));
+            if self.peers.is_slipping(now) {
+                out.extend(self.runs.keys().map(|&shard| Effect::Warn(shard)));
+            }
         }
         if std::mem::take(&mut self.hurried) || round {
             self.decide(out);
@@ -216,6 +219,7 @@ impl Warden {
         Heartbeat {
             sent: self.driver_now.into(),
             hears: self.peers.heard(self.now),
+            misses: self.peers.missed(self.now),
             is_new: self.now < Tick(0) + 2 * SILENCE,
             camp: self.camp(),
             store_outage: self.pulses.outage(self.now),

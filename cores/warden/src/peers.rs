@@ -9,6 +9,10 @@ use crate::{Heartbeat, SILENCE};
 
 /// The servers of a cluster that starts do not all start at once.
 const FIRST_CONTACT: Duration = Duration::from_secs(3);
+/// Two heartbeats are missing, and the third is due.
+const MISSED: Duration = Duration::from_millis(300);
+/// A majority that has lost touch with this server has taken its shards within this time.
+const CONTESTED: Duration = Duration::from_secs(1);
 
 pub struct Peers {
     me: ShardId,
@@ -23,6 +27,12 @@ struct Peer {
     /// It is heard, and says that it hears us.
     in_touch_until: Tick,
     heartbeat: Heartbeat,
+}
+
+impl Peer {
+    fn is_missed(&self, now: Tick) -> bool {
+        self.heard_until - now <= SILENCE - MISSED
+    }
 }
 
 impl Peers {
@@ -57,6 +67,20 @@ impl Peers {
 
     pub fn heard(&self, now: Tick) -> BTreeSet<ShardId> {
         self.peers.iter().filter(|(_, peer)| now < peer.heard_until).map(|(&id, _)| id).collect()
+    }
+
+    pub fn missed(&self, now: Tick) -> BTreeSet<ShardId> {
+        let is_missed = |peer: &Peer| now < peer.heard_until && peer.is_missed(now);
+        self.peers.iter().filter(|(_, peer)| is_missed(peer)).map(|(&id, _)| id).collect()
+    }
+
+    /// Whether this server is losing touch with most of the cluster, or has only just lost it.
+    pub fn is_slipping(&self, now: Tick) -> bool {
+        let is_slipping = |peer: &&Peer| match now < peer.in_touch_until {
+            true => peer.is_missed(now) || peer.heartbeat.misses.contains(&self.me),
+            false => now < peer.in_touch_until + CONTESTED,
+        };
+        2 * self.peers.values().filter(is_slipping).count() > self.peers.len()
     }
 
     /// The servers that are in touch with this one, and their latest heartbeats.

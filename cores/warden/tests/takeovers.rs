@@ -16,6 +16,7 @@ struct Server {
     /// Since when the store has not answered, and what waits for it.
     stalled: Option<Tick>,
     waiting: Vec<Effect>,
+    warned: Tick,
 }
 
 #[derive(Default)]
@@ -44,8 +45,10 @@ impl Farm {
         let config = Config { me: ShardId(id), nonce: self.now.0, leases: Leases::default() };
         let inbox = vec![Input::Servers((0..self.size).map(ShardId).collect())];
         let (warden, runs, waiting) = (Warden::new(config), BTreeMap::new(), Vec::new());
-        self.servers
-            .insert(id, Server { warden, paused: false, inbox, runs, stalled: None, waiting });
+        self.servers.insert(
+            id,
+            Server { warden, paused: false, inbox, runs, stalled: None, waiting, warned: Tick(0) },
+        );
     }
 
     fn kill(&mut self, id: u16) {
@@ -120,6 +123,7 @@ impl Farm {
                 server.inbox.push(Input::Stopped { shard, damaged: false });
                 self.resignations += 1;
             }
+            Effect::Warn(_) => server.warned = self.now,
             Effect::Stop(shard) => drop(server.runs.remove(&shard)),
             effect if server.stalled.is_some() => server.waiting.push(effect),
             Effect::ReadClaim(shard) => server
@@ -245,6 +249,21 @@ fn a_server_that_can_speak_but_not_hear_loses_its_shard_once() {
         farm.run(60.0);
         assert_eq!((farm.hosts(), farm.takeovers), (vec![1, 1, 2], 1));
     }
+}
+
+#[test]
+fn a_server_that_is_losing_touch_either_way_warns_its_shard_and_a_survivor_stops_doing_so() {
+    let was_just_warned = |farm: &Farm, id| farm.now - farm.servers[&id].warned <= 10 * STEP;
+    for cut in [[(1, 0), (2, 0)], [(0, 1), (0, 2)]] {
+        let mut farm = Farm::of(3);
+        farm.cut.extend(cut);
+        farm.run(0.5);
+        assert_eq!([0, 1, 2].map(|id| was_just_warned(&farm, id)), [true, false, false]);
+    }
+    let mut farm = Farm::of(3);
+    [1, 2].into_iter().for_each(|id| farm.pause(id, true));
+    farm.run(2.0);
+    assert!(!was_just_warned(&farm, 0));
 }
 
 #[test]

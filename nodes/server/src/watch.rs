@@ -168,6 +168,11 @@ impl Watch {
                     }
                 }
             }
+            Effect::Warn(shard) => {
+                if let Some(hosted) = node.shards.lock().get(&shard) {
+                    hosted.suggest(Command::Input(baton_shard::Input::Warn));
+                }
+            }
             Effect::Resign(shard) => {
                 info!(%shard, "resigning, once the leases have run out");
                 let resign = Command::Input(baton_shard::Input::Resign);

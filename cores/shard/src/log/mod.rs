@@ -58,8 +58,8 @@ pub enum LogIo {
 pub struct Record {
     /// Only one start of the shard has this term, so a record that is read back is surely its own.
     term: u64,
-    /// Its writer promises nothing on the strength of it beyond one read lease from then.
-    started: ForeignTick,
+    /// No lease that rests on this record, or on any before it, reaches a read lease beyond this.
+    dated: ForeignTick,
     /// Its writer knew that all before this were there. That tells a lost record from a late one.
     durable_below: u64,
     inos_drawn: u64,
@@ -79,6 +79,7 @@ fn record_key(shard: ShardId, position: u64) -> String {
 
 struct Append {
     started: Tick,
+    dated: Tick,
     through: Stamp,
     epoch: u64,
     is_won: bool,
@@ -96,6 +97,9 @@ pub struct Log {
     pub promised_until: Tick,
     /// The same, by the last read of the claim that found it ours.
     unclaimed_until: Tick,
+    pub warned_until: Tick,
+    /// That of the last record.
+    dated: Tick,
     /// Set when the shard resigns.
     last_promise: Option<Tick>,
     open: Vec<Edit>,
@@ -161,11 +165,12 @@ impl Log {
             return;
         }
         let edits = std::mem::take(&mut self.open);
+        let dated = self.date(now, &edits, config.leases);
         let position = self.position + self.in_flight.len() as u64;
         let key = record_key(config.id, position);
         let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
         let body =
-            seal(&key, &Record { term, started: now.into(), durable_below, inos_drawn, edits });
+            seal(&key, &Record { term, dated: dated.into(), durable_below, inos_drawn, edits });
         let bytes = body.len();
         io.counters.appends += 1;
         let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
@@ -173,9 +178,22 @@ impl Log {
         self.open_bytes = 0;
         self.heartbeat_due = now + config.leases.read / 8;
         let (through, epoch) = (self.latest, state.epoch);
-        self.in_flight.push_back(Append { started: now, through, epoch, is_won: false });
+        self.in_flight.push_back(Append { started: now, dated, through, epoch, is_won: false });
         // Only now does the state match a whole number of records.
         self.checkpoints.appended(now, (position + 1, bytes), config, state, io);
+    }
+
+    /// A record is dated when it is started. But a shard that expects a successor dates it earlier,
+    /// so that it is good for no more than a read of the claim. An import brings whole leases with it.
+    fn date(&mut self, now: Tick, edits: &[Edit], leases: Leases) -> Tick {
+        let imports = || edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
+        let back = if now < self.warned_until && !imports() {
+            leases.read - claim_lease(leases)
+        } else {
+            Duration::ZERO
+        };
+        self.dated = self.dated.max(now.earlier_by(back));
+        self.dated
     }
 
     pub fn answered(
@@ -196,7 +214,7 @@ impl Log {
                     self.position += 1;
                     self.durable = append.through;
                     self.durable_epoch = append.epoch;
-                    let until = append.started + config.leases.read;
+                    let until = append.dated + config.leases.read;
                     self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
                 }
             }

@@ -4,8 +4,8 @@
 //! it from committing. The claim is read again after the fence, because a candidate that slept may
 //! have put its fence in a position that a later owner had already trimmed.
 //!
-//! The old owner's leases run from its last append, not from our fence. Each record says when it was
-//! started, so most of the wait for them is over by the time that the failure has been noticed.
+//! The old owner's leases run from its last append, not from our fence. Each record is dated by its
+//! writer's clock, so most of the wait for them is over by the time that the failure has been noticed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,8 +55,8 @@ pub struct Recovery {
     claim_version: Option<Version>,
     /// When the claim was known to be ours.
     claimed: Tick,
-    /// No record before `position` was started later than this.
-    last_started: Tick,
+    /// No record before `position` is dated later than this.
+    last_dated: Tick,
     state: State,
     position: u64,
     fences: Vec<u64>,
@@ -86,7 +86,7 @@ impl Recovery {
             claim: Claim::default(),
             claim_version: None,
             claimed: now,
-            last_started: now,
+            last_dated: now,
             state: State::new(config.id),
             position: 0,
             fences: Vec::new(),
@@ -130,7 +130,7 @@ impl Recovery {
             }
             (Phase::Claiming, _, Answer::Won(version)) => {
                 self.claim_version = Some(version);
-                (self.claimed, self.last_started) = (now, now);
+                (self.claimed, self.last_dated) = (now, now);
                 self.position = self.claim.replay_from();
                 match self.claim.checkpoint {
                     Some(at) => {
@@ -223,7 +223,7 @@ impl Recovery {
                 return Err(Stop::Deposed);
             }
             let sighting = config.sighting.filter(|it| it.term == record.term);
-            self.last_started = sighting.map_or(now, |it| it.latest(record.started).min(now));
+            self.last_dated = sighting.map_or(now, |it| it.latest(record.dated).min(now));
             self.apply(record);
         }
         if !batch.contains_key(&(self.position + PIPELINE)) {
@@ -252,7 +252,7 @@ impl Recovery {
         let (durable_below, inos_drawn) = (self.position, self.state.inos_drawn);
         Record {
             term: self.claim.term,
-            started: started.into(),
+            dated: started.into(),
             durable_below,
             inos_drawn,
             edits: vec![Edit::Fence],
@@ -289,11 +289,12 @@ impl Recovery {
             term: self.claim.term,
             position: self.position,
             durable_epoch: state.epoch,
+            dated: started,
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             ..Log::default()
         };
-        let mut leases_end = self.last_started + stretch_for_drift(config.leases.read);
+        let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);
         if !is_off(Defence::SuccessorWaitsFromItsClaim) {
             leases_end =
                 leases_end.max(self.claimed + stretch_for_drift(claim_lease(config.leases)));

@@ -142,6 +142,9 @@ impl Driver {
                 trace!(here, "takes s{shard}: {reason}");
                 self.start(shard, succeeds, sighting);
             }
+            Effect::Warn(shard) => {
+                self.shards.get(&shard).inspect(|(it, _)| it.tell(baton_shard::Input::Warn));
+            }
             Effect::Resign(shard) => {
                 trace!(here, "resigns s{shard}");
                 self.shards.get(&shard).inspect(|(it, _)| it.tell(baton_shard::Input::Resign));

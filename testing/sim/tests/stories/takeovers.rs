@@ -1,7 +1,10 @@
 //! What a lost server costs its writers: the wait for its leases passes while it is being missed.
 
+use baton_client::RenameMode;
+use baton_shard::Input;
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
+use baton_sim::nodes::name;
 use baton_sim::world::{Machine, ms, secs, sleep};
 
 use crate::stage::*;
@@ -29,5 +32,46 @@ fn so_does_one_that_has_lost_the_store() {
     costs_at_most(2700, |stage, server| {
         let ways = both_ways(Machine::Server(server), [Machine::Store]);
         stage.cluster.cut("fault: server cut from the store", Victim::Service, ways)
+    });
+}
+
+/// It goes on appending and serving, but what needs another shard waits from the start.
+#[test]
+fn one_that_loses_touch_with_its_peers_gives_shorter_leases() {
+    tell(async |stage| {
+        let (client, name) = (stage.cluster.client(), name("file"));
+        let lone = Machine::Server(stage.server_of(A));
+        let ways = both_ways(lone, stage.cluster.servers().filter(|other| *other != lone));
+        let cut = stage.cluster.cut("fault: server cut from peers", Victim::Service, ways);
+        let rename = client.rename(
+            (stage.shot, name.clone()),
+            (stage.anchors[2], name),
+            RenameMode::Replace,
+        );
+        let took = timed(async { rename.await.unwrap() }).await;
+        assert!(took < ms(2700), "the rename took {took:?}");
+        cut.heal();
+    });
+}
+
+/// The reader's lease is the exporter's, so the importer cannot shorten it.
+#[test]
+fn a_warned_importer_still_has_its_successor_wait_for_the_leases_that_came_with_a_move() {
+    tell(async |stage| {
+        let importer = stage.cluster.host(B);
+        importer.tell(Input::Warn);
+        for _ in 0..10 {
+            sleep(ms(100)).await;
+            importer.tell(Input::Warn);
+        }
+        let reader = stage.cluster.client();
+        stage.keep_reading(&reader);
+        sleep(ms(50)).await;
+        let cut = stage.cluster.isolate_client(&reader);
+        stage.move_to(B).await;
+        let dead = stage.cluster.kill_server(importer.server);
+        stage.publish().await;
+        cut.lasting(secs(1)).await;
+        dead.heal();
     });
 }
