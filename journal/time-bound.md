@@ -46,6 +46,18 @@ follow a move ahead of its verdict. And an abort uncovered names, which a reader
 We did not let the next shard prepare before the last one's intent is durable. After a crash the transaction would hold a later intent and want
 an earlier one, and the order of ids is all that prevents deadlock.
 
+## Turns on a slow store
+One seed in 20,000 had a rename take 18 s with no fault at all. Rivals for one name took turns, but a client looked at the names first and waited
+for its turn afterwards, so it came with a view that the turn before it had spoilt. Now it waits (`AwaitTurn`), and then looks. In the simulator, with
+12 clients and a store that takes 6 ms, the longest rename fell from 4.2 s to 1.2 s. A slower store still starved somebody, because a turn ran out
+before its owner could use it. With 5 clients, the longest rename took:
+
+| | A store of 40 ms | Of 80 ms |
+|---|---|---|
+| A turn lasts a quarter of a read lease | 5.3 s | 46 s |
+| After a missed turn, the name is open to anybody (not committed) | 9.8 s | 29 s |
+| *Chosen:* a turn also lasts for eight appends, as the log has lately timed them | 4.0 s | 10.2 s |
+
 ## What it came to
 `baton-check run DIR --store rados --faults none --keep`, one minute, at a load above 100 on 32 cores. The first two ran side by side. The last is the
 quiet part of a later run with faults, so it is a hint and no comparison. Times are p50, p99 and the longest, in ms.

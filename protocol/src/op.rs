@@ -60,6 +60,11 @@ pub enum Op {
         id: Id,
         lock: Lock,
     },
+    /// A rename onto this name lost a race. Answered once nobody who lost before is still ahead.
+    AwaitTurn {
+        dir: Id,
+        name: Name,
+    },
     /// A rename onto this name lost a race and will not be tried again, so keep no turn for it.
     Forgo {
         dir: Id,
@@ -296,6 +301,7 @@ impl Op {
             Op::Lookup { dir, .. }
             | Op::ReadDir { dir, .. }
             | Op::Move { dir, .. }
+            | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }

@@ -324,7 +324,8 @@ impl Shard {
             self.readers.sweep(now);
         }
         if self.ticks.is_multiple_of(4) {
-            self.turns.skip_absent(self.config.leases.read / 4, now);
+            // Coming back takes a few appends. If nobody could do it in time, nobody would ever win.
+            self.turns.skip_absent(self.config.leases.read / 4 + 8 * self.log.latency, now);
             self.waiting.wake_all();
         }
         for _ in 0..16 {

@@ -33,6 +33,11 @@ impl Turns {
         queue.losers.pop_front_if(|first| *first == session).is_some()
     }
 
+    /// A loser that came back early would take intents that the first needs, only to be refused.
+    pub fn is_behind(&self, name: (Id, NameHash), session: SessionId) -> bool {
+        self.0.get(&name).is_some_and(|queue| queue.losers.iter().skip(1).any(|it| *it == session))
+    }
+
     /// Most losers find, when they look again, that there is nothing left to rename.
     pub fn leave(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) {
         let Some(queue) = self.0.get_mut(&name) else { return };

@@ -45,7 +45,11 @@ impl Turn<'_> {
         let outcome = self.client.driver().ask(Op::Rename(Box::new(rename))).await.map(drop);
         match outcome {
             Ok(()) => self.is_kept.store(false, Relaxed),
-            Err(Error::Refused(Refusal::Raced)) => self.is_kept.store(true, Relaxed),
+            Err(Error::Refused(Refusal::Raced)) => {
+                self.is_kept.store(true, Relaxed);
+                let (dir, name) = (self.dir, self.name.clone());
+                self.client.driver().ask(Op::AwaitTurn { dir, name }).await?;
+            }
             Err(_) => {}
         }
         outcome

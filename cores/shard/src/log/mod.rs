@@ -106,7 +106,7 @@ pub struct Log {
     open_bytes: usize,
     in_flight: VecDeque<Append>,
     /// How long an append has lately taken.
-    latency: Duration,
+    pub latency: Duration,
     heartbeat_due: Tick,
     checkpoints: Checkpoints,
 }

@@ -28,6 +28,12 @@ impl Shard {
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
             }
+            Op::AwaitTurn { dir, ref name }
+                if self.turns.is_behind((dir, name.hashed()), session) =>
+            {
+                return Err(Wait::File(dir).into());
+            }
+            Op::AwaitTurn { .. } => Outcome::Done,
             Op::Forgo { dir, ref name } => {
                 self.turns.leave((dir, name.hashed()), session, self.now.tick);
                 self.waiting.wake(Wait::File(dir));

@@ -12,3 +12,4 @@ mod seeds;
 mod stage;
 mod takeovers;
 mod traps;
+mod turns;

@@ -1,0 +1,41 @@
+//! Many clients publish onto one name, across shards, and the store is slow.
+
+use std::time::Duration;
+
+use baton_client::RenameMode;
+use baton_protocol::Kind;
+use baton_sim::nodes::name;
+use baton_sim::world::{Weather, ms, now, secs, within};
+use futures::future::join_all;
+
+use crate::stage::*;
+
+/// One operation of the store takes two to four times its `delay`.
+fn each_publishes_within(limit: Duration, clients: usize, delay: Duration) {
+    tell(async move |stage| {
+        // Files are born in the first, so a rename holds the one that it replaces before its name.
+        let (drafts, shot, until) = (stage.anchors[1], stage.anchors[2], now() + 4 * limit);
+        let slow = stage.cluster.unsettle_store(Weather::calm(delay));
+        let publishers = (0..clients).map(|_| stage.cluster.client()).map(async |client| {
+            let draft = name(&format!("draft{}", client.number));
+            while now() < until {
+                client.create(drafts, &draft, Kind::File).await.unwrap();
+                let (from, to) = ((drafts, draft.clone()), (shot, name("latest")));
+                let renamed = within(limit, client.rename(from, to, RenameMode::Replace)).await;
+                assert_eq!(renamed, Some(Ok(())));
+            }
+        });
+        join_all(publishers).await;
+        slow.heal();
+    });
+}
+
+#[test]
+fn losers_do_not_crowd_out_the_rename_whose_turn_it_is() {
+    each_publishes_within(secs(2), 12, ms(6));
+}
+
+#[test]
+fn a_turn_lasts_as_long_as_the_store_needs() {
+    each_publishes_within(secs(15), 5, ms(80));
+}
