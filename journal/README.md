@@ -12,7 +12,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
-| [The time bound](time-bound.md) | Seven timers that made calls late, and that we had blamed on load |
+| [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
 | [The balancer](balancer.md) | Three policies, and why the reluctant one stayed |
 
 ## The edges

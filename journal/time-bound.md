@@ -13,6 +13,7 @@ call turned out to be waiting for a timer.
 | The turn of a rename that had given up | From the code: most losers look again, find their source gone, and never return. Each kept the name for 0.5 s | It says so |
 | The lease of `baton warm`, `gc` or `fsck` | "A writer waited out a reader's lease", for a session that was no mount's, 2.0 s after a move | They get no lease |
 | An append for every part of a transaction | From the code: eight in a row for a rename over a file | Five, between two shards |
+| A writer that had died long before | A `stat` ended 2.0 s after a move that a takeover had interrupted: the importer began the wait afresh | The successor's wait counts |
 | Another mount's kernel | See [FUSE](fuse.md) | Names last 0.25 s there |
 | The time that it takes to notice a silent server | See [Takeover](takeover.md) | It passes within the read lease |
 

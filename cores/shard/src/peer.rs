@@ -35,13 +35,14 @@ pub enum Message {
         dirty: Arc<Dirty>,
     },
     Deposited(Paid),
-    /// The roll comes with its age. It is missing if the exporter was taken over, in which case
-    /// the successor has waited for the region's readers to lapse.
+    /// The roll is missing if the exporter was taken over, in which case the successor has waited
+    /// for the region's readers to lapse. `age` is the roll's, or else how long that successor has served.
     Bundle {
         number: u64,
         consignment: Arc<Consignment>,
         counts_on: Option<Paid>,
-        roll: Option<(Arc<Roll>, Duration)>,
+        roll: Option<Arc<Roll>>,
+        age: Duration,
     },
     Imported {
         number: u64,

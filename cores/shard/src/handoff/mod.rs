@@ -24,7 +24,7 @@ use crate::peer::Message;
 use crate::readers::Roll;
 use crate::requests::Admitted;
 use crate::resignation::Resignation;
-use crate::state::{Consignment, Edit, Stamp};
+use crate::state::{Consignment, Edit, Served, Stamp};
 use crate::waiting::{Halt, Wait};
 use crate::{Event, Shard};
 
@@ -190,8 +190,9 @@ impl Shard {
             }
             Message::Instalment { dir, paid, dirty } => self.deposit(from, dir, paid, dirty),
             Message::Deposited(paid) => self.instalment_logged(from, paid),
-            Message::Bundle { number, consignment, counts_on, roll } => {
-                self.import(MoveId { exporter: from, number }, (consignment, counts_on), roll);
+            Message::Bundle { number, consignment, counts_on, roll, age } => {
+                let id = MoveId { exporter: from, number };
+                self.import(id, (consignment, counts_on), (roll, age));
             }
             Message::Imported { number, owns } => {
                 self.hear_of_subtrees(from, owns);
@@ -291,14 +292,16 @@ impl Shard {
             }
             delivery.resend_at = now + self.config.leases.read / 16 * (1 << delivery.sent.min(3));
             delivery.sent += 1;
-            let aged = |(roll, taken): &(Arc<Roll>, Tick)| (roll.clone(), now - *taken);
-            let roll = delivery.roll.as_ref().map(aged);
+            let (roll, age) = match &delivery.roll {
+                Some((roll, taken)) => (Some(roll.clone()), now - *taken),
+                None => (None, self.served.since(Served::START)),
+            };
             let (counts_on, consignment) = match delivery.short() {
                 Some((paid, short)) => (Some(*paid), short),
                 None => (None, consignment),
             };
             let (number, consignment) = (*number, consignment.clone());
-            self.io.tell(to, Message::Bundle { number, consignment, counts_on, roll });
+            self.io.tell(to, Message::Bundle { number, consignment, counts_on, roll, age });
         }
         self.acknowledge_instalments();
         let due = self.handoff.receipts.extract_if(.., |_, stamp| *stamp <= durable);
@@ -312,7 +315,7 @@ impl Shard {
         &mut self,
         id: MoveId,
         (consignment, counts_on): (Arc<Consignment>, Option<Paid>),
-        roll: Option<(Arc<Roll>, Duration)>,
+        (roll, age): (Option<Arc<Roll>>, Duration),
     ) {
         let from = id.exporter;
         if self.state.imported.get(&from).is_none_or(|last| *last < id.number) {
@@ -326,9 +329,14 @@ impl Shard {
                 // Its clocks come from a replay, which knows of no renewal.
                 let Consignment { served, cargo, .. } = Arc::make_mut(&mut consignment);
                 cargo.clocks().for_each(|clock| *clock = *served);
+                // But a writer with something buffered has been sent here all the while that both
+                // shards served, so readers need not give it a whole lease more to turn up.
+                let waited = age.min(self.served.since(Served::START)).min(self.config.leases.read);
+                let heard = Served(served.0.saturating_sub(waited.as_nanos() as u64));
+                cargo.holds.values_mut().for_each(|hold| hold.heard = heard);
             }
             self.log_edit(Edit::Import { id, consignment, with_deposit: counts_on.is_some() });
-            if let Some((roll, age)) = roll {
+            if let Some(roll) = roll {
                 let roll = (Arc::unwrap_or_clone(roll), shorten_for_drift(age));
                 let clocks = (self.now.tick, self.served);
                 self.readers.adopt((id, &region), roll, clocks, &mut self.io);

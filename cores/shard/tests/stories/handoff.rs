@@ -118,6 +118,29 @@ fn a_move_rolls_forward_when_the_exporter_dies_before_the_importer_hears() {
 }
 
 #[test]
+fn when_a_successor_finishes_a_move_its_readers_wait_for_a_live_writer_and_not_for_a_dead_one() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let dead = Client(3);
+    let [live_log, dead_log] = [(WRITER, "live"), (dead, "dead")].map(|(writer, log)| {
+        created(stage.call(writer, A, create(shot, log, Kind::File, true))).id
+    });
+    stage.losing = Some("bundle");
+    stage.hand_over(shot, A, B);
+    stage.paused = vec![A];
+    stage.losing = None;
+    stage.start(ShardId(0));
+    stage.pass(LEASES.read * 3 / 4);
+    stage.send(WRITER, B, ToShard::Renew { nonce: 0 });
+    stage.pass(LEASES.read / 2);
+
+    let [of_live, of_dead] =
+        [live_log, dead_log].map(|id| stage.ask(READER, B, Op::GetAttr { id, whole: false }));
+    assert!(stage.reply(READER, B, &of_dead).is_some_and(|reply| reply.outcome.is_ok()));
+    assert_eq!(stage.reply(READER, B, &of_live), None);
+}
+
+#[test]
 fn a_read_after_a_move_waits_for_a_buffering_writer_whose_link_has_just_broken() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
