@@ -44,3 +44,9 @@ Two costs remain, each about half of the time:
   own size over ours.
 - **One commit a directory.** `mkdir` is not buffered. Its id takes a serial number from the shard, and its files would have to be
   cached under a capability that nobody has granted yet. We did not build that.
+
+## Without the option
+A trace of a default mount, unpacking and removing `/usr/include/linux` (763 files, 29 directories), shows no wait to spare. `tar` waited
+for the cluster in 792 creates, 2,376 changes of attributes and 28 other requests; `rm -r` in 792 removals and 49 others. Each of those
+changes is promised to be durable when it returns. The one commit that could go is the flush before a file's first change of attributes,
+which could carry that change: one in five. We left it, since a refused change would then have to be told apart from a refused flush.

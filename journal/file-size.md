@@ -39,3 +39,14 @@ list everything that can touch the inode, and run each of those in a loop beside
 
 Two guards rest on reading the kernel alone, since no test failed without them in the runs that we made: dropping the zero-padded
 last page before a greater size is told, and setting the size right for `SEEK_END`.
+
+## Zeros during a truncate, which stay
+A `read` that races with another mount's `truncate` can get a page that we answered short, and the kernel padded, while it still
+believes the old size. We tried holding each short answer until the kernel's size had been seen to fall (`c7dbb56`, with a test;
+removed in `4b8aff7`). The test still failed in every run. Its trace showed the next race: an older and greater size, told to another
+reader, landed after the padded page. And by our reading of the kernel, a reader that sleeps on one page keeps those before it and
+looks at the size afterwards, where we cannot see it. The first version also made a read wait 5 s for its own locked page, which the
+independent check caught.
+
+ext4 has the same race. With one process writing 10,000 bytes and cutting them to 100, 143 of another's 9.2 million reads had zeros.
+`O_DIRECT` avoids it here.

@@ -43,9 +43,6 @@ Before the last two steps the independent check found 25 to 344 calls a run beyo
 `baton-check run DIR --faults none --seconds 90`, on a machine at a load of 120, had one wait of a whole lease, and its longest
 change took 2.98 s. That is not zero.
 
-Two ways to zero were turned down on paper. Linux 6.16 can expire every name of a mount without a lock, but that also detaches
-whatever is mounted below them. Never caching names would cost a round trip for each step of every path.
-
 ### The bound was widened, and put back
 We then added a read lease to the documented bound (`90e238f`), and the judge followed (`35dc979`). That fitted a limit to the
 system, which is wrong. Both were put back (`dc04c5d`, `193d58d`), and we went on with the system.
@@ -82,18 +79,23 @@ The night renames no directories, and in five runs no mount logged a stuck notic
 95 ms before. Its p99 was 133 to 348 ms against 106 to 705 ms, and the worse in three pairs of five. At a load of 110 that shows no
 more than that the median hardly moved. The night was not run again after `b72fd21`.
 
-**What is left.** A mount that has been at ease for a minute still pays up to a lease for its first collision, and a takeover during
-the same call can then pass the bound: [a known miss](../docs/semantics.md#how-long-a-call-can-take). Brief timeouts at all times would
-close it, at the price of a round trip for every name not used in the last 100 ms. We did not measure that.
+That left a mount that had been at ease for a minute paying up to a lease for its first collision.
+[Short timeouts at all times](name-timeouts.md) closed that, and wariness is gone.
 
 ## A directory that another mount has moved
 The kernel keeps one copy of a directory. To give it a new parent it needs a lock that every `rename` between directories holds,
 its caller's own included, so such a rename failed with `ESTALE`. Random calls against a local directory found that.
 
-Dropping the old name first (`1a6d958`) works unless somebody has the directory open. A second node id for the same directory would
-always work, but then a change through one copy would have to invalidate the other, and a working directory would keep its old path.
-Instead the mount holds the second try and looks the new name up itself, from a thread that holds no lock (`a13c6d2`). The kernel
-allows no third try, so a directory that moves again during the call still fails.
+Dropping the old name first (`1a6d958`) works unless somebody has the directory open. So the mount also held the second try and looked
+the new name up itself, from a thread that holds no lock (`a13c6d2`). But there is no third try, and `mkdir` has no second, so four
+cases still failed. We had turned down a second node id for the same directory: a change through one copy must invalidate the other,
+and a working directory would keep its old path.
+
+Both objections are to a copy that lasts. A **stand-in** (`a62a4dc`) serves one call: nothing is promised of it, so the next lookup
+replaces it, and a change in it first clears the real directory's names. A call that changes names gets one at once, and no longer
+waits 50 ms for the old name with Linux's rename lock held. A call that only looks gets the real node, and a stand-in on its second try.
+Three new tests in `posix/names.rs` fail without it. One found a case that we had not listed: after two directories had changed places,
+the kernel refused to make one its own ancestor. What is left is in [semantics.md](../docs/semantics.md#directories).
 
 ## Threads
 A request is polled once on the thread that read it, so a cached answer crosses no thread. The kernel wakes waiting readers in turn,

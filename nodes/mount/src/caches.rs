@@ -106,13 +106,10 @@ impl Caches {
             drop(self.promising.write());
             let caches = self.clone();
             let watching = spawn_blocking(move || {
-                let is_late = |&(thread, at): &(u32, Tick)| {
-                    let moved_on = || !caches.ledger().last_told_at(thread, at);
-                    !threads::wait_until_it_has_run(thread, moved_on)
-                };
-                threads.into_iter().filter(is_late).count()
+                let moved_on = |thread| !caches.ledger().last_told_at(thread, threads[&thread]);
+                threads::wait_until_they_have_run(threads.keys().copied(), moved_on)
             });
-            all_have_run = watching.await.is_ok_and(|late| late == 0);
+            all_have_run = watching.await.unwrap_or(false);
         }
         let threads_took = now() - began;
         let names_until = recall.names_time_out_at(all_have_run.then(now));
@@ -253,7 +250,7 @@ impl Caches {
         if !users.is_empty() {
             drop(self.promising.write());
         }
-        users.into_iter().for_each(|thread| _ = threads::wait_until_it_has_run(thread, || false));
+        threads::wait_until_they_have_run(users, |_| false);
     }
 
     /// Looks after what no revocation announces. Never returns.

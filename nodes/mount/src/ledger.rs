@@ -84,7 +84,7 @@ struct Told {
 #[derive(Debug, Default, PartialEq)]
 pub struct Recall {
     /// Wait for these to take in their answers first.
-    pub threads: Vec<(u32, Tick)>,
+    pub threads: FxHashMap<u32, Tick>,
     pub attrs: FxHashSet<NodeId>,
     pub names: FxHashMap<NodeId, Vec<Name>>,
     /// By when those names will have timed out anyway.
@@ -499,7 +499,7 @@ mod tests {
 
         let recall = revoke(&mut ledger, "a");
         assert_eq!(recall.names[&NodeId::ROOT], [name("a")]);
-        assert_eq!(recall.threads, [(7, NOW)]);
+        assert_eq!(Vec::from_iter(recall.threads), [(7, NOW)]);
         assert_eq!(revoke(&mut ledger, "never asked for"), Recall::default());
     }
 

@@ -76,26 +76,34 @@ pub fn is_exiting(thread: u32) -> bool {
     has_bit(thread, FLAGS, PF_EXITING)
 }
 
-/// Blocks until a thread that we have answered has taken the answer in.
+/// Blocks until threads that we have answered have taken their answers in.
 ///
 /// It is the waiting thread, not our write, that puts an answer into the kernel's cache. A notice
 /// sent before that thread has run finds nothing to invalidate, and the old answer then settles in
 /// for its whole timeout. A thread has surely got that far once it sleeps again, has `moved_on` to
-/// another request, or has spent some time on a processor. Returns false if we gave up on it.
-pub fn wait_until_it_has_run(thread: u32, moved_on: impl Fn() -> bool) -> bool {
+/// another request, or has spent some time on a processor. Returns false if we gave up on any.
+pub fn wait_until_they_have_run(
+    threads: impl IntoIterator<Item = u32>,
+    moved_on: impl Fn(u32) -> bool,
+) -> bool {
     const ENOUGH_NS: u64 = 200_000;
     const PATIENCE: Duration = Duration::from_millis(250);
-    let run_ns = || {
+    let run_ns = |thread: u32| {
         let times = std::fs::read_to_string(format!("/proc/{thread}/schedstat")).ok()?;
         times.split(' ').next()?.parse::<u64>().ok()
     };
-    let (started, mut enough) = (Instant::now(), None);
-    while stat_field(thread, 3).is_some_and(|state| state == "R") && !moved_on() {
-        let has_run = run_ns().is_some_and(|ns| ns >= *enough.get_or_insert(ns + ENOUGH_NS));
-        if has_run || started.elapsed() > PATIENCE {
-            return has_run;
+    // All at once, since on a busy machine each may wait long for a processor.
+    let mut waiting: Vec<_> = threads.into_iter().map(|thread| (thread, None)).collect();
+    let started = Instant::now();
+    loop {
+        waiting.retain_mut(|(thread, enough)| {
+            stat_field(*thread, 3).is_some_and(|state| state == "R")
+                && !moved_on(*thread)
+                && run_ns(*thread).is_none_or(|ns| ns < *enough.get_or_insert(ns + ENOUGH_NS))
+        });
+        if waiting.is_empty() || started.elapsed() > PATIENCE {
+            return waiting.is_empty();
         }
         std::thread::sleep(Duration::from_micros(100));
     }
-    true
 }
