@@ -1,5 +1,6 @@
 //! Twenty-four shots on one of 24 servers turn hot at once. How soon are they spread, with how many
 //! moves, and does it stop? Does the balancer chase bursts, or a directory that is too hot?
+//! And where are 14 more shots, which were cold until then, when a wave comes to them?
 //!
 //!     cargo run --release -p baton-testing --example spread
 
@@ -20,10 +21,19 @@ fn main() {
         shots.flat_map(|shot| RATES.map(|rate| (format!("{shot}/{rate}"), rate))).collect();
     let files: Vec<_> = dirs.iter().map(|(dir, rate)| (load.file_in(dir), *rate)).collect();
     let texture = load.file_in("/show0/shot0/textures");
+    let new_shots = (SERVERS..SERVERS + 14).map(|shot| format!("/show{}/shot{shot}", shot % 3));
+    let new_shots: Vec<_> = new_shots.map(|shot| load.file_in(&shot)).collect();
 
     println!("all turn hot");
     files.iter().for_each(|&(file, rate)| load.heat(file, rate));
     watch(&cluster, 40, || ());
+
+    println!("a wave comes to the new shots");
+    let mut wave = Load::new(&clients);
+    new_shots.iter().for_each(|&file| (0..2).for_each(|_| wave.heat(file, 1000)));
+    watch(&cluster, 10, || ());
+    drop(wave);
+    watch(&cluster, 20, || ());
 
     println!("every few seconds, another has a burst");
     let (mut burst, mut turns) = (Load::new(&clients), 0..);
