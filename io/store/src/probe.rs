@@ -17,7 +17,11 @@ pub async fn probe(store: &dyn Store) -> Result<(), OpenError> {
         verdict?;
         deleted.map_err(not_writable)?;
     }
-    Ok(())
+    // RADOS keeps these in a way that an erasure-coded pool cannot.
+    let key = format!("log/probe/{:016x}", fastrand::u64(..));
+    let verdict = race(store, &key, "append", Condition::Absent, 1).await;
+    let deleted = store.execute(StoreOp::Delete { key }).await;
+    verdict.and(deleted.map_err(not_writable)).map(drop)
 }
 
 async fn round(store: &dyn Store, key: &str) -> Result<(), OpenError> {

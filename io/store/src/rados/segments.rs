@@ -101,18 +101,22 @@ impl Segments {
             let mut gathering = self.gathering.lock().expect("nothing panics under this lock");
             let trim = gathering.entry(record.segment.clone()).or_insert_with_key(|segment| Trim {
                 keys: BTreeSet::new(),
-                done: self.trim_soon(segment.clone()).boxed().shared(),
+                done: self.trim_gathered(segment.clone()).boxed().shared(),
             });
             trim.keys.insert(record.key.clone());
             trim.done.clone()
         };
+        tokio::time::sleep(GATHERING).await;
         done.await.map(|()| StoreReply::Deleted)
     }
 
-    fn trim_soon(&self, segment: String) -> impl Future<Output = Result<(), StoreError>> + use<> {
+    /// It may outlive the runtime of the shard that made it, so it must hold no timer.
+    fn trim_gathered(
+        &self,
+        segment: String,
+    ) -> impl Future<Output = Result<(), StoreError>> + use<> {
         let (pool, gathering) = (self.pool, self.gathering.clone());
         async move {
-            tokio::time::sleep(GATHERING).await;
             let gathered =
                 gathering.lock().expect("nothing panics under this lock").remove(&segment);
             let keys = Vec::from_iter(gathered.expect("only its own trim removes it").keys);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_store::Condition::{Absent, Always};
 use baton_store::StoreError;
 use baton_test_stores::LocalCeph;
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
@@ -118,4 +119,21 @@ async fn each_log_is_a_few_objects_in_one_place_and_trimming_leaves_none() {
         join_all(part.iter().map(|key| store.delete(key))).await;
     }
     assert_eq!(located(), ["dir/1".to_owned()].into());
+}
+
+/// Each start of a shard has a runtime of its own, and they all share the server's store.
+#[test]
+fn a_trim_that_a_deposed_shard_left_half_done_does_not_harm_the_next() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (old, next) = (record(1, 0), record(1, 4));
+    let store = runtime().block_on(async {
+        let store = Handle::create(&CEPH.rados_url("metadata/abandoned")).await;
+        store.put(&next, "x", Absent).await.unwrap();
+        assert_eq!(store.delete(&old).now_or_never(), None);
+        store
+    });
+    runtime().block_on(async {
+        store.delete(&next).await;
+        assert_eq!(store.get(&next).await, None);
+    });
 }
