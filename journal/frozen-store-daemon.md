@@ -11,7 +11,7 @@ busy log met that daemon within a few appends, **however large the pool**. And t
 **A read of the claim also extends readers' leases** (`df9f5ff`). A successor swaps the claim before it fences, and waits a read lease after
 its fence. So an owner that finds the claim still its own may promise a read lease from when it asked, just as after an append. It was
 reading the claim four times a second already. Only renewals go by this: serving, committing and expiring holds still need the log, and the
-fence is as it was. It relies on reads being linearizable, as a takeover already does. For RADOS that means Octopus or later.
+fence is as it was. That lease [has since been shortened](takeover.md#where-the-time-beyond-the-read-lease-went) to 5/8, after the figures below. It relies on reads being linearizable, as a takeover already does. For RADOS that means Octopus or later.
 
 `cargo run --release -p baton-testing --example frozen_daemon URL PID`: twelve daemons, twelve shards, three runs with another daemon
 frozen in each, on a machine at a load of 70 to 100.
@@ -37,3 +37,13 @@ with three daemons and moves under way, still sees 10.3 s for an `fsync` and 5.8
   the remaining quarter. It changes recovery, and we had no time to model it.
 - *Uploading a stalled block again under another name.* An `fsync` of a large file still stalls if any of its blocks meets the daemon, and so does
   a page that must be loaded. Blocks are now read from any replica, but a read that picks the frozen one waits.
+
+## A killed daemon that cost 22 s
+It usually costs under 2 s. We suspected librados's timeouts, and running the same seed again showed nothing. The monitor's log of the bad run did. Another daemon had been
+frozen just before, and one placement group had taken more writes meanwhile than Ceph's own log of 10,000 holds. Only a busy log's group gets that many: it is the price of
+keeping a log together. So the thawed daemon needed a backfill, which had not moved when the next was killed 7 s later. That left one good copy, and Ceph takes no writes until
+it has two. They came when the killed daemon was back, after 22 s.
+
+The backfill was slow because virtual disks say that they rotate, and Ceph then sleeps 0.1 s for each object that it recovers. Our set-up overrode that guess for BlueStore and
+not for recovery; now it does (`4753bc2`). A test plays the same sequence. Its append timed out after 30 s before, and goes through now. On disks that really rotate the
+danger stays, so [operations.md](../docs/operations.md) says so.

@@ -57,3 +57,12 @@ the lease is also how long cached reads go on when the store or a server falters
 The write lease of 20 s was not chosen by measurement. It costs almost nothing to renew, and it trades two harms that are each just its
 length: how long a dead client's file stays unwritable, and how long a cut-off client keeps its unsynced writes. It outlasts a frozen
 store daemon and a takeover together, and `baton evict` ends it sooner.
+
+## An eviction that could be lost
+`baton evict` only set a hold's clock back, in memory, and reported success. We found by reading that a takeover restarts those clocks, and that a hold on its way between
+shards is at neither. A test showed the first: evict while a successor is still waiting, kill that too, and the lock stays for a whole write lease. An eviction is now logged,
+and answered once durable (`04c7af4`).
+
+A move can still carry a hold from a shard that has not been told to one that has. We weighed having importers remember evictions, but a memory that outlived its
+purpose would throw away a healthy client's writes. Stopping moves meanwhile needs two rounds and a timeout. Instead each shard says for how long none of that session's
+holds has left it, and the command asks again unless that covers the whole round.

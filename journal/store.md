@@ -57,9 +57,7 @@ the metadata a bucket without a quota.
 That was not enough. Files under 16 KiB travel inside the log, so nothing refused them. A test that
 filled a disk with them ate the reserve, the log stopped, and every call hung, `rm` included. Servers
 now watch the room for metadata (`nodes/server/src/room.rs`), and once only the reserve is left their
-shards answer `ENOSPC` to creates, links, new attributes and inline data. The reserve must still hold
-what the shards have yet to write back, up to 32 MiB each, which a disk of under a gigabyte or so does
-not guarantee. If something else takes the last byte, calls wait until there is room again.
+shards answer `ENOSPC` to creates, links, new attributes and inline data. If something else takes the last byte, calls wait until there is room again.
 
 ## What the suite found in radosgw 16.2.15
 
@@ -96,5 +94,9 @@ directory's single append ranged from 1.1 to 1.8 ms between runs. Median / p99 i
 ## A reserve that the shards spent themselves
 A full store keeps a reserve, so that deletions can still be logged. On a quiet machine, a test filled a small disk with small files so fast that 15 MB were
 still dirty when it was declared full. Writing those back took the whole reserve of 11 MB, and then nothing could be deleted. On a loaded machine write-back had
-always kept up. A shard now refuses new files once the room left is less than twice what it has dirty. Each shard counts only its own, so many busy shards on a
-tiny disk could still do it; adding room gets them going again.
+always kept up. A shard now refuses new files once the room left is less than twice what it has dirty.
+
+Each counted only its own, and twelve busy shards on a disk of 96 MB did it again. Refusing at twelve times the margin would have failed writes with room to spare. Instead a shard's
+limit of dirty bytes follows the room: a quarter of its share, down to 128 KiB. It slows down, and refuses only at the end (`232b6d9`). We thought that was all, and `rm` still hung.
+The logs had taken 13 MB, since each record of a few bytes takes a block of 4 KiB. So they too are trimmed sooner. What remains is a disk that something else fills in an instant, such
+as clients' blocks, while the shards have more dirty than the reserve holds.

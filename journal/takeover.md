@@ -19,6 +19,45 @@ heartbeats read in batches, 0.57 (`22f545e`). The warden's clock stands still wh
 Heartbeats have their own thread, so that a busy shard is never taken for dead. The price is that a stuck shard is nobody's to take over. A
 server therefore ends itself if a shard's thread says nothing for half a minute.
 
+## Where the time beyond the read lease went
+A killed server cost an `fsync` 2.3 s, a paused one 3.1, and one without the store up to 3.7, of the 4 allowed. A change of names needs a few more round
+trips, and passed the bound. The logs showed three things in a row: noticing (0.8 s of silence, or a second without the store), claim and replay (0.05 to 1 s
+under load), and then a whole read lease from the fence. But the old owner's leases run from its last append, which is *before* the noticing.
+
+| Option | Why not, or why |
+|---|---|
+| Notice sooner | A busy server would lose its shard for every hiccup |
+| Read the log's tail at first suspicion, and count from then if it has not grown | More reads whenever anybody is late, and it saves only from the suspicion on |
+| Have the host tell its peers what it has promised | Helps only a host that can still speak |
+| *Chosen:* date each record, and put the same clock in the heartbeats (`6300060`) | No more requests. The successor works out the latest that its own clock can have shown then |
+
+The first three were weighed on paper. Only the clocks' rates matter, as before, and a heartbeat that is slow only lengthens the wait. A successor that has heard
+none counts from its replay. One thing stood in the way: a read of the claim also renewed readers, and leaves no trace. So that is now good for only 5/8 of a lease,
+which the successor waits out from its own claim. The price is less slack for cached reads while [a log stalls](frozen-store-daemon.md).
+
+Two smaller things. A server that could speak but not hear was given 0.8 s twice, once by itself and once by its peers. And a client looked for a successor only
+between its tests of the way to the old host, which take a second if that is cut off.
+
+That left a server that is cut from its peers and goes on appending until it is claimed. Now, when it misses most of them for 0.3 s or they say that they miss it, it
+dates its records earlier, and so gives the shorter lease (`c1fc84a`). A false alarm costs some renewals and deposes nobody.
+
+`baton-check run DIR --store rados --each-once --together 1 --faults F,F`: each fault twice, one run of each commit, at loads of 60 to 200 on 32 cores. The first run had
+55 late calls, and the others none. A recorded change is up to three calls.
+
+| Longest, in s | `fsync` at 9880edf | at 6300060 | Change at 9880edf | at 6300060 | at c1fc84a |
+|---|---|---|---|---|---|
+| Killed | 2.42 | 2.15 | 3.22 | 3.45 | |
+| Paused | 3.25 | 2.14 | 4.98 | 2.76 | |
+| Cut off | 3.25 | 2.15 | 5.09 | 2.82 | |
+| Deaf to the store | 4.08 | 2.66 | 5.18 | 3.46 | |
+| Mute to the store | 4.35 | 2.57 | 5.97 | 3.71 | |
+| Deaf to its peers | 2.38 | 2.09 | 5.24 | 5.33 | 3.17, with an `fsync` of 1.38 |
+
+The last column has [other fixes](time-bound.md) in it too. In the simulator, this one alone takes a rename from 2.8 s to SIMT.
+
+**A wrong turn.** We first dropped a peer as soon as one heartbeat did not list us. A server that has just restarted lists nobody, and lost its shard in the middle of
+claiming it. A story about something else caught that.
+
 ## Resignation
 A returning server first took its shard back as if from a dead host, which stalled healthy clients for a read lease. But a host that is alive
 knows what it has promised. It serves on, extends no lease beyond the latest that it has given, and then logs that. Its successor need not
@@ -26,7 +65,7 @@ wait. The longest `fsync` fell from 2.2 s to 70 ms (`c6497ee`). `SIGTERM` does t
 
 `cargo run --release -p baton-testing --example takeover`: 32 writers, three servers, three rounds, on a machine at a load of 50 to 130.
 
-| Longest `fsync`, ms | When it happens | When the servers return |
+| Longest `fsync`, ms, before the wait was moved | When it happens | When the servers return |
 |---|---|---|
 | The owner gets `SIGTERM` | 178, 222, 342 | 234, 64, 171 |
 | The owner is killed | 2,776, 2,910, 3,093 | 878, 609, 36 |

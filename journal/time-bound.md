@@ -71,4 +71,4 @@ quiet part of a later run with faults, so it is a hint and no comparison. Times 
 | `fsync` through a mount, for scale | 14, 75, 283 | 14, 74, 222 | 10, 45, 242 |
 
 The closest case left is a server that is cut off from its peers and not from the store. It goes on appending, so its leases are real until the
-fence, and a change of names took 3.3 s of the 4.
+fence, and a change of names took 3.3 s of the 4. Such a server now [gives shorter leases](takeover.md#where-the-time-beyond-the-read-lease-went), and it took 3.0.
