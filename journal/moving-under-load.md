@@ -26,7 +26,22 @@ A server's table of file descriptors also grew while thousands of clients were d
 small test. It is now grown at the start (`e7327e3`); on a busy machine we could not see the difference.
 
 A quarter of the shard's thread was in `malloc`, so we took mimalloc (`88a05d9`). On a busy machine its gain was within the noise. Huge pages were
-turned off with it, and on again for servers in `3c90756`; on a directory store they more than double a server's memory.
+turned off with it, and on again for servers in `3c90756`.
+
+## Memory that grew for seven minutes
+In a long storm the four servers went from 0.8 GB to 2.2. We guessed at links, at readers that moves leave behind, and at huge pages. A build that counted its allocations
+showed no leak: 0.24 GB were in use when 2.0 were resident. What grew was the *size* of the directories' pages, and past 84 KiB mimalloc gives each thread 4 MiB for each
+size of buffer. A server on a directory store has some sixty threads, and whichever is free reads a page.
+
+`scripts/long-storm 300 --rest-ms 400`, one run of each, at loads of 70 to 180. The first made 12,400 operations a second; the others ran side by side and made 9,500.
+
+| MB in use / resident, after minutes of moves | 0 | 2 | 4 | 5 |
+|---|---|---|---|---|
+| As it was | 99 / 755 | 185 / 1,013 | 258 / 1,820 | 239 / 1,906 |
+| Without huge pages | 109 / 323 | 185 / 538 | 251 / 899 | 259 / 1,123 |
+| *Chosen:* without mimalloc's 4 MiB pages (`c350ccf`) | 111 / 742 | 186 / 725 | 269 / 826 | 329 / 880 |
+
+So huge pages only made it worse, and servers keep them. The fix is a flag for the C compiler in `.cargo/config.toml`, and a test fails if a build lacks it.
 
 ## A leak while the store is dead
 When a long storm killed its store, the servers' memory went from 995 MB to 1,233 in 151 s, with nothing served. We first suspected writes that we had

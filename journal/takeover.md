@@ -53,7 +53,7 @@ dates its records earlier, and so gives the shorter lease (`c1fc84a`). A false a
 | Mute to the store | 4.35 | 2.57 | 5.97 | 3.71 | |
 | Deaf to its peers | 2.38 | 2.09 | 5.24 | 5.33 | 3.17, with an `fsync` of 1.38 |
 
-The last column has [other fixes](time-bound.md) in it too. In the simulator, this one alone takes a rename from 2.8 s to SIMT.
+The last column has [other fixes](time-bound.md) in it too. In the simulator, this one alone takes a rename from 2.8 s to 2.3.
 
 **A wrong turn.** We first dropped a peer as soon as one heartbeat did not list us. A server that has just restarted lists nobody, and lost its shard in the middle of
 claiming it. A story about something else caught that.
