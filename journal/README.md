@@ -13,7 +13,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
-| [The balancer](balancer.md) | Three policies, and why the reluctant one stayed |
+| [The balancer](balancer.md) | Three policies, and why the reluctant one stayed, and placing shots before they are hot |
 
 ## The edges
 | | |
@@ -32,6 +32,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [The benchmark](benchmark.md) | Measuring without fooling ourselves |
 | [The night](night-speed.md) | Where a render task's wait goes, and each attempt on it |
 | [Overlapping appends](pipelined-log.md) | Less waiting for the log, for more of the store's CPU |
+| [Log segments](log-segments.md) | A third of the store's work was deleting log records |
 | [Listings](lean-listings.md) | How much data one should carry |
 | [A shard's cost](shard-cost.md) | Microseconds and bytes in the core |
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |

@@ -36,6 +36,31 @@ farm's load comes in bursts, so we took the 6 s. The reluctant policy's three mo
 
 The first trial of the simple policy was unfair: it queued wishes that were out of date by their turn (`b76e62a`).
 
+## A wave is over before any move can help
+On separate machines, a night that began on one server took a minute to spread, and each wave then waited 10 s on that server. Our first thought was to react sooner.
+But a wave is 14 jobs in a row, and each shot is hot for about two seconds. Even the eager policy would move them as they cooled.
+
+So **the cold siblings of what has had to move are dealt out** (`b692a0f`). Once load has been moved out of three children of a directory, the balancer lists it every
+five seconds, and gives each cold child to the next server in turn. A cold move disturbs nobody, and each child is dealt once, so nothing can flap. We did not place
+every directory at `mkdir`: that would put a tree that `tar` unpacks on all servers, and make most renames span two.
+
+Reading the code for the minute showed two more things. Only eight moves were asked for at a time, and it takes a second or two to hear of each; now it is one for each server.
+And a move that an overloaded exporter dropped still rested for 30 s; now it is planned again.
+
+| `spread`, two runs each on one busy machine | Before | After |
+|---|---|---|
+| 24 hot shots: busiest within 30% of the mean after | 12, 10 s | 10, 10 s |
+| A wave on 14 cold shots: busiest over the mean in its first 6 s | 13.4, 13.5 | 2.4, 1.4 |
+| Moves during the wave and the 20 s after it | 34, 40 | 0, 0 |
+| Moves before it | 23, 23 | 37, 37 |
+| Moves for bursts | 0, 0 | 0, 0 |
+
+So the wave was the flapping: it was chased, and then the chase was undone. With so few moves the wider window gains little. The pretend farm of `cores/balancer/tests/farm.rs`
+has the full night, and dropped moves.
+
+It costs subtrees, which every client keeps a map of, so dealing stops at 32 for each server. A rename between two such siblings now spans shards. And the first wave on a
+cluster that has never been busy still meets one server.
+
 ## Limits
 It weighs requests, not their cost, and takes all servers to be equally fast. It cannot split one directory. It runs beside shard 0
-and keeps nothing durable, so after a takeover of that shard it starts measuring afresh.
+and keeps nothing durable, so after a takeover of that shard it starts measuring afresh, and has forgotten whose siblings to deal.

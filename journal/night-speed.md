@@ -34,7 +34,7 @@ drowned in that.
 metadata with a second flush. An attribute rides in the second. `rados bench -t 1 -b 600`, one run each: 2.31 ms as
 data, 1.94 as omap, 1.80 as an attribute. Switched on and off in the night, it was lost in the noise (output step 52 and
 69 ms with, 46 and 139 without). It costs a second place to look on every read of the log, and `rados get` shows
-such a record as empty.
+such a record as empty. [Segments](log-segments.md) have since replaced it.
 
 **A second append without the timer** (`d77e60f`). Appends start 1 ms apart, and Tokio's timers add up to another. A
 lone task could pay that when its rename followed its own `close`. Kept by argument; not measured apart.

@@ -52,8 +52,15 @@ Evening the load now waits five read leases (0550776).
 - **Three stale reads were the clocks.** `fanout` reported reads 53 to 60 ms after a newer write, with 50 allowed. We measured the clocks: three readers' were 71 to 76 ms ahead of
   the writer's. They are now set before each run, and the allowance was cut to 10 ms. No run has reported one since.
 
+## Lookups did not scale because one server was flattered
+We had put half of the loss down to slow machines. One quiet machine shows the same fall with every server saturated and evenly loaded, and **one server alone shows it too**: with the same
+720 calls in flight, it answers 117,000 a CPU-second over 180 connections and 68,000 over 720. In the first column of the plot, each client's four calls share a packet and a
+system call. At 24 servers each goes to a different one. Half of a profile is then the kernel's, and our largest function is 6%. No request goes to a wrong server, and
+shard 0 has no more than the others.
+
+We changed nothing. Holding answers back to share a packet needs a second answer for the same client, and there is none. Sending from a second thread might win a quarter,
+the share of `send`, for more CPU. [docs/scale.md](../docs/scale.md#lookups) has the runs, and a control that failed.
+
 ## Not solved
 - **A busy subtree's pause is 1.5 s here**, against 0.1 s on one machine. It has 2,000 clients to tell and to link again, through a tunnel. We did not get to profile it.
-- **The balancer only reacts.** A wave lasts ten seconds, and the balancer wants four of them before it moves anything. New shots should be spread before they are hot, at
-  `mkdir` perhaps, at the price of more subtrees for every client to link to.
 - **A cold lookup reads 111 KB.** Smaller pages would suit random lookups, and cost more objects and more reads for a listing. We ran only the one size.
