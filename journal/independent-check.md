@@ -60,9 +60,32 @@ server. Fences are never trimmed, which cost me a second attempt.
 Four causes were fixed, and semantics.md then allowed two things more: a path waits for the changes ahead of it on its mount, and a
 change of names may take one more read lease. I made the judge follow (35dc979). A review pointed out that only the first is Linux's
 doing, and that the second lowered a limit to fit the system. So the original bound is demanded again, as "prompt names". The excuse
-for waiting behind others is wider than it should be: any slow change on the same mount counts, whatever its directory.
+for waiting behind others stayed wider than it should be until the third reading.
 
 **The common failure hid a rare one.** A report shows three witnesses for each reason, so hundreds of slow renames covered an 18 s
 stall at a server. And part of the slowness was the check's own: it timed a create, a rename and an unlink as one call.
 
 The control was repeated with the new load: 559,000 calls on tmpfs, and no complaint.
+
+## A third reading
+
+The documents had withdrawn three excuses, and the judge had two of its own that no document gave.
+
+| Was excused | Now |
+|---|---|
+| A client cut from the store counted as silent: it could wait, lose writes and hold others up for a write lease | It is one fault, worth 4 s, and nothing more |
+| `ESTALE` for a rename of a directory that another client had just moved | Never |
+| Any call with a path, behind any slow change of names on its mount | Only if the path passes through a directory that the change locks, or both rename between directories |
+| A slow read, which might have had to open its file | The recorder notes when it did not |
+| A `syncfs` that hid a lost write, if any call of that client had failed meanwhile | Only if a `syncfs`, or an `fsync` of that file, had failed |
+
+The third paid at once. The next full run (fa53179) condemned a rename of 4.20 s which an unlink in another directory would have excused.
+I considered recording every system call's paths and times, which would be exact. But a call that never returns would have to be written down
+beforehand, and so would all the others. The judge works the paths out from the call instead, and takes every choice where chance chose.
+
+**New calls got new threads**, four of them and slow ones, so that the old threads make the same calls from the same seeds. They punch holes, share
+locks, write to files without a name, and use `O_DIRECT`, `sendfile` and `seekdir`. Inode numbers needed no new call: every `stat` of a frame
+already had one. The control on tmpfs made 467,000 calls, and no complaint.
+
+**I left out that writes are written back within a second.** Every client calls `syncfs` about once a second, so no write stays buffered for long
+enough to tell, and calling it less often would have weakened promise 1.

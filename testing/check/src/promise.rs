@@ -99,24 +99,26 @@ impl Promise {
                 "Creates, links, renames and unlinks are atomic to every observer and durable when \
                  they return, across shards. A listing misses and doubles nothing. A race for a name \
                  has one winner. Renames never make a cycle, rmdir takes only what is empty, and \
-                 inode numbers are stable.",
+                 inode numbers are stable and never used twice.",
             ),
             Promise::Buffered => (
                 "buffer_names",
                 "Buffered creates are seen at once and have one winner while their client answers, \
                  and are durable after a sync of the directory or of everything.",
             ),
-            Promise::Unlinked => {
-                ("unlinked", "An open file stays readable, long after another client unlinked it.")
-            }
+            Promise::Unlinked => (
+                "unlinked",
+                "An open file stays readable and writable, long after it was unlinked.",
+            ),
             Promise::Mapped => (
                 "mapped",
-                "A mapping lags another client's write by a moment at most, unless its mount is frozen.",
+                "A mapping or sendfile lags another client's write by a moment at most, unless its \
+                 mount is frozen.",
             ),
             Promise::Locks => (
                 "locks",
-                "A lock has one holder until it lets go or its lease ends, and is then free: nobody \
-                 is refused it, or waits for it beyond the bound.",
+                "A lock has one holder, unless all share it, until it lets go or its lease ends, and \
+                 is then free: nobody is refused it, or waits for it beyond the bound.",
             ),
             Promise::Revoked => {
                 ("revoked", "Seconds after its credential is revoked, every call on a mount fails.")
@@ -129,13 +131,13 @@ impl Promise {
             Promise::NoHang => (
                 "no hang",
                 "All other calls keep the bound of a sync too: a silent reader costs a writer one \
-                 read lease, and a silent writer costs a reader no more. A change of names may \
-                 take a read lease longer, and on a mount a path waits for the changes ahead of it.",
+                 read lease, and a silent writer costs a reader no more. On a mount, a path \
+                 first waits for the changes that have locked a directory on its way.",
             ),
             Promise::Prompt => (
                 "prompt names",
-                "A change of names does not need that further read lease. This was the promise \
-                 until the system was found to miss it, so it is still demanded.",
+                "So does a change of names. One that is late by less than a read lease is counted \
+                 here, because the documents once allowed that.",
             ),
             Promise::Sound => (
                 "sound",

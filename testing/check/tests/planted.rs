@@ -169,16 +169,12 @@ fn not_even_the_writers_own_mount_sees_a_write_ahead_of_the_rest() {
 }
 
 #[test]
-fn only_a_mounts_rename_of_a_contested_directory_may_find_it_stale() {
+fn not_even_a_rename_of_a_contested_directory_may_find_it_stale() {
     let moved = Story::new().and(BOB, 0, Tangle, Done);
-    let stale = |story: &Story, who, when| story.and(who, when, Tangle, Failed(libc::ESTALE));
-    stale(&moved, ANN, 100).is_lawful();
-    stale(&moved, CAT, 100).breaks(Promise::NoFailure);
-    moved.and(ANN, 100, Put(Key::Link(0)), Failed(libc::ESTALE)).breaks(Promise::NoFailure);
-    // Nobody else has moved it, or not just now, or this mount has looked since.
-    stale(&moved, BOB, 100).breaks(Promise::NoFailure);
-    stale(&moved, ANN, 5000).breaks(Promise::NoFailure);
-    stale(&moved.and(ANN, 50, Reorient, Reply::Count(2)), ANN, 100).breaks(Promise::NoFailure);
+    moved.and(ANN, 100, Tangle, Absent).is_lawful();
+    for who in [ANN, BOB, CAT] {
+        moved.and(who, 100, Tangle, Failed(libc::ESTALE)).breaks(Promise::NoFailure);
+    }
 }
 
 #[test]
@@ -233,7 +229,12 @@ fn a_syncfs_vouches_for_nothing_that_was_reported_lost() {
     let story = story.under(Effect::Silent(ANN), 150, 30_000).and(ANN, 30_100, SyncAll, Done);
     let silently_lost = story.and_reads(BOB, 31_000, old);
     silently_lost.breaks(Promise::Fresh);
-    silently_lost.and(ANN, 30_050, SyncAll, Failed(libc::EIO)).is_lawful();
+    let after_failed = |call| silently_lost.and(ANN, 30_050, call, Failed(libc::EIO));
+    after_failed(SyncAll).is_lawful();
+    after_failed(Sync(CELLS)).is_lawful();
+    for unrelated in [Sync(LOG), Write(CELLS, 1..2), ReadAsset(0)] {
+        after_failed(unrelated).breaks(Promise::Fresh);
+    }
 }
 
 #[test]
@@ -324,6 +325,15 @@ fn a_path_waits_only_for_a_directory_that_it_passes_or_a_rename_for_a_rename() {
     // These share no directory, but both are renames between directories.
     behind(&Put(Key::Link(5)), Tangle).is_lawful();
     behind(&Tangle, in_crowd).breaks(Promise::NoHang);
+    // A race for a name that has no steps did not rename.
+    behind(&Claim(0), Tangle).breaks(Promise::NoHang);
+
+    let mut story = Story::new();
+    story.long(ANN, 100, 4000, in_a, Done);
+    let read = story.long(ANN, 110, 7900, Read(CELLS, 0), Absent);
+    story.is_lawful();
+    story.lines.push(Line::Pathless(read));
+    story.breaks(Promise::NoHang);
 }
 
 #[test]
@@ -623,4 +633,56 @@ fn a_revoked_client_is_served_no_more_and_an_evicted_one_carries_on() {
     waiting.begin(ANN, 100, Stat(CELLS));
     waiting.under(Effect::Revoked(ANN), 0, 9000).breaks(Promise::Revoked);
     gets(5000, Failed(libc::EIO)).under(Effect::Evicted(ANN), 0, 10).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_punched_hole_is_seen_at_once_and_may_be_lost_until_it_is_synced() {
+    let (story, _, new) = overwritten();
+    let story = story.and(ANN, 110, Sync(CELLS), Done).and(BOB, 200, Punch(CELLS), Done);
+    story.and(CAT, 300, Read(CELLS, 0), Absent).is_lawful();
+    story.and(CAT, 150, Read(CELLS, 0), Absent).breaks(Promise::Fresh);
+    story.and_reads(CAT, 300, new).breaks(Promise::ExactlyOnce);
+    let lost = story.under(Effect::Killed(BOB), 250, 250).and_reads(CAT, 300, new);
+    lost.is_lawful();
+    lost.and(BOB, 210, Sync(CELLS), Done).breaks(Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_shared_lock_keeps_out_only_an_exclusive_one() {
+    let after = |held, call, reply| Story::new().and(ANN, 0, held, Done).and(BOB, 10, call, reply);
+    after(Share(0), Share(0), Done).is_lawful();
+    after(Share(0), Share(0), Taken).breaks(Promise::Locks);
+    for (held, call) in [(Share(0), Lock(0)), (Lock(0), Share(0))] {
+        after(held.clone(), call.clone(), Taken).is_lawful();
+        after(held, call, Done).breaks(Promise::Locks);
+    }
+    let one_left = after(Share(0), Share(0), Done).and(ANN, 20, Unlock(0), Done);
+    one_left.and(CAT, 30, Lock(0), Done).breaks(Promise::Locks);
+}
+
+#[test]
+fn a_file_without_a_name_keeps_what_is_written_to_it() {
+    const ORPHAN: File = File::Orphan(Stamp(5));
+    let mut story = Story::new().and(ANN, 0, Open(ORPHAN), Done);
+    let written = story.does(ANN, 10, Write(ORPHAN, 0..1));
+    let reads = |reply| story.and(ANN, 60_000, Read(ORPHAN, 0), reply);
+    reads(Value(written)).is_lawful();
+    reads(Absent).breaks(Promise::Unlinked);
+    reads(Failed(libc::ESTALE)).under(Effect::Takeover, 100, 30_000).breaks(Promise::Unlinked);
+    reads(Failed(libc::ESTALE)).under(Effect::Silent(ANN), 100, 30_000).is_lawful();
+    story.and(ANN, 20, Write(ORPHAN, 0..1), Failed(libc::ENOENT)).breaks(Promise::Unlinked);
+}
+
+#[test]
+fn an_inode_number_follows_its_file_and_no_other() {
+    const OTHER: Stamp = Stamp(78);
+    let story = filled_frame()
+        .and(BOB, 20, Probe(FrameName(FRAME, 0)), Value(Stamp(9)))
+        .and(ANN, 30, Advance(FRAME, 1), Done)
+        .and(ANN, 40, Open(File::Frame(OTHER)), Done);
+    let finds = |name, number| story.and(CAT, 50, Probe(name), Value(Stamp(number)));
+    finds(FrameName(FRAME, 1), 9).is_lawful();
+    finds(FrameName(FRAME, 1), 8).breaks(Promise::Names);
+    finds(FrameName(OTHER, 0), 8).is_lawful();
+    finds(FrameName(OTHER, 0), 9).breaks(Promise::Names);
 }

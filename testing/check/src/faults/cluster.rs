@@ -59,7 +59,7 @@ impl<'a> Cluster<'a> {
         };
         let cluster = Cluster {
             options,
-            store: Store::start(options.store, dir.join("store"))?,
+            store: Store::start(options.store, options.data_apart, dir.join("store"))?,
             notes: Writer::open(&dir.join("history"), "faults", false)?,
             servers: hosts("server", options.servers, 10)?,
             seats: hosts("seat", usize::from(options.mounts + options.libraries), 100)?,
@@ -155,6 +155,13 @@ impl<'a> Cluster<'a> {
         command.arg(self.options.baton()).args(words);
         command.env("BATON_CREDENTIAL", self.credential(&self.operator));
         command.env("BATON_CLUSTER", self.addresses()).env("CEPH_CONF", self.store.ceph_conf());
+        command
+    }
+
+    /// It must be told where metadata is if that is kept apart.
+    pub fn fsck(&self, patience: Duration, flag: &str) -> Command {
+        let mut command = self.command(patience, &["fsck", flag]);
+        command.args(self.options.data_apart.then(|| format!("--store={}", self.store.url())));
         command
     }
 

@@ -41,6 +41,9 @@ pub struct Options {
     pub seed: u64,
     #[arg(long, value_enum, default_value = "directory")]
     pub store: store::Kind,
+    /// Keep data in a store of its own, as docs/operations.md advises
+    #[arg(long)]
+    data_apart: bool,
     /// Only these faults, or `none`; `baton-check list` names them [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<String>,
@@ -161,7 +164,7 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
         cluster.record("audit", 0)?;
         cluster.await_record(0)
     })?;
-    eprint!("{}", cluster.baton(lab::PATIENCE, &["fsck", "--deep"])?);
+    eprint!("{}", lab::output(&mut cluster.fsck(lab::PATIENCE, "--deep"))?);
     cluster.check_alive()
 }
 
@@ -239,7 +242,7 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             sleep(Duration::from_millis(rng.u64(..2000)));
         }
         let power = || cluster.power_switched.load(Ordering::Relaxed);
-        let (before, said) = (power(), cluster.command(3 * patience, &["fsck", "--json"]).output());
+        let (before, said) = (power(), cluster.fsck(3 * patience, "--json").output());
         let said = said.ok().and_then(|said| serde_json::from_slice::<Value>(&said.stdout).ok());
         // With the power off, the store's directory is an empty mount point.
         if let Some(said) = said.filter(|_| before.is_multiple_of(2) && before == power()) {

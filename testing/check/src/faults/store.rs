@@ -22,13 +22,14 @@ pub enum Kind {
 
 pub struct Store {
     pub kind: Kind,
+    data_apart: bool,
     dir: PathBuf,
 }
 
 impl Store {
-    pub fn start(kind: Kind, dir: PathBuf) -> Result<Store> {
+    pub fn start(kind: Kind, data_apart: bool, dir: PathBuf) -> Result<Store> {
         std::fs::create_dir_all(&dir)?;
-        let store = Store { kind, dir };
+        let store = Store { kind, data_apart, dir };
         match kind {
             Kind::Directory => store.run(
                 "truncate -s 8G disk
@@ -39,16 +40,20 @@ impl Store {
             Kind::Rados => {
                 store.ceph_local(&["up", &OSDS.len().to_string()])?;
                 store.ceph_local(&["pool", "baton"])?;
+                if data_apart {
+                    store.ceph_local(&["pool", "baton-data"])?;
+                }
             }
         }
         Ok(store)
     }
 
     pub fn url(&self) -> String {
-        match self.kind {
+        let url = match self.kind {
             Kind::Directory => self.dir.join("ext4/store").display().to_string(),
             Kind::Rados => "rados://baton".into(),
-        }
+        };
+        if self.data_apart { format!("{url},data={url}-data") } else { url }
     }
 
     pub fn ceph_conf(&self) -> PathBuf {
@@ -91,7 +96,9 @@ impl Store {
     /// The numbers of a shard's log records.
     pub fn log(&self, shard: u64) -> Result<BTreeSet<u64>> {
         let names = shell(&match self.kind {
-            Kind::Directory => format!("cd '{}'; find log -type f || true", self.url()),
+            Kind::Directory => {
+                format!("cd '{}/ext4/store'; find log -type f || true", self.dir.display())
+            }
             // Records are keys of objects. One that has gone since the listing was trimmed; any
             // other failure must not pass for that.
             Kind::Rados => format!(

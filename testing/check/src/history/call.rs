@@ -59,6 +59,8 @@ pub enum File {
     Scroll,
     /// Written once, then taken through [`LIFE`].
     Frame(Stamp),
+    /// Cells that are unlinked as soon as they are made, and used through that one handle.
+    Orphan(Stamp),
 }
 
 /// A value that one call replaces.
@@ -124,6 +126,8 @@ pub enum Call {
     Write(File, Range<u32>),
     Append(File),
     Truncate(File),
+    /// Punches a hole over all the slots. Unlike a truncate, it may be buffered.
+    Punch(File),
     /// Writes all of a frame.
     Fill(Stamp),
     /// Sets a frame's mtime to a date long past.
@@ -132,7 +136,7 @@ pub enum Call {
     /// `syncfs`.
     SyncAll,
     Read(File, u32),
-    /// Reads a slot through a mapping.
+    /// Reads a slot through a mapping, or by `sendfile`.
     Peek(File, u32),
     /// Reads a log from this record to its end.
     Tail(File, u64),
@@ -141,6 +145,7 @@ pub enum Call {
     Get(Key),
     /// Takes a frame through this step of [`LIFE`].
     Advance(Stamp, u8),
+    /// The answer is its inode number, as a `Value`.
     Probe(FrameName),
     /// Opens a frame and reads all of it.
     Fetch(FrameName),
@@ -174,11 +179,11 @@ pub enum Call {
     Lock(Shot),
     /// Waits for it.
     AwaitLock(Shot),
+    /// Tries for it in shared mode.
+    Share(Shot),
     Unlock(Shot),
     /// Renames one of two directories into the other, or back out.
     Tangle,
-    /// Stats every place where they can be, which must end `ESTALE`.
-    Reorient,
     /// Counts those two directories, on a quiet file system.
     Census,
     /// Opens and reads a file that never changes.
@@ -197,6 +202,7 @@ impl Call {
             | Call::Write(file, _)
             | Call::Append(file)
             | Call::Truncate(file)
+            | Call::Punch(file)
             | Call::Sync(file) => Some(file),
             _ => None,
         }
@@ -211,7 +217,8 @@ impl Call {
 
     pub fn changes_names(&self) -> bool {
         use Call::*;
-        matches!(self, Open(File::Frame(_)) | Put(Key::Published(_) | Key::Link(_)) | Advance(..))
+        matches!(self, Open(File::Frame(_) | File::Orphan(_)) | Advance(..))
+            || matches!(self, Put(Key::Published(_) | Key::Link(_)))
             || matches!(
                 self,
                 Claim(_) | Plant(_) | Dig(_) | Settle(_) | Raze(_) | Jostle(..) | Tangle

@@ -39,6 +39,8 @@ pub enum Line {
     Implies(Stamp, Stamp),
     /// One change has returned within a call that makes several, and the next begins.
     Step(Stamp, Time),
+    /// A slow read or `stat` was of a file that was open already.
+    Pathless(Stamp),
     End(Stamp, Time, Reply),
     /// Written before the fault is caused.
     Fault {
@@ -143,6 +145,7 @@ pub struct History {
     /// The calls that imply a `Sync`.
     pub durable: HashSet<Stamp>,
     pub steps: HashMap<Stamp, Vec<Time>>,
+    pub pathless: HashSet<Stamp>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
@@ -192,6 +195,7 @@ impl History {
                     history.ops[*pending.get(&sync).context("no such sync")?].implied = true;
                 }
                 Line::Step(stamp, at) => history.steps.entry(stamp).or_default().push(at),
+                Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
                 Line::End(stamp, at, reply) => {
                     let index = pending.remove(&stamp).context("a reply has no call")?;
                     let op = &mut history.ops[index];

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use libc::{EIO, ENOENT, ENOSPC, ESTALE};
 
 use super::{Case, Verdict};
-use crate::history::{Batch, Call, Effect, Fault, File, FrameName, Op, Reply, Through, Time};
+use crate::history::{Batch, Call, Effect, Fault, File, FrameName, Op, Reply, Time};
 use crate::promise::Promise;
 
 /// For one client: when the oldest thing began that an error could be about.
@@ -17,7 +17,6 @@ struct Concerns {
     gripped: HashMap<FrameName, Time>,
     planted: HashMap<Batch, Time>,
     synced_all: Time,
-    reoriented: Time,
 }
 
 impl Concerns {
@@ -39,13 +38,17 @@ impl Concerns {
         }
         match op.call {
             Call::SyncAll => return std::mem::replace(&mut self.synced_all, now),
+            Call::Read(file @ File::Orphan(_), _) => {
+                return self.opened.get(&(actor, file)).copied().unwrap_or(now);
+            }
             Call::Reread(name) => return self.gripped.remove(&name).unwrap_or(now),
             Call::SyncDir(batch) => return self.planted.get(&batch).copied().unwrap_or(now),
             Call::Unlock(_) => return self.locked.remove(&actor).unwrap_or(now),
             Call::Grip(name) => _ = self.gripped.insert(name, now),
             Call::Plant(spot) => _ = self.planted.entry(spot.0).or_insert(now),
-            Call::Lock(_) | Call::AwaitLock(_) => _ = self.locked.insert(actor, now),
-            Call::Reorient => self.reoriented = now,
+            Call::Lock(_) | Call::AwaitLock(_) | Call::Share(_) => {
+                _ = self.locked.insert(actor, now)
+            }
             _ => {}
         }
         now
@@ -56,7 +59,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let (history, trouble) = (case.history, &case.trouble);
     let revokes = |fault: &&Fault| matches!(fault.effect, Effect::Revoked(_));
     let revocations: Vec<_> = history.faults.iter().filter(revokes).collect();
-    let tangles: Vec<_> = history.ops.iter().filter(|op| op.call == Call::Tangle).collect();
     let mut concerns = HashMap::<u32, Concerns>::new();
     for op in history.ops.iter().filter(|op| !op.implied) {
         verdict.count(Promise::NoFailure);
@@ -75,9 +77,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             || match errno {
                 EIO => expired || full,
                 ENOSPC => full,
-                ESTALE if op.call == Call::Tangle && client.through == Through::Mount => {
-                    expired || was_outrun(case, &tangles, op, concerns.reoriented)
-                }
                 ESTALE => expired,
                 // A draft that was only buffered may be gone before it is renamed.
                 ENOENT if matches!(op.call, Call::Plant(_)) => {
@@ -87,23 +86,17 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             };
         if !excused {
             let why = format!("a call failed: {}", std::io::Error::from_raw_os_error(errno));
-            let reread = matches!(op.call, Call::Reread(_));
-            verdict.broken(if reread { Promise::Unlinked } else { Promise::NoFailure }, why, &[op]);
+            let nameless = matches!(
+                op.call,
+                Call::Reread(_) | Call::Read(File::Orphan(_), _) | Call::Write(File::Orphan(_), _)
+            );
+            verdict.broken(
+                if nameless { Promise::Unlinked } else { Promise::NoFailure },
+                why,
+                &[op],
+            );
         }
     }
-}
-
-/// docs/semantics.md: the kernel may find a directory stale that another client has just renamed,
-/// until this one has looked for it again.
-fn was_outrun(case: &Case, tangles: &[&Op], op: &Op, reoriented: Time) -> bool {
-    let trouble = &case.trouble;
-    let since = reoriented.max(op.begin.saturating_sub(trouble.allowance));
-    tangles.iter().filter(|other| other.begin <= op.end && since <= other.end).any(|other| {
-        let may_have_moved =
-            other.done() || other.in_doubt() && other.reply != Some(Reply::Failed(ESTALE));
-        let alive = since <= trouble.killed_at(other.client()).saturating_add(trouble.allowance);
-        other.client() != op.client() && may_have_moved && alive
-    })
 }
 
 fn check_revoked<'h>(case: &Case<'h>, revocation: &Fault, op: &'h Op, verdict: &mut Verdict<'h>) {

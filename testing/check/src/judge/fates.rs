@@ -30,6 +30,8 @@ impl Fate<'_> {
         let synced = self.synced_by();
         if matches!(read.call, Call::Peek(..)) {
             return Promise::Mapped;
+        } else if matches!(read.call, Call::Read(File::Orphan(_), _)) {
+            return Promise::Unlinked;
         } else if synced >= read.begin {
             return if self.at_risk { Promise::Fresh } else { Promise::Coherent };
         }
@@ -44,8 +46,9 @@ impl Fate<'_> {
 pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
     sync_alls: HashMap<u32, Vec<&'h Op>>,
-    /// By client: of its failed calls that began before a moment, the one that ended last.
-    errors: HashMap<u32, Latest<Time, ()>>,
+    /// By client, and by file unless they are of all: of its failed syncs that began before a
+    /// moment, the one that ended last.
+    errors: HashMap<(u32, Option<File>), Latest<Time, ()>>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
 }
@@ -62,7 +65,7 @@ impl<'h> Fates<'h> {
     pub fn new(history: &'h History, trouble: &Trouble) -> Self {
         let mut fates = Fates::default();
         let mut handles = HashMap::new();
-        let mut errors = HashMap::<u32, Vec<&Op>>::new();
+        let mut errors = HashMap::<_, Vec<&Op>>::new();
         let mut sync_alls = HashMap::<u32, Vec<&Op>>::new();
         let mut handle_of = HashMap::new();
         for op in &history.ops {
@@ -79,13 +82,14 @@ impl<'h> Fates<'h> {
                 }
                 _ => {}
             }
-            if op.in_doubt() && op.end != NEVER {
-                errors.entry(op.client()).or_default().push(op);
+            if matches!(op.call, Call::Sync(_) | Call::SyncAll) && op.in_doubt() && op.end != NEVER
+            {
+                errors.entry((op.client(), op.call.writes())).or_default().push(op);
             }
         }
 
         let spans = |errors: Vec<&Op>| Latest::new(errors.iter().map(|op| (op.begin, op.end, ())));
-        fates.errors = errors.into_iter().map(|(client, errors)| (client, spans(errors))).collect();
+        fates.errors = errors.into_iter().map(|(whose, errors)| (whose, spans(errors))).collect();
 
         let mut later = HashMap::<u32, Later>::new();
         for op in history.ops.iter().rev() {
@@ -116,10 +120,12 @@ impl<'h> Fates<'h> {
         Some((sync, !self.told(change, sync)))
     }
 
-    /// A loss is reported once, so a syncfs vouches for nothing that an error may have been about.
+    /// A loss is reported once, so a syncfs vouches for nothing that an earlier one, or an `fsync`
+    /// of that file, may have reported. No other error tells a program what it has lost.
     fn told(&self, write: &Op, sync: &Op) -> bool {
-        let last = self.errors.get(&write.client()).and_then(|errors| errors.before(sync.end + 1));
-        last.is_some_and(|(ended, ())| ended >= write.begin)
+        let errors = [None, write.call.writes()].map(|of| self.errors.get(&(write.client(), of)));
+        let mut last = errors.into_iter().flatten().filter_map(|all| all.before(sync.end + 1));
+        last.any(|(ended, ())| ended >= write.begin)
     }
 
     fn settle(

@@ -129,7 +129,25 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             verdict.broken(Promise::Names, why, &witness);
         }
     }
+    check_numbers(case, verdict);
     check_contents(case, verdict);
+}
+
+/// A frame has one inode number under all its names, and no other frame ever has it.
+fn check_numbers<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let (mut by_frame, mut by_number) = (HashMap::new(), HashMap::new());
+    for op in &case.history.ops {
+        let (&Call::Probe(name), &Some(Reply::Value(number))) = (&op.call, &op.reply) else {
+            continue;
+        };
+        let (first_number, first) = *by_frame.entry(name.0).or_insert((number, op));
+        let (first_frame, rival) = *by_number.entry(number).or_insert((name.0, op));
+        if first_number != number {
+            verdict.broken(Promise::Names, "an inode number changed", &[first, op]);
+        } else if first_frame != name.0 {
+            verdict.broken(Promise::Names, "an inode number was used twice", &[rival, op]);
+        }
+    }
 }
 
 fn check_contents<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {

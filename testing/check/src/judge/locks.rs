@@ -1,4 +1,4 @@
-//! A lock has one holder, and is free when it has none.
+//! A lock has one holder unless all share it, and is free when it has none.
 
 use std::collections::HashMap;
 
@@ -13,7 +13,9 @@ type Hold<'h> = (&'h Op, Option<&'h Op>);
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let locks = case.group(|call| match *call {
-        Call::Lock(shot) | Call::AwaitLock(shot) | Call::Unlock(shot) => Some(shot),
+        Call::Lock(shot) | Call::AwaitLock(shot) | Call::Share(shot) | Call::Unlock(shot) => {
+            Some(shot)
+        }
         _ => None,
     });
     for ops in locks.into_values() {
@@ -35,6 +37,10 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
 }
 
+fn shares(lock: &Op) -> bool {
+    matches!(lock.call, Call::Share(_))
+}
+
 fn check_exclusion<'h>(case: &Case<'h>, mut holds: Vec<Hold<'h>>, verdict: &mut Verdict<'h>) {
     holds.sort_by_key(|(lock, _)| lock.end);
     let until = |unlock: Option<&Op>| unlock.map_or(NEVER, |unlock| unlock.begin);
@@ -47,7 +53,9 @@ fn check_exclusion<'h>(case: &Case<'h>, mut holds: Vec<Hold<'h>>, verdict: &mut 
         if until(unlock) <= lock.end || lapsed(lock) {
             continue;
         }
-        if let Some(&(first, let_go)) = held.first() {
+        if let Some(&(first, let_go)) =
+            held.iter().find(|(first, _)| !(shares(first) && shares(lock)))
+        {
             let witness: Vec<_> =
                 [Some(first), let_go, Some(lock), unlock].into_iter().flatten().collect();
             verdict.broken(Promise::Locks, "two held one lock", &witness);
@@ -80,10 +88,13 @@ fn check_freedom<'h>(
 ) {
     let trouble = &case.trouble;
     let spans: Vec<_> = holds.iter().map(|&hold| (hold, released_by(case, hold))).collect();
-    let last_held = Latest::new(spans.iter().map(|&(hold, until)| (hold.0.begin, until, hold)));
+    let holders = || spans.iter().map(|&(hold, until)| (hold.0.begin, until, hold));
+    let last_held = Latest::new(holders());
+    let last_held_alone = Latest::new(holders().filter(|(.., hold)| !shares(hold.0)));
     for &refused in ops.iter().filter(|op| op.reply == Some(Reply::Taken)) {
         verdict.count(Promise::Locks);
-        let last = last_held.before(refused.end + 1);
+        let rivals = if shares(refused) { &last_held_alone } else { &last_held };
+        let last = rivals.before(refused.end + 1);
         if last.is_none_or(|(until, _)| until < refused.begin) {
             let held = last.into_iter().flat_map(|(_, (lock, unlock))| [Some(lock), unlock]);
             let witness: Vec<_> = held.flatten().chain([refused]).collect();

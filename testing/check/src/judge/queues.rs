@@ -18,15 +18,16 @@ struct Footprint {
 }
 
 impl Footprint {
-    fn of(call: &Call) -> Footprint {
+    fn of(op: &Op, history: &History) -> Footprint {
         use Call::*;
         let walks = |walks| Footprint { walks, ..Footprint::default() };
         let changes = |changes| Footprint { changes, ..Footprint::default() };
         let renames = |paths| Footprint { renames_across: true, ..changes(paths) };
         let drafts = || tree::shots().map(|shot| in_shot(shot, "drafts/any"));
         let knots = || tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest.into(), inside.into()]);
-        match *call {
-            Open(file @ File::Frame(_)) => changes(vec![file.path()]),
+        match op.call {
+            _ if history.pathless.contains(&op.stamp) => Footprint::default(),
+            Open(file @ (File::Frame(_) | File::Orphan(_))) => changes(vec![file.path()]),
             Put(key @ (Key::Published(_) | Key::Link(_))) => {
                 renames(drafts().chain([key.path()]).collect())
             }
@@ -41,6 +42,11 @@ impl Footprint {
                     changes: changed.into_iter().map(FrameName::path).collect(),
                 }
             }
+            // In one step it renames nothing, though it may link a file of any shot.
+            Claim(name) if !op.in_doubt() && !history.steps.contains_key(&op.stamp) => Footprint {
+                walks: tree::shots().map(|shot| in_shot(shot, "linked")).collect(),
+                ..changes(vec![tree::claim_path(name)])
+            },
             Claim(name) => renames(drafts().chain([tree::claim_path(name)]).collect()),
             Plant(spot) => changes(vec![tree::batch_path(spot.0), spot.path()]),
             Dig(nest) => renames(vec![tree::nest_draft(nest), tree::nest_path(nest)]),
@@ -49,6 +55,7 @@ impl Footprint {
             Jostle(name, _) => changes(vec![tree::in_crowd("passing", name.0)]),
             Tangle => renames(knots().collect()),
 
+            Read(File::Orphan(_), _) | Punch(_) => Footprint::default(),
             Open(file) | Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => {
                 walks(vec![file.path()])
             }
@@ -58,10 +65,9 @@ impl Footprint {
             Look(spot) => walks(vec![spot.path()]),
             Survey(batch) | SyncDir(batch) => walks(vec![tree::batch_path(batch) + "/"]),
             Roll => walks(vec![format!("{}/", tree::CROWD_PATH)]),
-            Inode(shot) | ReadAsset(shot) | Lock(shot) | AwaitLock(shot) | Overrun(shot) => {
-                walks(vec![in_shot(shot, "any")])
-            }
-            Reorient | Census => walks(knots().collect()),
+            Inode(shot) | ReadAsset(shot) | Overrun(shot) => walks(vec![in_shot(shot, "any")]),
+            Lock(shot) | AwaitLock(shot) | Share(shot) => walks(vec![in_shot(shot, "lock")]),
+            Census => walks(knots().collect()),
 
             Close(_) | Write(..) | Append(_) | Truncate(_) | Fill(_) | Backdate(_) | Sync(_)
             | SyncAll | Reread(_) | Unlock(_) => Footprint::default(),
@@ -76,8 +82,11 @@ impl Footprint {
     }
 }
 
-/// For each mount, those of its changes of names that were held up.
-pub struct Queues<'h>(HashMap<u32, Vec<(&'h Op, Footprint)>>);
+pub struct Queues<'h> {
+    history: &'h History,
+    /// For each mount, those of its changes of names that were held up.
+    held_up: HashMap<u32, Vec<(&'h Op, Footprint)>>,
+}
 
 impl<'h> Queues<'h> {
     pub fn new(history: &'h History) -> Self {
@@ -85,16 +94,16 @@ impl<'h> Queues<'h> {
         for op in history.ops.iter().filter(|op| op.call.changes_names()) {
             let slow = op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
             if slow && history.clients[&op.client()].through == Through::Mount {
-                held_up.entry(op.client()).or_default().push((op, Footprint::of(&op.call)));
+                held_up.entry(op.client()).or_default().push((op, Footprint::of(op, history)));
             }
         }
-        Queues(held_up)
+        Queues { history, held_up }
     }
 
     /// When each began and ended that this call would have had to wait for.
     pub fn ahead_of(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
-        let (footprint, held_up) = (Footprint::of(&op.call), self.0.get(&op.client()));
-        let ahead = held_up.into_iter().flatten();
+        let footprint = Footprint::of(op, self.history);
+        let ahead = self.held_up.get(&op.client()).into_iter().flatten();
         ahead
             .filter(move |(other, theirs)| other.begin < op.end && footprint.waits_for(theirs))
             .map(|(other, _)| (other.begin, other.end))

@@ -52,7 +52,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         check_register(case, None, &ops, verdict);
     }
     let files = case.group(|call| match *call {
-        Call::Write(file, _) | Call::Truncate(file) => Some(file),
+        Call::Write(file, _) | Call::Truncate(file) | Call::Punch(file) => Some(file),
         Call::Read(file, _) | Call::Peek(file, _) => Some(file),
         _ => None,
     });
@@ -122,7 +122,7 @@ fn check_register<'h>(
     });
 
     let in_order = || writes.iter().map(|write| &values[&write.stamp]);
-    let is_cut = |value: &&Value| matches!(value.write.call, Call::Truncate(_));
+    let is_cut = |value: &&Value| matches!(value.write.call, Call::Truncate(_) | Call::Punch(_));
     let newest = Latest::new(in_order().map(|v| (v.due(), v.write.begin, v)));
     let newest_data =
         Latest::new(in_order().filter(|v| !is_cut(v)).map(|v| (v.due(), v.write.begin, v)));
@@ -155,7 +155,7 @@ fn check_register<'h>(
             let (promise, why) = if seen.due() > newer.write.begin {
                 (Promise::Leased, "an unreachable client's write landed on top of a later one")
             } else if is_cut(&newer) {
-                (Promise::ExactlyOnce, "a read returned data from before a truncate")
+                (Promise::ExactlyOnce, "a read returned data from before a truncate or a punch")
             } else {
                 (newer.fate.owed_to(read, &case.trouble), "a read returned an overwritten value")
             };

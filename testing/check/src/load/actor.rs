@@ -7,14 +7,18 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::tree::{self, RECORD, SLOT, in_shot, stamp_of, stamped};
+use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
 use super::{Access, Flavour, Handle, LockKind, Recorder, Rename, names};
-use crate::history::{Call, File, FrameName, Key, LIFE, Line, Reply, Seat, Shot, Stamp, now};
+use crate::history::{
+    Call, File, FrameName, Key, LIFE, Line, Reply, SECOND, Seat, Shot, Stamp, now,
+};
 
 pub struct Actor<'a> {
     recorder: &'a Recorder<'a>,
     number: u8,
     pub rng: Rng,
+    /// It makes the same calls by rarer means: `O_DIRECT`, `sendfile` and `seekdir`.
+    pub roundabout: bool,
     writing: HashMap<File, Box<dyn Handle>>,
     /// Kept open for a while, so that reads find the kernel's cache as it was left.
     reading: HashMap<File, Box<dyn Handle>>,
@@ -28,9 +32,9 @@ impl<'a> Actor<'a> {
     pub(super) fn new(recorder: &'a Recorder<'a>, number: u8) -> Self {
         let options = recorder.options;
         let seed = options.seed << 32 ^ u64::from(options.client) << 8 ^ u64::from(number);
-        let (rng, (writing, reading, synchronous, gripped, locked)) =
+        let (rng, (roundabout, writing, reading, synchronous, gripped, locked)) =
             (Rng::with_seed(seed), Default::default());
-        Actor { recorder, number, rng, writing, reading, synchronous, gripped, locked }
+        Actor { recorder, number, rng, roundabout, writing, reading, synchronous, gripped, locked }
     }
 
     pub fn play(mut self, role: fn(&mut Actor)) {
@@ -133,12 +137,18 @@ impl<'a> Actor<'a> {
         match *call {
             Call::Open(file) => {
                 let access = match file {
-                    File::Frame(_) => Access::Create,
+                    File::Frame(_) | File::Orphan(_) => Access::Create,
                     File::Log(..) | File::Scroll => Access::Append,
+                    _ if self.roundabout => Access::Direct,
                     File::Cells(..) | File::Cut(_) | File::Mapped(..) => Access::Write,
                 };
                 let synchronous = self.one_in(10);
-                self.writing.insert(file, fs.open_with(&file.path(), access, synchronous)?);
+                let handle = fs.open_with(&file.path(), access, synchronous)?;
+                if let File::Orphan(_) = file {
+                    step();
+                    fs.unlink(&file.path())?;
+                }
+                self.writing.insert(file, handle);
                 self.synchronous.remove(&file);
                 self.synchronous.extend(synchronous.then_some(file));
                 Ok(Reply::Done)
@@ -157,6 +167,9 @@ impl<'a> Actor<'a> {
                 self.writing[&file].append(&stamped(stamp, 0, file.record())).map(done)
             }
             Call::Truncate(file) => self.writing[&file].truncate().map(done),
+            Call::Punch(file) => {
+                self.writing[&file].punch(u64::from(SLOTS) * SLOT as u64).map(done)
+            }
             Call::Fill(frame) => {
                 self.writing[&File::Frame(frame)].write(0, &tree::frame_bytes(frame)).map(done)
             }
@@ -167,7 +180,9 @@ impl<'a> Actor<'a> {
             Call::SyncAll => fs.sync_all().map(done),
             Call::Read(file, slot) | Call::Peek(file, slot) => {
                 let offset = u64::from(slot) * SLOT as u64;
-                let bytes = self.read(file, |handle| match call {
+                let roundabout = self.roundabout;
+                let bytes = self.read(stamp, file, |handle| match call {
+                    Call::Peek(..) if roundabout => handle.send(offset, SLOT),
                     Call::Peek(..) => handle.peek(offset, SLOT),
                     _ => handle.read(offset, SLOT),
                 })?;
@@ -176,7 +191,8 @@ impl<'a> Actor<'a> {
             }
             Call::Tail(file, from) => {
                 let len = file.record();
-                let bytes = self.read(file, |handle| read_to_end(handle, from * len as u64))?;
+                let bytes =
+                    self.read(stamp, file, |handle| read_to_end(handle, from * len as u64))?;
                 Ok(Reply::Records(bytes.chunks(len).map(|bytes| stamp_of(bytes, 0, len)).collect()))
             }
             Call::Stat(file) => {
@@ -184,7 +200,7 @@ impl<'a> Actor<'a> {
                 let stat = if by_path {
                     fs.stat(&file.path())?
                 } else {
-                    self.read(file, |handle| handle.stat())?
+                    self.read(stamp, file, |handle| handle.stat())?
                 };
                 Ok(Reply::Attributes { size: stat.size, mtime: stat.mtime })
             }
@@ -200,7 +216,9 @@ impl<'a> Actor<'a> {
                 }
                 .map(done)
             }
-            Call::Probe(name) => if_there(fs.stat(&name.path()), |_| Ok(Reply::Done)),
+            Call::Probe(name) => {
+                if_there(fs.stat(&name.path()), |stat| Ok(Reply::Value(Stamp(stat.inode))))
+            }
             Call::Fetch(name) => if_there(fs.open(&name.path(), Access::Read), |handle| {
                 // Long enough, now and then, for the frame to be unlinked while it is open.
                 let linger = if self.one_in(100) { 400 } else { 0 };
@@ -230,11 +248,15 @@ impl<'a> Actor<'a> {
                 fs.symlink("-", &tree::in_crowd("passing", name.0)).map(done)
             }
             Call::Jostle(name, false) => fs.unlink(&tree::in_crowd("passing", name.0)).map(done),
-            Call::Roll => names::roll(fs),
+            Call::Roll => names::roll(fs, self.roundabout),
             Call::Inode(shot) => Ok(Reply::Value(Stamp(fs.stat(&in_shot(shot, "asset"))?.inode))),
-            Call::Lock(shot) | Call::AwaitLock(shot) => {
+            Call::Lock(shot) | Call::AwaitLock(shot) | Call::Share(shot) => {
                 let handle = fs.open(&in_shot(shot, "lock"), Access::Write)?;
-                match handle.lock(lock_kind(shot), matches!(call, Call::AwaitLock(_))) {
+                let locked = match call {
+                    Call::Share(_) => handle.share(lock_kind(shot)),
+                    _ => handle.lock(lock_kind(shot), matches!(call, Call::AwaitLock(_))),
+                };
+                match locked {
                     Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Reply::Taken),
                     locked => locked?,
                 }
@@ -252,7 +274,7 @@ impl<'a> Actor<'a> {
                     renamed => if_there(renamed, |()| Ok(Reply::Done)),
                 }
             }
-            Call::Census | Call::Reorient => {
+            Call::Census => {
                 let places = tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest, inside]);
                 Ok(Reply::Count(places.filter(|path| fs.stat(path).is_ok()).count() as u32))
             }
@@ -267,14 +289,25 @@ impl<'a> Actor<'a> {
 
     fn read<T>(
         &mut self,
+        stamp: Stamp,
         file: File,
         read: impl Fn(&dyn Handle) -> io::Result<T>,
     ) -> io::Result<T> {
+        if let File::Orphan(_) = file {
+            return read(&*self.writing[&file]);
+        }
+        // `sendfile` is to find the page cache.
+        let direct = self.roundabout && !matches!(file, File::Mapped(..));
+        let access = if direct { Access::DirectRead } else { Access::Read };
+        let (was_open, begin) = (self.reading.contains_key(&file), now());
         let handle = match self.reading.remove(&file) {
             Some(handle) => handle,
-            None => self.recorder.fs.open(&file.path(), Access::Read)?,
+            None => self.recorder.fs.open(&file.path(), access)?,
         };
         let answer = read(&*handle)?;
+        if was_open && now() > begin + SECOND {
+            self.recorder.writer.write(&Line::Pathless(stamp));
+        }
         if !self.one_in(10) {
             self.reading.insert(file, handle);
         }

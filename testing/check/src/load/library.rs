@@ -81,8 +81,10 @@ impl FileSystem for Library {
     ) -> io::Result<Box<dyn Handle>> {
         let file = match access {
             Access::Create => self.wait(self.paths.create_new(path)),
-            Access::Read => self.wait(self.paths.open(path, baton_client::Access::Read)),
-            Access::Write | Access::Append => {
+            Access::Read | Access::DirectRead => {
+                self.wait(self.paths.open(path, baton_client::Access::Read))
+            }
+            Access::Write | Access::Direct | Access::Append => {
                 self.wait(self.paths.open(path, baton_client::Access::Write))
             }
         }?;
@@ -206,6 +208,10 @@ impl Handle for Open {
         self.change(AttrChange { size: Some(0), ..AttrChange::default() })
     }
 
+    fn punch(&self, len: u64) -> io::Result<()> {
+        wait(&self.runtime, self.file.punch_hole(0, len))
+    }
+
     fn set_mtime(&self, mtime: i64) -> io::Result<()> {
         self.change(AttrChange { mtime: Some(Timestamp(mtime)), ..AttrChange::default() })
     }
@@ -224,6 +230,10 @@ impl Handle for Open {
 
     fn lock(&self, kind: LockKind, wait: bool) -> io::Result<()> {
         self.set_lock(kind, LockMode::Exclusive, wait)
+    }
+
+    fn share(&self, kind: LockKind) -> io::Result<()> {
+        self.set_lock(kind, LockMode::Shared, false)
     }
 
     fn unlock(&self, kind: LockKind) -> io::Result<()> {

@@ -24,6 +24,10 @@ const XATTR: &str = "user.stamp";
 #[derive(Clone, Copy, PartialEq)]
 pub enum Access {
     Read,
+    /// Both ways, with `O_DIRECT`.
+    Direct,
+    /// Only reading, with `O_DIRECT`.
+    DirectRead,
     Write,
     Append,
     /// `O_CREAT | O_EXCL`.
@@ -74,6 +78,10 @@ pub trait FileSystem: Sync {
     ) -> io::Result<Box<dyn Handle>>;
     fn stat(&self, path: &str) -> io::Result<Attributes>;
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
+    /// The same, but now and then it opens the directory anew and goes to where it had been.
+    fn list_in_parts(&self, path: &str) -> io::Result<Vec<String>> {
+        self.list(path)
+    }
     fn mkdir(&self, path: &str) -> io::Result<()>;
     fn rmdir(&self, path: &str) -> io::Result<()>;
     fn rename(&self, from: &str, to: &str, how: Rename) -> io::Result<()>;
@@ -100,18 +108,24 @@ pub trait Handle {
     fn peek(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         self.read(offset, len)
     }
+    /// Reads by `sendfile`, where there is such a thing.
+    fn send(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.read(offset, len)
+    }
     /// Stores into a mapping, and calls `msync`.
     fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write(offset, bytes).and_then(|()| self.sync())
     }
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self) -> io::Result<()>;
+    fn punch(&self, len: u64) -> io::Result<()>;
     fn set_mtime(&self, mtime: i64) -> io::Result<()>;
     fn chown(&self, owner: (u32, u32)) -> io::Result<()>;
     fn stat(&self) -> io::Result<Attributes>;
     fn sync(&self) -> io::Result<()>;
     /// Without `wait`, a conflict is [`io::ErrorKind::WouldBlock`].
     fn lock(&self, kind: LockKind, wait: bool) -> io::Result<()>;
+    fn share(&self, kind: LockKind) -> io::Result<()>;
     fn unlock(&self, kind: LockKind) -> io::Result<()>;
     fn close(self: Box<Self>) -> io::Result<()>;
 }

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::mem::MaybeUninit;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -11,7 +12,7 @@ use anyhow::Context;
 use memmap2::{Mmap, MmapMut};
 use nix::fcntl::FcntlArg::{F_OFD_SETLK, F_OFD_SETLKW};
 use nix::fcntl::fcntl;
-use rustix::fs::{CWD, RenameFlags, XattrFlags};
+use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags};
 
 use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR};
 
@@ -42,11 +43,12 @@ impl FileSystem for Mounted {
         synchronous: bool,
     ) -> io::Result<Box<dyn Handle>> {
         let mut options = File::options();
-        options.read(true).write(access != Access::Read);
+        options.read(true).write(!matches!(access, Access::Read | Access::DirectRead));
         options.append(access == Access::Append).create_new(access == Access::Create);
-        if synchronous {
-            options.custom_flags(if fastrand::bool() { libc::O_SYNC } else { libc::O_DSYNC });
-        }
+        let sync = if fastrand::bool() { libc::O_SYNC } else { libc::O_DSYNC };
+        let direct = matches!(access, Access::Direct | Access::DirectRead);
+        let flag = |wanted, flag| if wanted { flag } else { 0 };
+        options.custom_flags(flag(synchronous, sync) | flag(direct, libc::O_DIRECT));
         Ok(Box::new(Opened { file: options.open(self.root.join(path))?, mapping: OnceCell::new() }))
     }
 
@@ -57,6 +59,24 @@ impl FileSystem for Mounted {
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let entries = self.root.join(path).read_dir()?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn list_in_parts(&self, path: &str) -> io::Result<Vec<String>> {
+        let (mut names, mut position) = (Vec::new(), 0);
+        let mut buffer = vec![MaybeUninit::uninit(); 32 << 10];
+        'part: loop {
+            let dir = File::open(self.root.join(path))?;
+            rustix::fs::seek(&dir, SeekFrom::Start(position))?;
+            let mut entries = RawDir::new(&dir, &mut buffer);
+            while let Some(entry) = entries.next().transpose()? {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+                position = entry.next_entry_cookie();
+                if fastrand::u32(..300) == 0 {
+                    continue 'part;
+                }
+            }
+            return Ok(names);
+        }
     }
 
     fn mkdir(&self, path: &str) -> io::Result<()> {
@@ -161,6 +181,12 @@ impl Handle for Opened {
         copy(&mapping[offset as usize..][..len], &mut bytes).map(|()| bytes)
     }
 
+    fn send(&self, mut offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let (mut out, into) = io::pipe()?;
+        let mut bytes = vec![0; rustix::fs::sendfile(&into, &self.file, Some(&mut offset), len)?];
+        out.read_exact(&mut bytes).map(|()| bytes)
+    }
+
     #[allow(unsafe_code)]
     fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // SAFETY: as in `peek`.
@@ -175,6 +201,11 @@ impl Handle for Opened {
 
     fn truncate(&self) -> io::Result<()> {
         self.file.set_len(0)
+    }
+
+    fn punch(&self, len: u64) -> io::Result<()> {
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&self.file, hole, 0, len)?)
     }
 
     fn set_mtime(&self, mtime: i64) -> io::Result<()> {
@@ -200,6 +231,13 @@ impl Handle for Opened {
             (LockKind::Whole, false) => Ok(self.file.try_lock()?),
             (LockKind::Range, true) => Ok(fcntl(&self.file, F_OFD_SETLKW(&exclusive)).map(drop)?),
             (LockKind::Range, false) => Ok(fcntl(&self.file, F_OFD_SETLK(&exclusive)).map(drop)?),
+        }
+    }
+
+    fn share(&self, kind: LockKind) -> io::Result<()> {
+        match kind {
+            LockKind::Whole => Ok(self.file.try_lock_shared()?),
+            LockKind::Range => Ok(fcntl(&self.file, F_OFD_SETLK(&range(libc::F_RDLCK))).map(drop)?),
         }
     }
 

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use fastrand::Rng;
 
 use super::actor::{if_there, read_to_end};
-use super::tree::{self, BACKDATE, in_shot, nest_path, stamped};
+use super::tree::{self, BACKDATE, CROWD_PATH, in_shot, nest_path, stamped};
 use super::{Access, FileSystem, Rename};
 use crate::history::{Batch, Reply, Spot, Stamp};
 
@@ -125,8 +125,8 @@ pub fn raze(fs: &dyn FileSystem, nest: u64) -> io::Result<Reply> {
     }
 }
 
-pub fn roll(fs: &dyn FileSystem) -> io::Result<Reply> {
-    let names = fs.list(tree::CROWD_PATH)?;
+pub fn roll(fs: &dyn FileSystem, in_parts: bool) -> io::Result<Reply> {
+    let names = if in_parts { fs.list_in_parts(CROWD_PATH) } else { fs.list(CROWD_PATH) }?;
     let twice = names.iter().collect::<HashSet<_>>().len() < names.len();
     let always = names.iter().filter(|name| name.starts_with("always")).count();
     Ok(Reply::Count(if twice { 0 } else { always as u32 }))

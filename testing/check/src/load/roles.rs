@@ -9,7 +9,7 @@ use crate::history::{
     Stamp, Time, now,
 };
 
-pub const ROLES: [fn(&mut Actor); 21] = [
+pub const ROLES: [fn(&mut Actor); 25] = [
     sync_own_logs,
     buffer_own_cells,
     write_shared_files,
@@ -31,6 +31,10 @@ pub const ROLES: [fn(&mut Actor); 21] = [
     append_together,
     store_through_mapping,
     read_mappings,
+    write_roundabout,
+    read_roundabout,
+    share_locks,
+    use_orphans,
 ];
 
 fn any_shot(actor: &mut Actor) -> Shot {
@@ -74,6 +78,7 @@ fn write(actor: &mut Actor, file: File, sync: u32, close: u32) {
         File::Log(..) | File::Scroll => Call::Append(file),
         File::Mapped(..) => Call::Write(file, slot..slot + 1),
         File::Cut(_) if actor.one_in(4) => Call::Truncate(file),
+        File::Orphan(_) if actor.one_in(4) => Call::Write(file, 0..SLOTS),
         _ if actor.one_in(20) => Call::Write(file, 0..SLOTS),
         _ => Call::Write(file, slot..slot + 1),
     };
@@ -197,9 +202,7 @@ fn compete(actor: &mut Actor) {
         if makes_names(actor) {
             actor.call(Call::Claim(now() / (SECOND / 10)));
         }
-        if actor.call(Call::Tangle) == Reply::Failed(libc::ESTALE) {
-            actor.call(Call::Reorient);
-        }
+        actor.call(Call::Tangle);
     }
 }
 
@@ -320,6 +323,60 @@ fn read_mappings(actor: &mut Actor) {
         };
         if seat != actor.seat() {
             actor.call(call);
+        }
+    }
+}
+
+fn write_roundabout(actor: &mut Actor) {
+    actor.roundabout = true;
+    while actor.pause(1000) {
+        let file = File::Cut(busy_shot(actor));
+        write(actor, file, 4, 2);
+        if actor.has_open(file) {
+            actor.call(Call::Punch(file));
+            actor.call(Call::Close(file));
+        }
+    }
+}
+
+/// It sends only files that [`read_mappings`] does not map, whose pages it must not refresh.
+fn read_roundabout(actor: &mut Actor) {
+    actor.roundabout = true;
+    while actor.pause(100) {
+        let (shot, seat) = (busy_shot(actor), actor.rng.u8(..actor.seats()));
+        let slot = any(actor, WATCHED_SLOTS);
+        let call = if actor.one_in(200) {
+            Call::Roll
+        } else if seat % 2 == actor.seat() % 2 && seat != actor.seat() {
+            Call::Peek(tree::mapped(seat), slot)
+        } else {
+            let files = [File::Cut(shot), File::Cells(shot, None), File::Cells(shot, Some(seat))];
+            Call::Read(any(actor, files), slot)
+        };
+        actor.call(call);
+    }
+}
+
+fn share_locks(actor: &mut Actor) {
+    // All at once, so that they do share.
+    while await_period(actor, SECOND).is_some() {
+        let shot = busy_shot(actor);
+        if actor.did(Call::Share(shot)) {
+            actor.pause(60);
+            actor.call(Call::Unlock(shot));
+        }
+    }
+}
+
+/// As a program uses a temporary file: each for some 20 s, or until a call on it fails.
+fn use_orphans(actor: &mut Actor) {
+    while makes_names(actor) && actor.pause(1000) {
+        let file = File::Orphan(actor.new_stamp());
+        write(actor, file, 3, 40);
+        while actor.has_open(file) && actor.pause(1000) {
+            let slot = any(actor, WATCHED_SLOTS);
+            actor.call(Call::Read(file, slot));
+            write(actor, file, 3, 40);
         }
     }
 }

@@ -92,6 +92,7 @@ impl File {
             File::Cut(shot) => in_shot(shot, "cut"),
             File::Mapped(shot, seat) => in_shot(shot, &format!("mapped-{seat}")),
             File::Scroll => in_shot(2, "scroll"),
+            File::Orphan(name) => in_shot(shot_of(name.0), &format!("drafts/{}", name.0)),
             File::Frame(frame) => FrameName(frame, 0).path(),
         }
     }
