@@ -57,9 +57,12 @@ Read against the finished shard, the model was wrong in two places, and we chang
 answer, before its import is durable, and perhaps after it has been fenced; the model had it wait. And a server can resign, which
 spares its successor the wait. Both are safe. Resignation needs five rules of its own, all of which the shard already kept.
 
+Later the shard's successor began to wait from [its predecessor's last append](takeover.md), and the model caught up (eefd612). It confirms two rules: an
+append counts though its writer never heard of it, and the leases that a read of the claim gives are waited out from the successor's claim.
+
 ## Every rule is needed
 
-`testing/model/src/rule.rs` names 33 rules. The test drops each in turn and demands a counterexample; the shortest have 5 to 19 steps.
+`testing/model/src/rule.rs` names 34 rules. The test drops each in turn and demands a counterexample; the shortest have 5 to 19 steps.
 Two of our guesses about where to look were wrong: "only `Adopted` changes the sponsor" is idle until there is a takeover, and
 "`Adopted` names its move" is idle until there are two grants, however many shards there are. To read one:
 
@@ -67,23 +70,24 @@ Two of our guesses about where to look were wrong: "only `Adopted` changes the s
 
 ## Scopes
 
-`make test` covers eight scopes of 51,000 to 786,000 states, 2.2 million in all. `scripts/model` covers these, with no counterexample.
-Unless stated there are two shards, one read, one flush and a lease of one tick. Times are with 7 threads on a shared machine.
+`make test` covers nine scopes of 70,000 to 1.5 million states, 4.6 million in all. `scripts/model` covers these, with no counterexample.
+Unless stated there are two shards, one read, one flush and a lease of one tick. Times are at eefd612, with 6 threads on a very busy machine.
 
 | Scope | States | Seconds |
 |---|---:|---:|
-| 3 moves, 2 reads, 1 broken link | 4,977,269 | 32 |
-| 2 moves, 1 takeover, 1 broken link | 9,862,680 | 64 |
-| 2 moves, 1 takeover, 2 reads | 10,421,779 | 54 |
-| 3 shards, 2 moves, 2 reads, 1 broken link | 30,716,959 | 181 |
-| 1 move, 1 takeover, 2 reads, 2 flushes, the hold expires | 11,555,025 | 56 |
-| 1 move, 2 takeovers, resignations | 9,535,094 | 72 |
-| 2 moves, 1 takeover, resignations, the reader is the writer | 5,416,816 | 38 |
-| Lease of 2 ticks, 1 move, 1 takeover, resignations | 4,577,323 | 20 |
-| Lease of 2 ticks, 2 moves, 2 reads | 2,241,713 | 9 |
+| 3 moves, 2 reads, 1 broken link | 15,495,264 | 126 |
+| 2 moves, 1 takeover, 1 broken link | 24,282,107 | 127 |
+| 2 moves, 1 takeover, 2 reads | 19,175,161 | 122 |
+| 3 shards, 2 moves, 2 reads, 1 broken link | 95,772,652 | 897 |
+| 1 move, 1 takeover, 2 reads, 2 flushes, the hold expires | 15,957,223 | 74 |
+| 1 move, 2 takeovers, resignations | 13,215,970 | 76 |
+| 2 moves, 1 takeover, resignations, the reader is the writer | 5,089,990 | 24 |
+| Lease of 2 ticks, 1 move, 1 takeover, resignations | 38,366,837 | 411 |
+| Lease of 2 ticks, 2 moves, 2 reads | 4,370,406 | 49 |
 
 ## What it leaves out
 
 One file stands for a region, so nested prefixes, listings and transactions between shards are absent. So are locks, buffering
-writers and their prods, size grants, the length of the write lease, pages, log trimming, overlapping appends, and clock drift. It checks the protocol and
+writers and their prods, size grants, the length of the write lease, pages, log trimming, overlapping appends, the
+shorter leases of a shard that expects a successor, and clock drift. It checks the protocol and
 not our code: the simulator does that.
