@@ -248,6 +248,7 @@ pub struct Status {
     pub log_position: u64,
     pub subtrees: Vec<Id>,
     pub moves_in_flight: u64,
+    pub transactions_in_flight: u64,
     pub clients: u64,
     pub capabilities: u64,
     pub holds: u64,

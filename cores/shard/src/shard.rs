@@ -447,6 +447,7 @@ impl Shard {
             log_position: self.log.position,
             subtrees: self.state.ownership.roots(),
             moves_in_flight: self.moves_in_flight() as u64,
+            transactions_in_flight: self.state.own.transactions.len() as u64,
             clients: self.readers.link_count() as u64,
             capabilities: self.readers.capabilities() as u64,
             holds: self.state.own.holds.len() as u64,
