@@ -53,6 +53,8 @@ impl Readers {
         let leaving: Vec<Cap> = leaving.copied().collect();
         let revocations: Vec<_> =
             leaving.into_iter().filter_map(|cap| Some((cap, self.end_revocation(cap)?))).collect();
+        // The changes that waited here will be made elsewhere.
+        self.contended.retain(|cap, _| !region.contains(&cap.home()));
 
         let mut readers = Vec::new();
         let mut places = FxHashMap::default();

@@ -81,6 +81,24 @@ fn a_move_waits_for_no_reader_and_neither_shortens_nor_restarts_a_revocation() {
 }
 
 #[test]
+fn a_change_that_has_moved_away_keeps_nobody_from_caching_when_its_file_returns() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let id = stage.make(A, shot, "scene", Kind::File).id;
+    stage.call(READER, A, Op::GetAttr { id, whole: false });
+    let change = stage.ask(WRITER, A, chmod(id, 0o600));
+    stage.hand_over(shot, A, B);
+    stage.send(READER, B, ToShard::Renew { nonce: 0 });
+    let (number, _) = stage.take(READER, B, revocation).unwrap();
+    stage.send(READER, B, ToShard::Revoked { number });
+    stage.send(WRITER, B, ToShard::Request(change));
+
+    stage.hand_over(shot, B, A);
+    let (inode, may_cache) = inode_in(&stage.call(READER, A, Op::GetAttr { id, whole: false }));
+    assert_eq!((inode.mode, may_cache), (0o600, true));
+}
+
+#[test]
 fn an_importer_waits_neither_for_a_visitor_nor_for_a_reader_that_left_without_hearing_of_it() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
