@@ -240,6 +240,20 @@ impl Requests {
         self.pump(turn, links, by.shard);
     }
 
+    /// Only its owner prods for a file, and it waits only for a writer that it hears from. The flush
+    /// may meanwhile be waiting at a shard that is in no state to redirect it.
+    pub fn prodded_by(&mut self, turn: &mut Turn, links: &mut Links, owner: ShardId, id: Id) {
+        links.use_shard(turn, owner);
+        if self.map.owner(id) != owner {
+            self.map.redirected(id, id.home(), owner);
+        }
+        let is_astray = |(_, it): &(&Seq, &Pending)| {
+            it.op.target() == id && it.lane.is_some_and(|shard| shard != owner)
+        };
+        let astray: Vec<Seq> = self.pending.iter().filter(is_astray).map(|(seq, _)| *seq).collect();
+        astray.into_iter().for_each(|seq| self.dispatch(turn, links, seq));
+    }
+
     pub fn poll(&mut self, turn: &mut Turn, links: &mut Links) {
         let mut due = Vec::new();
         for (seq, pending) in &mut self.pending {

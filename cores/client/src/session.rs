@@ -187,7 +187,10 @@ impl Core {
                 self.session.pass_on_stale();
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }
-            ToClient::Prod { id, nonce } => self.files.prodded(&mut self.session, id, link, nonce),
+            ToClient::Prod { id, nonce } => {
+                requests.prodded_by(turn, links, link.shard, id);
+                self.files.prodded(&mut self.session, id, link, nonce);
+            }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
             ToClient::Unlocked { id } => turn.effects.push(Effect::Unlocked(id)),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}

@@ -77,6 +77,20 @@ fn a_prod_is_answered_after_the_flush_and_the_writer_goes_on_buffering() {
     assert_eq!(story.said(), [(A, ToShard::Prodded { id: frame().id, nonce: 5 })]);
 }
 
+/// Readers wait only for a writer that their shard hears from.
+#[test]
+fn a_flush_that_waits_at_the_wrong_shard_goes_to_the_one_that_prods() {
+    let mut story = Story::new();
+    story.start_writing(BUFFERING);
+    story.wait(1000);
+    let seq = story.request(A).seq;
+    story.hear(A, ToClient::Redirect { seq, subtree: shot(), shard: B });
+    assert_eq!(story.request(B).seq, seq);
+
+    story.hear(A, ToClient::Prod { id: frame().id, nonce: 5 });
+    assert_eq!(story.request(A).seq, seq);
+}
+
 #[test]
 fn after_a_recall_an_append_lands_where_the_shard_puts_it() {
     let mut story = Story::new();
