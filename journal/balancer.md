@@ -44,6 +44,9 @@ So **the cold siblings of what has had to move are dealt out** (`b692a0f`). Once
 five seconds, and gives each cold child to the next server in turn. A cold move disturbs nobody, and each child is dealt once, so nothing can flap. We did not place
 every directory at `mkdir`: that would put a tree that `tar` unpacks on all servers, and make most renames span two.
 
+At first "cold" meant too little load to be worth a move. A real night then dealt out the software's packages, which every client uses a little, so that each needed a link
+to every server; on a machine at a load of 200 that night's median wait was 24 s, against 0.07 before, though much of that may have been the machine. Now cold means under ten requests a second, and an old child that is in use is left for good.
+
 Reading the code for the minute showed two more things. Only eight moves were asked for at a time, and it takes a second or two to hear of each; now it is one for each server.
 And a move that an overloaded exporter dropped still rested for 30 s; now it is planned again.
 

@@ -33,6 +33,8 @@ struct Family {
     listing_due: Tick,
     /// The youngest first, each with whether it has its place.
     children: Vec<(Id, bool)>,
+    /// The serial of the youngest child when it was first listed.
+    known_through: Option<u64>,
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ impl Families {
         children.retain(|child| child.is_subtree() && child.birthplace() == Some(parent));
         children.sort_by_key(|child| std::cmp::Reverse(child.serial()));
         children.truncate(CHILDREN_MAX);
+        family.known_through.get_or_insert(children.first().map_or(0, Id::serial));
         let placed: BTreeMap<_, _> = family.children.iter().copied().collect();
         let remember = |child| (child, placed.get(&child) == Some(&true));
         family.children = children.into_iter().map(remember).collect();
@@ -87,18 +90,18 @@ impl Families {
         if picture.subtrees() >= SUBTREES_PER_SERVER * takers.len() {
             return None;
         }
-        let children = self.by_parent.values_mut().flat_map(|family| &mut family.children);
-        for (child, placed) in children.filter(|(child, placed)| !placed && may_move(*child)) {
-            let Some(from) = picture.unplaced(*child) else {
-                *placed = true;
-                continue;
-            };
-            // One that is warm is for the figures to decide, until it has cooled.
-            if picture.is_cold(*child) {
-                (*placed, self.turn) = (true, self.turn + 1);
-                let to = takers[self.turn % takers.len()];
-                if to != from {
-                    return Some(Move { dir: *child, from, to, reason: Reason::Ahead });
+        for Family { children, known_through, .. } in self.by_parent.values_mut() {
+            for (child, placed) in children.iter_mut().filter(|it| !it.1 && may_move(it.0)) {
+                let (from, is_cold) = (picture.unplaced(*child), picture.is_cold(*child));
+                // A new one is being filled, and is dealt once it has cooled. An old one that is in
+                // use stays: it may fall silent only because every client has come to cache it.
+                *placed = from.is_none() || is_cold || Some(child.serial()) <= *known_through;
+                if let Some(from) = from.filter(|_| is_cold) {
+                    self.turn += 1;
+                    let to = takers[self.turn % takers.len()];
+                    if to != from {
+                        return Some(Move { dir: *child, from, to, reason: Reason::Ahead });
+                    }
                 }
             }
         }

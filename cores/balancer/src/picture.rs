@@ -17,6 +17,8 @@ const GAP_SHARE_MAX: f64 = 0.6;
 /// A move must carry this much of a busy server's load to pay for itself: every client of the
 /// directory will need a link and a lease at one more server.
 const WORTHWHILE: f64 = 0.03;
+/// Requests a second below which a directory is taken to have no clients that a move would disturb.
+const UNUSED: f64 = 10.0;
 
 pub struct Picture<'a> {
     heat: &'a Heat,
@@ -101,9 +103,8 @@ impl<'a> Picture<'a> {
         self.owner(dir).filter(|_| !is_split && !self.is_tied(dir))
     }
 
-    /// Whether it has too little load ever to be moved for that.
     pub fn is_cold(&self, dir: Id) -> bool {
-        self.heat.under(dir) < WORTHWHILE * self.rules.busy()
+        self.heat.under(dir) < UNUSED
     }
 
     pub fn apply(&mut self, wish: &Move) {

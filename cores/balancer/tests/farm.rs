@@ -251,3 +251,14 @@ fn shots_that_are_made_later_are_dealt_out_once_and_not_without_end() {
     }
     assert!(farm.owners.len() <= 32 * 24, "{} subtrees", farm.owners.len());
 }
+
+#[test]
+fn siblings_in_light_use_stay_even_when_caches_come_to_answer_for_them() {
+    let mut farm = full_night(1);
+    let packages: Vec<_> = (71..110).map(shot).collect();
+    packages.iter().for_each(|&package| farm.heat(package, 50.0));
+    farm.run(60);
+    packages.iter().for_each(|&package| farm.heat(package, 0.0));
+    farm.run(60);
+    assert!(packages.iter().all(|package| !farm.owners.contains_key(package)));
+}
