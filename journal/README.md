@@ -13,7 +13,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
-| [The balancer](balancer.md) | Three policies, and why the reluctant one stayed, and placing shots before they are hot |
+| [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 
 ## The edges
 | | |
@@ -22,6 +22,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
+| [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only a quarter of a second |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |

@@ -38,7 +38,7 @@ machines. A second workload keeps one cached file moving and holds up single mes
 Random runs still never notice a trimmed fence. Only its story does.
 
 ## Bugs hid behind an excuse or a missing fault
-At one point 20,000 seeds passed, and the system still had the first twelve bugs in [the list](../docs/testing.md#what-it-found).
+At one point 20,000 seeds passed, and the system still had twelve of the bugs in [the list](../docs/testing.md#what-it-found).
 Most took a new fault or a narrower excuse, and not more seeds.
 
 - **Any trouble of a writer excused a missed write.** [A review](handoff.md) found a stale read that lived in that
@@ -63,6 +63,16 @@ Most took a new fault or a narrower excuse, and not more seeds.
   excuse did not have to be stretched in time. And 148 appends made at once through a buffer that holds one are slow by
   queueing alone, so that workload now makes them in turn. A shard that was full did wait for a timer, though, and we
   fixed that.
+
+## Old seeds, new timing
+A change to the protocol's timing deals every seed afresh. After [the work on the time bound](time-bound.md), 4 of 30,000 seeds with buffered
+names failed, at 1724da4.
+
+- **A stale read** (17312). A healthy writer's request waited at a shard that was stuck in its replay, and so could not redirect it. The true
+  owner prodded the writer, who had nothing to answer yet, let that link go idle, and was taken for silent. A prod now says where to go (b17ae64).
+- A mark that a change was waiting stayed behind when its subtree left, and held a writer up for a second when it came back (11946, cef80c0).
+- Two were the audit's fault (12483, 21697). A dead client's transaction had waited for another dead client's write lease, and committed
+  in the middle of the final walk. The audit now waits for transactions, and fails if one never ends (6a0ca58).
 
 ## What it cannot see
 There is no kernel (only a cache that behaves like one), no real socket, no relay, no TLS and no balancer, and work takes
