@@ -91,8 +91,11 @@ impl Readers {
 
     /// Whether a grant would get in the way of a change that is waiting.
     pub fn is_wanted(&self, cap: Cap, now: Tick) -> bool {
+        self.is_revoking(cap) || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
+    }
+
+    pub fn is_revoking(&self, cap: Cap) -> bool {
         self.revocations.contains_key(&cap)
-            || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
     }
 
     pub fn may_grant(&self, cap: Cap, now: Tick) -> bool {

@@ -55,12 +55,13 @@ impl Shard {
             | Op::ReadDir { dir: id, .. } => {
                 self.see_buffered_writes(id, (session, admitted.arrived))?;
             }
-            // A buffering writer is asking for its capability back, and should not have to poll.
+            // A buffering writer is asking for its capability back, and most changes are made the
+            // moment that it has given it up. While one waits for others, it writes through.
             Op::Keep { id, token }
                 if self.draft().hold(id, session, token)?.buffers()
-                    && self.readers.is_wanted(Cap::Inode(id), self.now.tick) =>
+                    && self.readers.is_revoking(Cap::Inode(id)) =>
             {
-                return Err(Wait::File(id).into());
+                return Err(Wait::Revocation(Cap::Inode(id)).into());
             }
             _ => {}
         }

@@ -136,6 +136,23 @@ fn nobody_caches_a_file_whose_writer_a_successor_would_still_let_buffer() {
     assert!(!(may_cache && may_buffer), "the reader would miss what is written from now on");
 }
 
+/// It then writes through. The change may be refused in the end, and nothing would wake the writer.
+#[test]
+fn a_writer_is_not_kept_waiting_by_a_change_that_waits_for_somebody_else() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, entry) = (Token(reply.seq.0), created(reply));
+    stage.call(READER, A, Op::Lookup { dir: Id::ROOT, name: name("log"), whole: false });
+    let unlink = stage.ask(Client(3), A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry });
+    while let Some((number, _)) = stage.take(WRITER, A, revocation) {
+        stage.send(WRITER, A, ToShard::Revoked { number });
+    }
+    assert_eq!(stage.reply(Client(3), A, &unlink), None);
+
+    let keep = stage.ask(WRITER, A, Op::Keep { id: entry.id, token });
+    assert_eq!(stage.reply(WRITER, A, &keep).map(|reply| inode_in(&reply).1), Some(false));
+}
+
 #[test]
 fn a_write_past_the_granted_size_is_refused() {
     let mut stage = Stage::new();
