@@ -93,6 +93,11 @@ pub enum Effect {
         block: BlockId,
         pieces: Vec<Bytes>,
     },
+    /// Delete a block that will never be committed. If that fails, the collector will.
+    Discard {
+        file: Id,
+        block: BlockId,
+    },
     /// Make the upper cache drop these, and tell `forgotten`.
     Forget {
         number: u64,

@@ -198,6 +198,12 @@ impl Driver {
             Effect::Upload { file, block, pieces } => {
                 self.host.spawn(self.clone().upload(file, block, pieces).boxed());
             }
+            Effect::Discard { file, block } => {
+                let (driver, key) = (self.clone(), block.key(file));
+                self.host.spawn(Box::pin(async move {
+                    drop(driver.host.store(StoreOp::Delete { key }).await);
+                }));
+            }
             Effect::Forget { number, stale } => {
                 let driver = self.clone();
                 self.host.spawn(Box::pin(async move {

@@ -200,14 +200,31 @@ impl File {
         }
     }
 
+    pub fn is_uploading(&self, block: BlockId) -> bool {
+        self.batches.iter().any(|batch| batch.uploading.contains(&block))
+    }
+
     pub fn uploaded(&mut self, session: &mut Session, block: BlockId, result: Result<(), Error>) {
         let Some(at) = self.batches.iter().position(|it| it.uploading.contains(&block)) else {
             return;
         };
         match result {
             Ok(()) => self.batches[at].uploading.retain(|other| *other != block),
-            Err(error) => self.drop_batches(session, at, error),
+            Err(error) => self.discard_batches(session, at, error),
         }
+    }
+
+    /// Only for batches that surely never commit. A writer that keeps trying on a full store would
+    /// otherwise fill whatever is freed with its own garbage.
+    fn discard_batches(&mut self, session: &mut Session, from: usize, error: Error) {
+        for batch in self.batches.range(from..) {
+            let mut blocks: Vec<_> = batch.extents.iter().filter_map(Extent::block).collect();
+            blocks.dedup();
+            blocks.retain(|block| !batch.uploading.contains(block));
+            let discard = |block| Effect::Discard { file: self.id, block };
+            session.turn.effects.extend(blocks.into_iter().map(discard));
+        }
+        self.drop_batches(session, from, error);
     }
 
     /// Sends as many of the first batches as are ready and fit in one flush.
@@ -263,6 +280,10 @@ impl File {
             Err(Error::Refused(Refusal::PastGrant)) if granted < FILE_SIZE_MAX => {
                 let end = self.batches.iter().map(Batch::end).fold(granted, u64::max);
                 self.acquire(session, Some(end));
+            }
+            // The refusal is logged, so no copy of the flush can succeed.
+            Err(error @ Error::Refused(Refusal::NoSpace)) => {
+                self.discard_batches(session, 0, error)
             }
             Ok(_) => self.drop_batches(session, 0, Error::BadAnswer),
             Err(error) => self.drop_batches(session, 0, error),

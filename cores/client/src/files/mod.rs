@@ -25,7 +25,7 @@ use self::buffer::Waiter;
 use self::file::{File, Job};
 use crate::cache::CachedInode;
 use crate::session::Session;
-use crate::{Access, Answer, Attr, Core, Error, Handle, LinkId, Ticket, View};
+use crate::{Access, Answer, Attr, Core, Effect, Error, Handle, LinkId, Ticket, View};
 
 /// Beyond this many closed files with unreported losses, only `syncfs` reports the further ones.
 const UNREPORTED_MAX: usize = 16 << 10;
@@ -181,6 +181,10 @@ impl Core {
 
     /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). Retrying is the driver's job.
     pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<(), Error>) {
+        // Its batch was given up before any flush could name it.
+        if result.is_ok() && !self.files.files.get(&id).is_some_and(|it| it.is_uploading(block)) {
+            self.session.turn.effects.push(Effect::Discard { file: id, block });
+        }
         self.files.update(&mut self.session, id, |file, session| {
             file.uploaded(session, block, result);
         });

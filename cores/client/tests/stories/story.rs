@@ -61,6 +61,7 @@ pub struct Story {
     sent: VecDeque<(ShardId, ToShard)>,
     done: BTreeMap<Ticket, Result<Answer, Error>>,
     pub uploads: Vec<BlockId>,
+    pub discards: Vec<BlockId>,
     pub forgets: Vec<(u64, Vec<Stale>)>,
 }
 
@@ -89,6 +90,7 @@ impl Story {
             sent: VecDeque::new(),
             done: BTreeMap::new(),
             uploads: Vec::new(),
+            discards: Vec::new(),
             forgets: Vec::new(),
         };
         story.wait(1);
@@ -106,6 +108,7 @@ impl Story {
                 Effect::Send(link, message) => self.sent.push_back((link.shard, message)),
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
+                Effect::Discard { block, .. } => self.discards.push(block),
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
                 Effect::Close(_) | Effect::Unlocked(_) => {}
             }

@@ -138,6 +138,26 @@ fn blocks_upload_side_by_side_and_commit_in_order() {
 }
 
 #[test]
+fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_and_no_others() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    for window in 0..4 {
+        let write = Write::At(window * WINDOW, vec![7; WINDOW as usize].into());
+        story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+    }
+    let [sent, refused, early, late] = story.uploads[..] else { panic!("{:?}", story.uploads) };
+    let full = Err(baton_client_core::Error::StoreFull);
+    for (block, result) in [(sent, Ok(())), (early, Ok(())), (refused, full), (late, Ok(()))] {
+        story.act(|core| core.uploaded(frame().id, block, result));
+    }
+    assert_eq!(story.discards, [early, late]);
+
+    let flush = story.request(A);
+    story.refuse(&flush, baton_protocol::Error::NoSpace);
+    assert_eq!(story.discards, [early, late, sent]);
+}
+
+#[test]
 fn a_writer_waits_while_too_much_is_buffered() {
     let mut story = Story::with(|config| config.dirty_bytes = 1);
     let (handle, _) = story.start_writing(BUFFERING);
