@@ -42,3 +42,7 @@ A script of odd calls, run against a local disk too, also showed three differenc
 `link` said `ESTALE` where a local disk says `EEXIST`. We had believed that the kernel tries every call twice. It does not when it is looking up the
 name that it is about to make, and our thread that drops a moved directory's old name had been starved for longer than the 50 ms that we gave it.
 We inferred that from the calls before; a test that keeps the old parent locked then failed in the same way. Those calls now wait for a second (80c646d).
+
+A second run found a real leak. After a full store was emptied, a program that kept trying to write 8 MiB never got room. Each attempt had stored some
+blocks before one was refused, and those waited for the daily collection, so the attempts filled all that was freed. On two cores that happened
+in 3 runs of 6. Now a client deletes the blocks of a batch that can never commit (a3b5570), and 8 runs of 8 passed.

@@ -74,6 +74,10 @@ names failed, at 1724da4.
 - Two were the audit's fault (12483, 21697). A dead client's transaction had waited for another dead client's write lease, and committed
   in the middle of the final walk. The audit now waits for transactions, and fails if one never ends (6a0ca58).
 
+Further campaigns failed twice more. The same mark outlived a change that was refused, so now a writer waits only for its own revocation (48742, 34b9c95).
+The other, 45671, [is open](../docs/testing.md#the-simulator). The writer would have to ask every shard whenever its own is away, which is a storm of
+connections at each takeover; or the importer would have to wait for as long as the exporter's shard has no host. We built neither.
+
 ## What it cannot see
 There is no kernel (only a cache that behaves like one), no real socket, no relay, no TLS and no balancer, and work takes
 no time. So its latencies show what waits for what and nothing of CPU. [The independent check](independent-check.md)
