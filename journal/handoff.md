@@ -75,3 +75,12 @@ stores failed as a whole or one write at a time, and their clients keep few file
 ## Left out
 The importer does not warm its cache. Pages load on demand, and warming is what made the starting design need page
 versions in the bundle.
+
+## A writer that nobody could tell
+Seed 45671 with `--buffer-names` had a read miss a write that had returned on a healthy client. The exporter died with the bundle sent and its notice
+unsent, and its shard had no host for 3 s. The writer's flush waited at that shard, which was all it knew of, and the importer took it for silent.
+Our own definition of silence allowed this, and the simulator's check did not. We sided with the check.
+
+The writer could ask other shards, but it may know of none. Instead the importer counts a writer that has not linked to it as silent only once it has
+heard from the exporter's shard again (`handoff/strays.rs`). A reader then waits as long as if the file had stayed. Our first fix left the seed
+failing: the importer had died too, and its successor knew nothing of the move. So a successor waits likewise for every shard that it has ever imported from.

@@ -161,10 +161,11 @@ impl Shard {
         let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, hold)) = writer else { return Ok(()) };
         let lease = self.config.leases.read;
+        let may_be_astray = self.may_be_astray(writer);
         let reader = self.readers.of_mut(writer);
         let heard = reader.as_ref().map_or(hold.heard, |reader| reader.heard.max(hold.heard));
         let prod = self.nudges.prods.entry((id, writer)).or_default();
-        if prod.answered >= arrived || self.served.since(heard) >= lease {
+        if prod.answered >= arrived || self.served.since(heard) >= lease && !may_be_astray {
             return Ok(());
         }
         if let Some(reader) = reader.filter(|reader| reader.is_linked())

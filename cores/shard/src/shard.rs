@@ -296,6 +296,7 @@ impl Shard {
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
         self.grace_until =
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
+        self.expect_any_strays();
     }
 
     fn keep_house(&mut self) {
@@ -317,6 +318,7 @@ impl Shard {
         if self.ticks.is_multiple_of(8) {
             self.start_what_is_due();
             self.forget_old_nudges();
+            self.forget_strays();
             self.forget_early_letters();
             self.readers.forget_departed(now, self.served);
             self.listings.forget_old(now);

@@ -8,6 +8,7 @@
 
 mod instalments;
 mod ownership;
+mod strays;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use self::instalments::Series;
 pub use self::instalments::{Deposit, Paid};
 use self::ownership::Hints;
 pub use self::ownership::{Ownership, Subtrees};
+use self::strays::Strays;
 use crate::peer::Message;
 use crate::readers::Roll;
 use crate::requests::Admitted;
@@ -73,6 +75,8 @@ pub struct Handoff {
     receipts: BTreeMap<ShardId, Stamp>,
     /// The same for instalments.
     deposited: BTreeMap<ShardId, (Paid, Stamp)>,
+    /// At most the imports of two read leases.
+    strays: Vec<Strays>,
 }
 
 impl Shard {
@@ -162,7 +166,10 @@ impl Shard {
     pub(crate) fn hear(&mut self, from: ShardId, message: Message) {
         let (now, lease) = (self.now.tick, self.config.leases.read);
         match message {
-            Message::Owns(subtrees) => self.hear_of_subtrees(from, subtrees),
+            Message::Owns(subtrees) => {
+                self.exporter_is_alive(from);
+                self.hear_of_subtrees(from, subtrees);
+            }
             Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.io),
             _ if !self.is_serving() => {}
             Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
@@ -340,6 +347,7 @@ impl Shard {
                 let roll = (Arc::unwrap_or_clone(roll), shorten_for_drift(age));
                 let clocks = (self.now.tick, self.served);
                 self.readers.adopt((id, &region), roll, clocks, &mut self.io);
+                self.expect_strays(from, &region);
             }
             self.handoff.expected.remove(&from);
             self.deliver_early_letters();

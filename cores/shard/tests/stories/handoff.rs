@@ -159,6 +159,24 @@ fn when_a_successor_finishes_a_move_its_readers_wait_for_a_live_writer_and_not_f
 }
 
 #[test]
+fn a_writer_is_not_taken_for_silent_while_nobody_can_tell_it_of_the_move() {
+    for importer_dies_too in [false, true] {
+        let mut stage = Stage::new();
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        let id = created(stage.call(WRITER, A, create(shot, "log", Kind::File, true))).id;
+        stage.hand_over(shot, A, B);
+        stage.paused = vec![A];
+        let importer = if importer_dies_too { stage.start(ShardId(1)) } else { B };
+
+        let read = stage.ask(READER, importer, Op::GetAttr { id, whole: false });
+        stage.pass(LEASES.read * 3 / 2);
+        stage.start(ShardId(0));
+        let (_, waited) = stage.await_reply(READER, importer, &read);
+        assert!(waited >= LEASES.read && waited < LEASES.read * 5 / 4, "{waited:?}");
+    }
+}
+
+#[test]
 fn a_read_after_a_move_waits_for_a_buffering_writer_whose_link_has_just_broken() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;

@@ -1,0 +1,78 @@
+//! Writers that may not know that their files have moved here.
+//!
+//! Only the exporter can send them here, and it may have died before it did. So readers do not take
+//! them for silent until the exporter's shard has been heard from again.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::{Id, Region, SessionId, ShardId};
+
+use crate::Shard;
+use crate::state::Served;
+
+/// Longer than any takeover. An exporter that is unheard for longer is merely cut off from us.
+const PATIENCE_LEASES: u32 = 2;
+
+pub struct Strays {
+    exporter: ShardId,
+    since: Served,
+    writers: BTreeSet<SessionId>,
+}
+
+impl Shard {
+    pub(crate) fn expect_strays(&mut self, exporter: ShardId, region: &Region) {
+        let holds = self.state.own.holds.range((region.root, SessionId(0))..);
+        let mut writers = BTreeSet::new();
+        for ((id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
+            let heard = self.readers.of(*writer).map_or(hold.heard, |it| it.heard.max(hold.heard));
+            let was_answering = self.served.since(heard) < self.config.leases.read;
+            if region.contains(id) && hold.buffers() && was_answering && !self.is_linked(*writer) {
+                writers.insert(*writer);
+            }
+        }
+        if !writers.is_empty() {
+            self.handoff.strays.push(Strays { exporter, since: self.served, writers });
+        }
+    }
+
+    /// A replay does not tell which writers came with which move, or when.
+    pub(crate) fn expect_any_strays(&mut self) {
+        let all = Region { root: Id::ROOT, holes: Vec::new() };
+        for exporter in self.state.imported.keys().copied().collect::<Vec<_>>() {
+            self.expect_strays(exporter, &all);
+        }
+    }
+
+    pub(crate) fn may_be_astray(&self, writer: SessionId) -> bool {
+        self.handoff.strays.iter().any(|strays| strays.writers.contains(&writer))
+    }
+
+    /// Shards announce themselves twice in a lease. One that is later than that is probably a
+    /// successor, which has only now begun to send its writers here.
+    pub(crate) fn exporter_is_alive(&mut self, exporter: ShardId) {
+        let (served, lease) = (self.served, self.config.leases.read);
+        let are_told =
+            |it: &mut Strays| it.exporter == exporter && served.since(it.since) >= lease / 4;
+        for strays in self.handoff.strays.extract_if(.., are_told) {
+            if served.since(strays.since) > lease * 3 / 4 {
+                let holds = self.state.own.holds.iter_mut();
+                let theirs = holds.filter(|((_, of), _)| strays.writers.contains(of));
+                theirs.for_each(|(_, hold)| hold.renew(served));
+            }
+        }
+    }
+
+    pub(crate) fn forget_strays(&mut self) {
+        let (mut all, patience) =
+            (std::mem::take(&mut self.handoff.strays), self.config.leases.read * PATIENCE_LEASES);
+        all.retain_mut(|strays| {
+            strays.writers.retain(|writer| !self.is_linked(*writer));
+            !strays.writers.is_empty() && self.served.since(strays.since) < patience
+        });
+        self.handoff.strays = all;
+    }
+
+    fn is_linked(&self, session: SessionId) -> bool {
+        self.readers.of(session).is_some_and(|reader| reader.is_linked())
+    }
+}
