@@ -52,13 +52,14 @@ And a move that an overloaded exporter dropped still rested for 30 s; now it is 
 
 | `spread`, two runs each on one busy machine | Before | After |
 |---|---|---|
-| 24 hot shots: busiest within 30% of the mean after | 12, 10 s | 10, 10 s |
-| A wave on 14 cold shots: busiest over the mean in its first 6 s | 13.4, 13.5 | 2.4, 1.4 |
+| 24 hot shots: busiest within 30% of the mean after | 12, 10 s | 12, 10 s |
+| A wave on 14 cold shots: busiest over the mean in its first 6 s | 13.4, 13.5 | 1.4, 1.4 |
 | Moves during the wave and the 20 s after it | 34, 40 | 0, 0 |
 | Moves before it | 23, 23 | 37, 37 |
 | Moves for bursts | 0, 0 | 0, 0 |
 
-So the wave was the flapping: it was chased, and then the chase was undone. With so few moves the wider window gains little. The pretend farm of `cores/balancer/tests/farm.rs`
+So the wave was the flapping: it was chased, and then the chase was undone. The first version (`b692a0f`) had 2.4 and 1.4; the table is of `35120a5`. With so few moves the wider window gains nothing, and
+[no real night on one machine](../docs/scale.md#a-night-that-starts-on-one-server) is large enough to show it, so the minute is not shown to be gone. The pretend farm of `cores/balancer/tests/farm.rs`
 has the full night, and dropped moves.
 
 It costs subtrees, which every client keeps a map of, so dealing stops at 32 for each server. A rename between two such siblings now spans shards. And the first wave on a

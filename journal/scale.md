@@ -63,4 +63,7 @@ the share of `send`, for more CPU. [docs/scale.md](../docs/scale.md#lookups) has
 
 ## Not solved
 - **A busy subtree's pause is 1.5 s here**, against 0.1 s on one machine. It has 2,000 clients to tell and to link again, through a tunnel. We did not get to profile it.
-- **A cold lookup reads 111 KB.** Smaller pages would suit random lookups, and cost more objects and more reads for a listing. We ran only the one size.
+- **A cold lookup reads 111 KB.** We tried pages of 16 KiB on one machine, among 500,000 files: 70,000, 78,000 and 95,000 requests a second, against 113,000, 122,000
+  and 143,000 with 128 KiB. A name and its inode then lie in different pages, so there were three to four times as many reads, and twice the store's CPU. That set is small enough for requests
+  to share a page's load, which favours large pages; the run among 4 million did not end in the time that we gave it. On a thin network small pages may still win. Compressing a real page saves
+  half with LZ4, for 45 µs of the shard's thread on each load, and two thirds with zstd, for 160. That would not reach the target over those links, and would cost on faster ones. We kept the size.
