@@ -45,4 +45,4 @@ We inferred that from the calls before; a test that keeps the old parent locked 
 
 A second run found a real leak. After a full store was emptied, a program that kept trying to write 8 MiB never got room. Each attempt had stored some
 blocks before one was refused, and those waited for the daily collection, so the attempts filled all that was freed. On two cores that happened
-in 3 runs of 6. Now a client deletes the blocks of a batch that can never commit (a3b5570), and 8 runs of 8 passed.
+in 3 runs of 6. Now a client deletes the blocks of a batch that can never commit (a3b5570), and 8 runs of 8 passed. A third run of `make test` passed, in 14 minutes.

@@ -75,8 +75,7 @@ names failed, at 1724da4.
   in the middle of the final walk. The audit now waits for transactions, and fails if one never ends (6a0ca58).
 
 Further campaigns failed twice more. The same mark outlived a change that was refused, so now a writer waits only for its own revocation (48742, 34b9c95).
-The other, 45671, [is open](../docs/testing.md#the-simulator). The writer would have to ask every shard whenever its own is away, which is a storm of
-connections at each takeover; or the importer would have to wait for as long as the exporter's shard has no host. We built neither.
+The other, 45671, was [a writer that nobody could tell of a move](handoff.md#a-writer-that-nobody-could-tell).
 
 ## What it cannot see
 There is no kernel (only a cache that behaves like one), no real socket, no relay, no TLS and no balancer, and work takes
