@@ -23,7 +23,6 @@ the paper design that we were given, which had the five promises, shards with a 
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
-| [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only a quarter of a second |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |

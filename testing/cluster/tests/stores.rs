@@ -76,7 +76,7 @@ fn a_shot_survives_a_move_a_takeover_and_a_restart(store: &str) {
 }
 
 #[test]
-fn a_cluster_runs_on_rados() {
+fn a_shot_survives_on_rados() {
     let (metadata, data) = (CEPH.rados_url("metadata"), CEPH.rados_url("blocks"));
     a_shot_survives_a_move_a_takeover_and_a_restart(&format!("{metadata},data={data}"));
     let open_to_clients = CEPH.tool("rados", &["--pool", "blocks", "ls"]);
@@ -85,7 +85,7 @@ fn a_cluster_runs_on_rados() {
 }
 
 #[test]
-fn a_cluster_runs_on_s3() {
+fn a_shot_survives_on_s3() {
     a_shot_survives_a_move_a_takeover_and_a_restart(&CEPH.s3_url("metadata/film"));
 }
 
