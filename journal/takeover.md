@@ -86,3 +86,12 @@ No takeover tells of that, so the client waited 2 s for TCP to give up, and half
 the independent check timed three syncs at up to 4.3 s that way, against a bound of 4. A shorter patience for TCP would break links, and so empty caches, whenever a
 network is congested. Instead, when a shard falls silent, the dialer tries both ways, and gives the link up only if the host refuses or ignores it and answers through
 another server. That should take about 0.9 s. We reasoned this from the code: the logs do not show where those 4.3 s went.
+
+## A minority that took itself for the majority
+The independent check cut two of five servers off, and four changes of names took up to 4.15 s. The logs showed a healthy server deposed by one of the two.
+That one had lost its three peers over a tenth of a second, as their last heartbeats aged. For that long it still had a majority, counting one peer that
+was about to go, and most of that camp agreed that the other two were lost. The real majority then had to take the shard back, and its clients waited twice.
+The same happened as the network healed. Our stories had always cut every link in one instant.
+
+Now a majority camp deposes a server only if more than half of *all* servers have lost touch with it, which a minority can never bring about. The price is that a
+bare majority must be unanimous, so it goes at the pace of its slowest heartbeat.

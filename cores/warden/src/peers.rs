@@ -107,14 +107,17 @@ impl Peers {
         self.peers.values().any(|peer| peer.in_touch_until - now < SILENCE / 2)
     }
 
-    /// Whether most of this camp has lost touch with it. One broken cable deposes nobody.
+    /// Whether most servers have lost touch with it, or in a minority most of this camp. One broken
+    /// cable deposes nobody. Nor does a minority that still hears one server of the other side.
     pub fn is_lost(&self, now: Tick, server: ShardId) -> bool {
         let Some(peer) = self.peers.get(&server) else { return false };
         if now < peer.in_touch_until.max(peer.expected_until) {
             return false;
         }
-        let witnesses = self.allies(now).filter(|(_, ally)| ally.camp.contains(&server));
-        2 * witnesses.count() < self.allies(now).count() + 1
+        let accusers = self.allies(now).filter(|(_, ally)| !ally.camp.contains(&server)).count();
+        let others =
+            if self.is_majority(now) { self.peers.len() } else { self.allies(now).count() };
+        2 * (accusers + 1) > others + 1
     }
 
     /// Those that are not in touch, and that this camp cannot vouch for either.

@@ -221,6 +221,23 @@ fn a_minority_loses_its_shards_and_leaves_them_until_the_network_heals() {
 }
 
 #[test]
+fn a_minority_deposes_nobody_when_the_network_splits_and_heals_one_link_at_a_time() {
+    let mut farm = Farm::of(5);
+    farm.separate(&[0, 1], &[3, 4]);
+    farm.run(0.5);
+    farm.separate(&[0, 1], &[2]);
+    farm.run(10.0);
+    assert_eq!((&farm.hosts()[2..], farm.takeovers), (&[2, 3, 4][..], 2));
+
+    farm.cut.retain(|&(a, b)| a != 2 && b != 2);
+    farm.run(2.0);
+    assert_eq!(farm.hosts()[2..], [2, 3, 4]);
+    farm.cut.clear();
+    farm.run(10.0);
+    assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2, 3, 4], 4));
+}
+
+#[test]
 fn pulses_cost_nothing_while_all_is_well_and_old_ones_mislead_no_minority() {
     let mut farm = Farm::of(5);
     let at_the_start = farm.pulses.clone();
