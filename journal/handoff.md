@@ -84,3 +84,6 @@ Our own definition of silence allowed this, and the simulator's check did not. W
 The writer could ask other shards, but it may know of none. Instead the importer counts a writer that has not linked to it as silent only once it has
 heard from the exporter's shard again (`handoff/strays.rs`). A reader then waits as long as if the file had stayed. Our first fix left the seed
 failing: the importer had died too, and its successor knew nothing of the move. So a successor waits likewise for every shard that it has ever imported from.
+
+At first an announcement that came more than 1.5 s after the move was taken for a successor's, and gave the writer a whole lease more. The independent check
+then timed a read of a dead writer's file at 3.6 s, which we put down to an announcement that was merely late. Now each says for how long its shard has served.

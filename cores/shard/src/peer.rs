@@ -17,7 +17,11 @@ pub struct PeerMessage(pub(crate) Message);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Owns(Subtrees),
+    Owns {
+        subtrees: Subtrees,
+        /// For how long this start of the shard has served.
+        served_for: Duration,
+    },
     Offer {
         dir: Id,
     },
@@ -60,7 +64,7 @@ impl PeerMessage {
     /// For traces, and for tests that hold back one step of a protocol.
     pub fn kind(&self) -> &'static str {
         match &self.0 {
-            Message::Owns(_) => "owns",
+            Message::Owns { .. } => "owns",
             Message::Offer { .. } => "offer",
             Message::Accept { .. } => "accept",
             Message::Withdraw { .. } => "withdraw",

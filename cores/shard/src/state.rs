@@ -100,6 +100,10 @@ impl Served {
         Tick(self.0) - Tick(earlier.0)
     }
 
+    pub fn earlier_by(self, time: Duration) -> Served {
+        Served(Tick(self.0).earlier_by(time).0)
+    }
+
     /// The moment as long before `here` as this one was before `there`.
     pub fn rebased(self, there: Served, here: Served) -> Served {
         Served(here.0.saturating_sub(there.0.saturating_sub(self.0)))

@@ -166,8 +166,8 @@ impl Shard {
     pub(crate) fn hear(&mut self, from: ShardId, message: Message) {
         let (now, lease) = (self.now.tick, self.config.leases.read);
         match message {
-            Message::Owns(subtrees) => {
-                self.exporter_is_alive(from);
+            Message::Owns { subtrees, served_for } => {
+                self.exporter_is_alive(from, served_for);
                 self.hear_of_subtrees(from, subtrees);
             }
             Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.io),
@@ -227,9 +227,9 @@ impl Shard {
     pub(crate) fn announce(&mut self) {
         if self.now.tick >= self.handoff.announce_at {
             self.handoff.announce_at = self.now.tick + self.config.leases.read / 2;
-            let subtrees = self.subtrees();
+            let (subtrees, served_for) = (self.subtrees(), self.served.since(Served::START));
             for peer in self.handoff.peers.iter().filter(|peer| **peer != self.config.id) {
-                self.io.tell(*peer, Message::Owns(subtrees.clone()));
+                self.io.tell(*peer, Message::Owns { subtrees: subtrees.clone(), served_for });
             }
         }
     }
@@ -339,7 +339,7 @@ impl Shard {
                 // But a writer with something buffered has been sent here all the while that both
                 // shards served, so readers need not give it a whole lease more to turn up.
                 let waited = age.min(self.served.since(Served::START)).min(self.config.leases.read);
-                let heard = Served(served.0.saturating_sub(waited.as_nanos() as u64));
+                let heard = served.earlier_by(waited);
                 cargo.holds.values_mut().for_each(|hold| hold.heard = heard);
             }
             self.log_edit(Edit::Import { id, consignment, with_deposit: counts_on.is_some() });

@@ -4,6 +4,7 @@
 //! them for silent until the exporter's shard has been heard from again.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use baton_protocol::{Id, Region, SessionId, ShardId};
 
@@ -47,18 +48,16 @@ impl Shard {
         self.handoff.strays.iter().any(|strays| strays.writers.contains(&writer))
     }
 
-    /// Shards announce themselves twice in a lease. One that is later than that is probably a
-    /// successor, which has only now begun to send its writers here.
-    pub(crate) fn exporter_is_alive(&mut self, exporter: ShardId) {
+    /// If that is a successor, it has been sending its writers here only for as long as it has served.
+    pub(crate) fn exporter_is_alive(&mut self, exporter: ShardId, served_for: Duration) {
         let (served, lease) = (self.served, self.config.leases.read);
+        let began = served.earlier_by(served_for);
         let are_told =
             |it: &mut Strays| it.exporter == exporter && served.since(it.since) >= lease / 4;
-        for strays in self.handoff.strays.extract_if(.., are_told) {
-            if served.since(strays.since) > lease * 3 / 4 {
-                let holds = self.state.own.holds.iter_mut();
-                let theirs = holds.filter(|((_, of), _)| strays.writers.contains(of));
-                theirs.for_each(|(_, hold)| hold.renew(served));
-            }
+        for strays in self.handoff.strays.extract_if(.., are_told).filter(|it| it.since < began) {
+            let holds = self.state.own.holds.iter_mut();
+            let theirs = holds.filter(|((_, of), _)| strays.writers.contains(of));
+            theirs.for_each(|(_, hold)| hold.renew(began));
         }
     }
 

@@ -110,8 +110,7 @@ impl Readers {
             }
             reader.send(ToClient::Adopted { id, region: region.clone() }, io);
             // A writer may buffer for a lease from when its session was heard, by whichever link.
-            let silent_for = listed.silent_for.as_nanos() as u64;
-            reader.heard = reader.heard.max(Served(served.0.saturating_sub(silent_for)));
+            reader.heard = reader.heard.max(served.earlier_by(listed.silent_for));
             adopted.push(reader_id);
         }
         let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();

@@ -177,6 +177,22 @@ fn a_writer_is_not_taken_for_silent_while_nobody_can_tell_it_of_the_move() {
 }
 
 #[test]
+fn an_exporter_whose_word_is_merely_late_gives_a_dead_writer_no_second_lease() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.pass(LEASES.read * 2);
+    let id = created(stage.call(WRITER, A, create(shot, "log", Kind::File, true))).id;
+    stage.hand_over(shot, A, B);
+    stage.losing = Some("owns");
+
+    let read = stage.ask(READER, B, Op::GetAttr { id, whole: false });
+    stage.pass(LEASES.read * 3 / 4);
+    stage.losing = None;
+    let (_, waited) = stage.await_reply(READER, B, &read);
+    assert!(waited < LEASES.read / 2, "{waited:?}");
+}
+
+#[test]
 fn a_read_after_a_move_waits_for_a_buffering_writer_whose_link_has_just_broken() {
     let mut stage = Stage::new();
     let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
