@@ -1,8 +1,8 @@
 # Where a render task's wait goes
 
-Through four mounts on RADOS the night's p99 fell from 112 ms at `baseline` to 97 ms, and its median from 81 to 64
-(medians of three runs; all are in [benchmarks.md](../docs/benchmarks.md)). CephFS is at 2,200 and the local disk at
-5.7. This is what was tried, and why the gain is not larger.
+Through four mounts on RADOS the night's p99 fell from 99 ms at `baseline` to 76 ms at `f45390b`, and its median from 70 to 48
+(medians of three runs in turn; all are in [benchmarks.md](../docs/benchmarks.md)). In turn with CephFS, at 2,408, and the local disk, at
+5.8, the same binary had a p99 of 138. This is what was tried, and why the gain is not larger.
 
 ## The profile
 
