@@ -72,3 +72,11 @@ quiet part of a later run with faults, so it is a hint and no comparison. Times 
 
 The closest case left is a server that is cut off from its peers and not from the store. It goes on appending, so its leases are real until the
 fence, and a change of names took 3.3 s of the 4. Such a server now [gives shorter leases](takeover.md#where-the-time-beyond-the-read-lease-went), and it took 3.0.
+
+## One that we could not fix
+In 18 million calls, one read took 20 s. An append on the same mount was rightly waiting out a dead writer, with the inode locked by the kernel. A direct read
+takes that lock if a page in its range is dirty *or merely locked*, and another thread's cached read had locked one. We reproduced it in seconds with a frozen writer,
+one append, and two readers, one of each kind; the stuck one's stack ends in `fuse_direct_io`. It happens before the kernel tells us of the read.
+
+Opening every reader one way would make it rarer, but `O_DIRECT` is the program's choice, and every race in [a file's size](file-size.md) lies on the cached side. The cure is a
+write that never waits under that lock, and we know of none that keeps appends atomic. So it stays a stated miss, and the check still fails a run that meets it.

@@ -52,8 +52,10 @@ pub(super) struct File {
     /// Births on their way to the shard: a file's own, or those in a directory.
     pub unborn: usize,
     pub after_births: Vec<Waiter>,
-    /// Writes that had returned have just been dropped, or the right to make more.
+    /// Writes that had returned have just been dropped.
     pub loss: Option<Error>,
+    /// So has the right to make more, or a lock. That concerns this file's users, and no `syncfs`.
+    pub has_lost_rights: bool,
 }
 
 /// What became of the job at the head of the queue.
@@ -81,6 +83,7 @@ impl File {
             unborn: 0,
             after_births: Vec::new(),
             loss: None,
+            has_lost_rights: false,
         }
     }
 

@@ -162,7 +162,7 @@ impl File {
         if could_write || self.has_unflushed() || !self.locks.is_empty() {
             self.drop_batches(session, 0, Error::Lost);
             self.fail_waiting_writes(session, &Error::Lost);
-            self.loss = Some(Error::Lost);
+            self.has_lost_rights = true;
         }
         self.released(Release::Hold);
     }

@@ -347,7 +347,11 @@ impl Files {
         }
         self.dirty = others + file.cost();
         self.any_unsealed |= !file.buffer.is_empty();
-        if let Some(loss) = file.loss.take() {
+        if file.loss.is_some() {
+            self.unreported_anywhere.clone_from(&file.loss);
+        }
+        let of_rights = std::mem::take(&mut file.has_lost_rights).then_some(Error::Lost);
+        if let Some(loss) = of_rights.or(file.loss.take()) {
             for handle in &file.writers {
                 let opening = self.handles.get_mut(handle).and_then(Option::as_mut);
                 let opening = opening.expect("a file lists only handles that are open");
@@ -359,9 +363,8 @@ impl Files {
                 file.writers.clear();
             }
             if self.unreported.len() < UNREPORTED_MAX {
-                self.unreported.insert(id, loss.clone());
+                self.unreported.insert(id, loss);
             }
-            self.unreported_anywhere = Some(loss);
         }
         if file.is_finished() {
             self.files.remove(&id);

@@ -217,6 +217,22 @@ fn a_full_store_fails_one_sync_and_leaves_no_gap() {
 }
 
 #[test]
+fn a_hold_that_expires_with_nothing_unsynced_fails_its_handle_and_no_syncfs() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(BUFFERING);
+    story.begin(|core, ticket| core.settle(ticket, frame().id));
+    let flush = story.request(A);
+    story.commit(&flush, 0, 3, 1);
+    story.freeze(30_000);
+    story.append(handle, "two");
+    let refused = story.request(A);
+    story.refuse(&refused, Refusal::Expired);
+
+    assert_eq!(story.core.report_loss(handle), Err(Error::Lost));
+    assert_eq!(story.core.report_any_loss(), Ok(()));
+}
+
+#[test]
 fn a_loss_after_close_is_reported_by_the_next_sync_of_the_file() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
