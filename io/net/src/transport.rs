@@ -10,12 +10,14 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::{Instant, sleep};
 
 /// A dialled connection breaks when its bytes go unacknowledged for this long, so that a client
 /// that is cut off from one server turns to a relay instead of waiting out TCP's quarter hour.
 const DIALLER_PATIENCE: Duration = Duration::from_secs(2);
 /// A server is in no such hurry: a silent client costs it a socket and nothing else.
 const LISTENER_PATIENCE: Duration = Duration::from_secs(60);
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
     fn socket(&mut self) -> &mut Socket;
@@ -97,6 +99,13 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
+    // A server that has just been killed keeps its port until the kernel has finished with it.
+    let deadline = Instant::now() + PORT_PATIENCE;
+    while let Err(error) = socket.bind(address) {
+        if error.kind() != io::ErrorKind::AddrInUse || Instant::now() >= deadline {
+            return Err(error);
+        }
+        sleep(PORT_PATIENCE / 100).await;
+    }
     socket.listen(16_384)
 }

@@ -201,3 +201,14 @@ async fn another_release_is_refused_in_plain_words() {
     let refusal = Dialer::connect(&[address]).await.err().unwrap().to_string();
     assert!(refusal.contains("speaks protocol 99"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_server_waits_a_moment_for_the_port_of_one_that_is_dying() {
+    let dying = baton_net::listen("127.0.0.1:0").await.unwrap();
+    let address = dying.local_addr().unwrap().to_string();
+    let death = async move {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        drop(dying);
+    };
+    tokio::join!(baton_net::listen(&address), death).0.unwrap();
+}
