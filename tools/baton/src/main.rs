@@ -133,3 +133,26 @@ fn run_to_the_end(command: Command) -> anyhow::Result<()> {
     runtime.shutdown_background();
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Barrier;
+
+    /// As the threads of a directory store do when they read pages. It needs `.cargo/config.toml`.
+    #[test]
+    fn buffers_that_many_threads_allocate_share_their_huge_pages() {
+        let all_alive = Barrier::new(32);
+        let read = || {
+            let buffers = [96, 112, 128, 160, 192, 224].map(|kib| vec![1u8; kib << 10]);
+            all_alive.wait();
+            buffers
+        };
+        let buffers = std::thread::scope(|scope| {
+            [(); 32].map(|()| scope.spawn(read)).map(|thread| thread.join().unwrap())
+        });
+        let touched: BTreeSet<_> =
+            buffers.iter().flatten().map(|buffer| buffer.as_ptr().addr() >> 21).collect();
+        assert!(touched.len() < 96, "{} huge pages for 30 MB", touched.len());
+    }
+}
