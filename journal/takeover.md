@@ -11,7 +11,7 @@ one is dearer. CephFS takes 20 to 33 s, or 8.5 tuned. We want the read lease and
 | Heartbeats and a majority | Quick, and one broken cable deposes nobody. But a minority can never act, even when the others are dead |
 | *Chosen:* heartbeats, and a pulse in the store | A majority acts at once. A minority acts if the others' pulses stand still while its own writes succeed |
 
-The first two were weighed on paper. `cores/warden/tests/takeovers.rs` has a story for each case.
+The first two were weighed on paper. `cores/failover/tests/takeovers.rs` has a story for each case.
 
 Pulses were first written all the time. Twenty-four idle servers then used 0.92 cores; with pulses only when something is amiss, and
 heartbeats read in batches, 0.57 (`22f545e`). The warden's clock stands still while its process does, so that a server that wakes blames nobody.

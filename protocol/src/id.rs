@@ -105,7 +105,7 @@ impl Id {
 
     /// The id of anything but a directory that is created in this directory.
     pub fn file(self, ino: Ino) -> Id {
-        self.nursery().extended(ino.0 << 2 | FILE)
+        self.alloc_dir().extended(ino.0 << 2 | FILE)
     }
 
     /// The id of this directory's `serial`th subdirectory.
@@ -113,7 +113,7 @@ impl Id {
         self.is_subtree()
             .then(|| self.extended(serial << 2 | SUBTREE))
             .filter(|id| id.as_bytes().len() <= SUBTREE_MAX)
-            .unwrap_or_else(|| self.nursery().extended(ino.0 << 2 | DEEP_DIRECTORY))
+            .unwrap_or_else(|| self.alloc_dir().extended(ino.0 << 2 | DEEP_DIRECTORY))
     }
 
     pub fn is_directory(&self) -> bool {
@@ -131,7 +131,7 @@ impl Id {
     }
 
     /// The directory in which the things that are created in this one are born.
-    pub fn nursery(self) -> Id {
+    pub fn alloc_dir(self) -> Id {
         if self.is_subtree() { self } else { self.birthplace().unwrap_or(self) }
     }
 
@@ -273,8 +273,8 @@ mod tests {
             assert_eq!(Id::from_bytes(dir.as_bytes()), Some(dir));
         }
         assert!(dir.is_directory() && !dir.is_subtree());
-        assert_eq!(dir.file(Ino(7)).home(), dir.nursery());
-        assert_eq!(dir.nursery().lineage().count(), SUBTREE_MAX + 1);
+        assert_eq!(dir.file(Ino(7)).home(), dir.alloc_dir());
+        assert_eq!(dir.alloc_dir().lineage().count(), SUBTREE_MAX + 1);
     }
 
     #[test]

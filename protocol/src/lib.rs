@@ -27,8 +27,8 @@ pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    Birth, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Licence, Op, Outcome,
-    Release, Rename,
+    AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Op,
+    Outcome, Release, Rename,
 };
 pub use region::Region;
 pub use time::{

@@ -92,9 +92,9 @@ pub enum ToShard {
     Revoked {
         number: u64,
     },
-    /// Every write that had returned when the `Prod` arrived is flushed and acknowledged.
-    /// Sent on the link that prodded, also by a client with nothing to flush.
-    Prodded {
+    /// Every write that had returned when the `FlushRequest` arrived is flushed and acknowledged.
+    /// Sent on the link that asked, also by a client with nothing to flush.
+    FlushDone {
         id: Id,
         nonce: u64,
     },
@@ -143,7 +143,7 @@ pub enum ToClient {
         cap: Cap,
     },
     /// Somebody wants to read a file that this client buffers: flush, answer, and keep buffering.
-    Prod {
+    FlushRequest {
         id: Id,
         nonce: u64,
     },

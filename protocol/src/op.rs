@@ -51,7 +51,7 @@ pub enum Op {
         after: NameHash,
     },
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
-    Keep {
+    RenewHold {
         id: Id,
         token: Token,
     },
@@ -90,7 +90,7 @@ pub enum Op {
     },
 
     /// `Outcome::Created`. Facts: the `Name` and both `Inode`s, and a new directory's `Listing`.
-    /// With `write`, it also takes a hold that may buffer; a directory's has a [`Licence`].
+    /// With `write`, it also takes a hold that may buffer; a directory's has a [`Delegation`].
     Create {
         dir: Id,
         name: Name,
@@ -98,7 +98,7 @@ pub enum Op {
         write: bool,
     },
     /// A `Create` that has already returned to its caller. Answered in the same way.
-    Register(Box<Birth>),
+    Register(Box<AsyncCreate>),
     Link {
         dir: Id,
         name: Name,
@@ -121,8 +121,8 @@ pub enum Op {
     /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
     ///
-    /// Of a directory, `write_to` asks for a [`Licence`]. That is `Error::Raced` unless nobody else
-    /// caches any of its names.
+    /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
+    /// else caches any of its names.
     Acquire {
         id: Id,
         token: Option<Token>,
@@ -162,15 +162,15 @@ pub struct Rename {
 
 /// A file or symlink that a client has created by itself, under its hold on `dir`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Birth {
+pub struct AsyncCreate {
     pub dir: Id,
     pub token: Token,
     pub name: Name,
     pub new: NewInode,
-    /// One of the licence's.
+    /// One of the delegation's.
     pub ino: Ino,
     pub at: Timestamp,
-    /// Also takes a hold on the file, with a licence to buffer its attributes.
+    /// Also takes a hold on the file, with a delegation to buffer its attributes.
     pub write: bool,
 }
 
@@ -187,7 +187,7 @@ pub struct Flush {
     pub size_at_least: u64,
     /// The file's mtime becomes `old.raised_to(mtime)`.
     pub mtime: Timestamp,
-    /// Applied after the extents. It needs a [`Licence`].
+    /// Applied after the extents. It needs a [`Delegation`].
     pub attrs: Option<Box<AttrChange>>,
     pub then: Option<Release>,
 }
@@ -207,24 +207,25 @@ pub struct Grant {
     /// No flush may extend the file past this.
     pub size: u64,
     /// Writes may return before they are flushed, while the client also has a usable `Cap::Inode`.
-    /// Whenever it loses that, `Op::Keep` gets it back, or tells it that the hold has expired.
+    /// Whenever it loses that, `Op::RenewHold` gets it back, or tells it that the hold has expired.
     pub buffer: bool,
     /// Only ever with `buffer`.
-    pub licence: Option<Licence>,
+    pub delegation: Option<Delegation>,
 }
 
-/// The right to buffer changes of mode, owner and times; and in a directory, [`Birth`]s.
+/// The right to buffer changes of mode, owner and times; and in a directory, [`AsyncCreate`]s.
 ///
-/// They are kept coherent as buffered writes are. Whoever reads the directory prods its holder and
-/// is granted none of its names. Whoever changes it, or the file's attributes, recalls the licence.
+/// They are kept coherent as buffered writes are. Whoever reads the directory asks its holder to
+/// flush and is granted none of its names. Whoever changes it, or the file's attributes, recalls
+/// the delegation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Licence {
+pub struct Delegation {
     pub first_ino: Ino,
     /// The holder's [`Rights::root`](crate::message::Rights), so that it can foresee a refusal.
     pub root: bool,
 }
 
-impl Licence {
+impl Delegation {
     /// How many inode numbers come with it.
     pub const INOS: u64 = 1024;
 
@@ -234,7 +235,7 @@ impl Licence {
 
     pub fn has(&self, ino: Ino) -> bool {
         let index = ino.0.wrapping_sub(self.first_ino.0) / u64::from(ShardId::LIMIT);
-        index < Licence::INOS && self.ino(index) == ino
+        index < Delegation::INOS && self.ino(index) == ino
     }
 
     /// Whether a change that concerns these owners is sure to be allowed.
@@ -308,7 +309,7 @@ impl Op {
             | Op::Unlink { dir, .. } => *dir,
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
-            | Op::Keep { id, .. }
+            | Op::RenewHold { id, .. }
             | Op::TestLock { id, .. }
             | Op::FindGarbage { id, .. }
             | Op::Locate { id }
@@ -317,7 +318,7 @@ impl Op {
             | Op::Acquire { id, .. }
             | Op::Release { id, .. }
             | Op::Lock { id, .. } => *id,
-            Op::Register(birth) => birth.dir,
+            Op::Register(create) => create.dir,
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,
         }
@@ -343,12 +344,12 @@ impl Op {
     /// The hold that this request renews.
     pub fn token(&self) -> Option<Token> {
         match self {
-            Op::Keep { token, .. } | Op::Release { token, .. } | Op::Lock { token, .. } => {
+            Op::RenewHold { token, .. } | Op::Release { token, .. } | Op::Lock { token, .. } => {
                 Some(*token)
             }
             Op::Acquire { token, .. } => *token,
             Op::Flush(flush) => Some(flush.token),
-            Op::Register(birth) => Some(birth.token),
+            Op::Register(create) => Some(create.token),
             _ => None,
         }
     }

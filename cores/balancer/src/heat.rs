@@ -17,8 +17,8 @@ pub fn summarise(homes: &[(Id, f64)], subtrees: &[Id]) -> Vec<(Id, f64)> {
     let roots: BTreeSet<Id> = subtrees.iter().copied().collect();
     // What the shard has just exported has no root here, and must not count for its old parent.
     let upwards = |home: Id| {
-        let depth = home.nursery().lineage().position(|id| roots.contains(&id)).unwrap_or(0);
-        home.nursery().lineage().take(depth + 1)
+        let depth = home.alloc_dir().lineage().position(|id| roots.contains(&id)).unwrap_or(0);
+        home.alloc_dir().lineage().take(depth + 1)
     };
     let mut totals = BTreeMap::<Id, f64>::new();
     for &(home, rate) in homes {

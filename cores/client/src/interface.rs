@@ -21,7 +21,7 @@ pub struct Config {
     pub inline_bytes: usize,
     /// No write returns before it is committed.
     pub write_through: bool,
-    /// Creates and attribute changes may return before they are committed, under a licence.
+    /// Creates and attribute changes may return before they are committed, under a delegation.
     pub buffer_names: bool,
     /// Somebody keeps our answers, and must be told [`Effect::Forget`].
     pub has_upper_cache: bool,

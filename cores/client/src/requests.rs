@@ -25,7 +25,7 @@ pub(crate) enum Purpose {
     /// The one change that a file has in flight.
     FileChange(Id),
     FileRefresh(Id),
-    Birth(Id),
+    AsyncCreate(Id),
 }
 
 impl Purpose {
@@ -58,7 +58,7 @@ impl Pending {
     }
 
     fn is_ordinary(&self) -> bool {
-        !matches!(self.op, Op::Flush(_) | Op::Release { .. } | Op::Keep { .. })
+        !matches!(self.op, Op::Flush(_) | Op::Release { .. } | Op::RenewHold { .. })
     }
 }
 
@@ -240,9 +240,15 @@ impl Requests {
         self.pump(turn, links, by.shard);
     }
 
-    /// Only its owner prods for a file, and it waits only for a writer that it hears from. The flush
-    /// may meanwhile be waiting at a shard that is in no state to redirect it.
-    pub fn prodded_by(&mut self, turn: &mut Turn, links: &mut Links, owner: ShardId, id: Id) {
+    /// Only its owner asks for a file to be flushed, and it waits only for a writer that it hears
+    /// from. The flush may meanwhile be waiting at a shard that is in no state to redirect it.
+    pub fn flush_requested_by(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        owner: ShardId,
+        id: Id,
+    ) {
         links.use_shard(turn, owner);
         if self.map.owner(id) != owner {
             self.map.redirected(id, id.home(), owner);

@@ -187,9 +187,9 @@ impl Core {
                 self.session.pass_on_stale();
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }
-            ToClient::Prod { id, nonce } => {
-                requests.prodded_by(turn, links, link.shard, id);
-                self.files.prodded(&mut self.session, id, link, nonce);
+            ToClient::FlushRequest { id, nonce } => {
+                requests.flush_requested_by(turn, links, link.shard, id);
+                self.files.flush_requested(&mut self.session, id, link, nonce);
             }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
             ToClient::Unlocked { id } => turn.effects.push(Effect::Unlocked(id)),
@@ -232,7 +232,7 @@ impl Core {
                 }
                 session.turn.done(ticket, answer);
             }
-            Purpose::Birth(id) => self.files.registered(session, id, answer),
+            Purpose::AsyncCreate(id) => self.files.registered(session, id, answer),
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
@@ -338,7 +338,7 @@ impl Session {
         }
         for told in &pending.told {
             let dropped_above = outcome.is_some() && is_replaced_above(&pending.op, told);
-            if !dropped_above && !self.cache.watch(told) {
+            if !dropped_above && !self.cache.guard(told) {
                 self.cache.stale.push(told.clone());
             }
         }
@@ -355,9 +355,9 @@ fn ended_by(op: &Op) -> Vec<Cap> {
     let mut caps = Vec::new();
     match op {
         Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
-        Op::Register(birth) => {
-            caps.extend(naming(birth.dir, &birth.name));
-            caps.push(Cap::Inode(birth.dir.file(birth.ino)));
+        Op::Register(create) => {
+            caps.extend(naming(create.dir, &create.name));
+            caps.push(Cap::Inode(create.dir.file(create.ino)));
         }
         Op::Link { dir, name, entry } | Op::Unlink { dir, name, entry } => {
             caps.extend(naming(*dir, name));

@@ -50,7 +50,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
             }
             Key::File { .. } => _ = decode::<Extent>(value)?,
             Key::Name(_) => _ = decode::<(Name, Entry)>(value)?,
-            Key::Nursery => {}
+            Key::DirAllocator => {}
         }
     }
     Ok(inodes)

@@ -11,10 +11,10 @@ use baton_protocol::store::Condition;
 use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, block};
 use bytes::Bytes;
 
-use crate::chores::Chore;
 use crate::io::{Answer, Purpose};
+use crate::maintenance::MaintenanceJob;
 use crate::namespace::{Wear, Written, window_range};
-use crate::state::{Edit, Served};
+use crate::state::{Edit, ServiceTime};
 use crate::waiting::{Halt, Wait};
 use crate::{Event, Limits, Shard};
 
@@ -49,13 +49,13 @@ enum Stage {
 #[derive(Default)]
 pub struct Compaction {
     /// Lost in a move or a takeover. The next write to the window finds all of its wear again.
-    worn: BTreeMap<Window, (Wear, Served)>,
+    worn: BTreeMap<Window, (Wear, ServiceTime)>,
     jobs: BTreeMap<Window, Job>,
     blocks_made: u64,
 }
 
 impl Compaction {
-    pub fn note(&mut self, file: Id, written: Written, now: Served) {
+    pub fn note(&mut self, file: Id, written: Written, now: ServiceTime) {
         for (number, new) in written {
             let window = Window { file, number };
             if self.worn.len() < WINDOWS_TRACKED || self.worn.contains_key(&window) {
@@ -69,7 +69,12 @@ impl Compaction {
     }
 
     /// The most worn come first, so that none is starved when there are more than can be done.
-    pub fn due(&mut self, now: Served, rest: Duration, limits: &Limits) -> Vec<Chore> {
+    pub fn due(
+        &mut self,
+        now: ServiceTime,
+        rest: Duration,
+        limits: &Limits,
+    ) -> Vec<MaintenanceJob> {
         let mut due = Vec::new();
         self.worn.retain(|window, (wear, last)| {
             let is_at_rest = now.since(*last) >= rest;
@@ -81,7 +86,7 @@ impl Compaction {
             is_due || !is_at_rest
         });
         due.sort_unstable();
-        due.into_iter().map(|(_, window)| Chore::Compact(window)).collect()
+        due.into_iter().map(|(_, window)| MaintenanceJob::Compact(window)).collect()
     }
 
     pub fn is_writing(&self, block: &BlockId) -> bool {

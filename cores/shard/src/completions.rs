@@ -6,7 +6,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Cargo, Served};
+use crate::state::{ServiceTime, SubtreeState};
 
 /// A client that keeps to [`Watermark::LAG_MAX`] is never refused for this.
 const RECORDS_MAX: u64 = 8 * Watermark::LAG_MAX;
@@ -32,7 +32,7 @@ pub struct Completion {
 pub struct Session {
     pub answered: Watermark,
     pub completed: BTreeMap<(Seq, Part), Completion>,
-    pub heard: Served,
+    pub heard: ServiceTime,
 }
 
 /// What is known of a call here.
@@ -47,7 +47,7 @@ pub enum Progress<'a> {
 
 impl Session {
     /// It needs no edit: a replay that misses it only keeps more records.
-    pub fn advance(&mut self, answered: &Watermark, heard: Served) {
+    pub fn advance(&mut self, answered: &Watermark, heard: ServiceTime) {
         self.heard = self.heard.max(heard);
         if answered.below > self.answered.floor() {
             self.answered.join(answered);
@@ -73,7 +73,7 @@ impl Session {
     }
 }
 
-impl Cargo {
+impl SubtreeState {
     pub fn session(&mut self, id: SessionId) -> &mut Session {
         self.sessions.entry(id).or_default()
     }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::audit::are_counts;
 use crate::pages::{Cache, Key, merge};
-use crate::state::{Cargo, Edit, Stamp};
+use crate::state::{Edit, Lsn, SubtreeState};
 use crate::waiting::{Halt, Wait};
 
 /// What a draft would do.
@@ -26,13 +26,13 @@ pub struct Change {
 }
 
 pub struct Draft<'a> {
-    pub own: &'a Cargo,
+    pub own: &'a SubtreeState,
     pub cache: &'a Cache,
     pub wall: Timestamp,
     /// Off only for a transaction that has already won its intents.
     pub heeds_intents: bool,
     pub change: Change,
-    seen: Cell<Stamp>,
+    seen: Cell<Lsn>,
 }
 
 pub fn read<T: DeserializeOwned>(value: &[u8]) -> Result<T, Halt> {
@@ -40,25 +40,25 @@ pub fn read<T: DeserializeOwned>(value: &[u8]) -> Result<T, Halt> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(own: &'a Cargo, cache: &'a Cache, wall: Timestamp) -> Draft<'a> {
+    pub fn new(own: &'a SubtreeState, cache: &'a Cache, wall: Timestamp) -> Draft<'a> {
         let (change, seen) = Default::default();
         Draft { own, cache, wall, heeds_intents: true, change, seen }
     }
 
     /// The last edit that anything read so far depends on.
-    pub fn seen(&self) -> Stamp {
+    pub fn seen(&self) -> Lsn {
         self.seen.get()
     }
 
-    pub fn saw(&self, stamp: Stamp) {
-        self.seen.set(self.seen.get().max(stamp));
+    pub fn saw(&self, lsn: Lsn) {
+        self.seen.set(self.seen.get().max(lsn));
     }
 
     pub fn get<T: DeserializeOwned>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
         let value = if let Some(value) = self.change.puts.get(&(home, key)) {
             value.as_deref()
         } else if let Some(entry) = self.own.dirty.get(home, key) {
-            self.saw(entry.stamp);
+            self.saw(entry.lsn);
             entry.value.as_deref()
         } else {
             let next = self.cache.page(home, key)?.0.from(key).next();
@@ -136,7 +136,7 @@ impl<'a> Draft<'a> {
 
     pub fn names(&self, dir: Id, after: NameHash, most: usize) -> Result<Vec<(Name, Entry)>, Halt> {
         self.heed(dir, |cap| matches!(cap, Cap::Name(..)))?;
-        self.saw(self.own.dirty.homes.get(&dir).map_or_else(Stamp::default, |dirty| dirty.latest));
+        self.saw(self.own.dirty.homes.get(&dir).map_or_else(Lsn::default, |dirty| dirty.latest));
         let mut names = Vec::new();
         let first = Key::Name(NameHash(after.0.saturating_add(1)));
         self.scan(dir, first..Key::FIRST_FILE, |_, value| {

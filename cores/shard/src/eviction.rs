@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::{SessionId, Tick};
 
-use crate::state::{Cargo, Edit, Stamp};
+use crate::state::{Edit, Lsn, SubtreeState};
 use crate::{Event, Shard};
 
 /// Longer than any round that an operator waits for.
@@ -23,12 +23,12 @@ pub struct Evictions {
     /// What left before then is not known.
     known_since: Tick,
     /// To report once the log is durable that far.
-    unanswered: VecDeque<(Stamp, Event)>,
+    unanswered: VecDeque<(Lsn, Event)>,
 }
 
 impl Evictions {
-    pub fn departed(&mut self, cargo: &Cargo, now: Tick) {
-        self.departures.extend(holders(cargo).map(|session| (session, now)));
+    pub fn departed(&mut self, subtree: &SubtreeState, now: Tick) {
+        self.departures.extend(holders(subtree).map(|session| (session, now)));
     }
 
     pub fn forget_before(&mut self, moment: Tick) {
@@ -41,8 +41,8 @@ impl Evictions {
     }
 }
 
-fn holders(cargo: &Cargo) -> impl Iterator<Item = SessionId> {
-    cargo.holds.iter().filter(|(_, hold)| !hold.is_evicted).map(|((_, session), _)| *session)
+fn holders(subtree: &SubtreeState) -> impl Iterator<Item = SessionId> {
+    subtree.holds.iter().filter(|(_, hold)| !hold.is_evicted).map(|((_, session), _)| *session)
 }
 
 impl Shard {
@@ -55,7 +55,7 @@ impl Shard {
         self.start_what_is_due();
 
         let Evictions { departures, known_since, unanswered } = &mut self.evictions;
-        let mut leaving = self.state.outbox.values().flat_map(|(_, it)| holders(&it.cargo));
+        let mut leaving = self.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
         let settled_for = match leaving.any(|holder| holder == session) {
             true => Duration::ZERO,
             false => self.now.tick - *departures.get(&session).unwrap_or(known_since),
@@ -66,7 +66,7 @@ impl Shard {
 
     pub(crate) fn answer_evictions(&mut self) {
         let (unanswered, durable) = (&mut self.evictions.unanswered, self.log.durable);
-        while let Some((_, answer)) = unanswered.pop_front_if(|(stamp, _)| *stamp <= durable) {
+        while let Some((_, answer)) = unanswered.pop_front_if(|(lsn, _)| *lsn <= durable) {
             self.io.report(answer);
         }
     }

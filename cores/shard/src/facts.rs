@@ -12,7 +12,7 @@ use crate::draft::{Draft, read};
 use crate::namespace::layout_weight;
 use crate::pages::Key;
 use crate::readers::{ReaderId, Readers};
-use crate::state::{Stamp, ids_in};
+use crate::state::{Lsn, ids_in};
 use crate::waiting::Halt;
 
 /// A plain listing has room for where a file's blocks are, and for next to no data: most of those
@@ -30,7 +30,7 @@ struct Encoded {
     bytes: Bytes,
     /// The serials of the files that were not quiet.
     left_out: Vec<u64>,
-    seen: Stamp,
+    seen: Lsn,
 }
 
 /// Listings as last encoded, or `None` for a directory that is too large. A launch wave asks for
@@ -103,7 +103,7 @@ impl Facts<'_> {
         Ok(())
     }
 
-    /// Says nothing where that would take a page, a prod or a wait.
+    /// Says nothing where that would take a page, a flush request or a wait.
     pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
         if is_owned && !self.is_buffered_elsewhere(id) {
             _ = self.inode(id);
@@ -210,7 +210,7 @@ impl Facts<'_> {
     }
 
     /// Records the grants. Returns the facts, and the last edit that they depend on.
-    pub fn grant(self) -> (Vec<Fact>, Stamp) {
+    pub fn grant(self) -> (Vec<Fact>, Lsn) {
         let (reader, now) = (self.reader, self.now);
         for fact in &self.told {
             match fact {

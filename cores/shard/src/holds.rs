@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Shard;
 use crate::draft::Draft;
 use crate::readers::ReaderId;
-use crate::state::{Edit, Served};
+use crate::state::{Edit, ServiceTime};
 use crate::waiting::{Halt, Wait};
 
 /// Asking for more is a logged round trip, so a grant is generous: it bounds a faulty client, and
@@ -26,17 +26,23 @@ pub struct Hold {
     pub grant: Option<Grant>,
     pub locks: Vec<Lock>,
     /// When a request last named it.
-    pub heard: Served,
+    pub heard: ServiceTime,
     /// It is honoured no more, and ends as soon as the shard may change things.
     pub is_evicted: bool,
 }
 
 impl Hold {
     pub fn new(token: Token) -> Hold {
-        Hold { token, grant: None, locks: Vec::new(), heard: Served::default(), is_evicted: false }
+        Hold {
+            token,
+            grant: None,
+            locks: Vec::new(),
+            heard: ServiceTime::default(),
+            is_evicted: false,
+        }
     }
 
-    pub fn renew(&mut self, heard: Served) {
+    pub fn renew(&mut self, heard: ServiceTime) {
         self.heard = self.heard.max(heard);
     }
 
@@ -47,13 +53,13 @@ impl Hold {
     pub fn allow(&mut self, write_to: u64, buffer: bool) {
         let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
         let size = size.max(self.grant.map_or(0, |old| old.size));
-        self.grant = Some(Grant { size, buffer, licence: self.licence().filter(|_| buffer) });
+        self.grant = Some(Grant { size, buffer, delegation: self.delegation().filter(|_| buffer) });
     }
 
     pub fn released(mut self, release: Release) -> Option<Hold> {
         self.grant = match release {
             Release::Buffer => {
-                self.grant.map(|grant| Grant { buffer: false, licence: None, ..grant })
+                self.grant.map(|grant| Grant { buffer: false, delegation: None, ..grant })
             }
             Release::Write => None,
             Release::Hold => return None,
@@ -132,20 +138,20 @@ impl Draft<'_> {
 }
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
-/// covers every read that arrived before its prod was sent.
+/// covers every read that arrived before its flush request was sent.
 #[derive(Default)]
-struct Prod {
+struct FlushRequest {
     answered: u64,
     /// The nonce in flight, and when it was last sent.
-    asked: Option<(u64, Served)>,
+    asked: Option<(u64, ServiceTime)>,
 }
 
 /// What the shard is asking of holders, and who waits for their locks. Losing it costs only time.
 #[derive(Default)]
-pub struct Nudges {
+pub struct Callbacks {
     pub arrivals: u64,
-    prods: BTreeMap<(Id, SessionId), Prod>,
-    recalls: BTreeMap<Id, Served>,
+    flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
+    recalls: BTreeMap<Id, ServiceTime>,
     /// With when each was first and last refused.
     lock_waiters: BTreeMap<Id, BTreeMap<ReaderId, (Tick, Tick)>>,
 }
@@ -161,27 +167,29 @@ impl Shard {
         let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, hold)) = writer else { return Ok(()) };
         let lease = self.config.leases.read;
-        let may_be_astray = self.may_be_astray(writer);
+        let may_be_unnotified = self.may_be_unnotified(writer);
         let reader = self.readers.of_mut(writer);
         let heard = reader.as_ref().map_or(hold.heard, |reader| reader.heard.max(hold.heard));
-        let prod = self.nudges.prods.entry((id, writer)).or_default();
-        if prod.answered >= arrived || self.served.since(heard) >= lease && !may_be_astray {
+        let flush_request = self.callbacks.flush_requests.entry((id, writer)).or_default();
+        if flush_request.answered >= arrived
+            || self.served.since(heard) >= lease && !may_be_unnotified
+        {
             return Ok(());
         }
         if let Some(reader) = reader.filter(|reader| reader.is_linked())
-            && prod.asked.is_none_or(|(_, sent)| self.served.since(sent) >= lease / 8)
+            && flush_request.asked.is_none_or(|(_, sent)| self.served.since(sent) >= lease / 8)
         {
-            let nonce = self.nudges.arrivals;
-            prod.asked = Some((nonce, self.served));
-            reader.send(ToClient::Prod { id, nonce }, &mut self.io);
+            let nonce = self.callbacks.arrivals;
+            flush_request.asked = Some((nonce, self.served));
+            reader.send(ToClient::FlushRequest { id, nonce }, &mut self.io);
         }
         Err(Wait::File(id))
     }
 
-    pub(crate) fn prodded(&mut self, id: Id, writer: SessionId, nonce: u64) {
-        if let Some(prod) = self.nudges.prods.get_mut(&(id, writer)) {
-            prod.answered = prod.answered.max(nonce.min(self.nudges.arrivals));
-            prod.asked.take_if(|(asked, _)| *asked <= nonce);
+    pub(crate) fn flush_requested(&mut self, id: Id, writer: SessionId, nonce: u64) {
+        if let Some(flush_request) = self.callbacks.flush_requests.get_mut(&(id, writer)) {
+            flush_request.answered = flush_request.answered.max(nonce.min(self.callbacks.arrivals));
+            flush_request.asked.take_if(|(asked, _)| *asked <= nonce);
             self.waiting.wake(Wait::File(id));
         }
     }
@@ -191,26 +199,26 @@ impl Shard {
         let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, _)) = writer else { return Ok(()) };
         if let Some(reader) = self.readers.of_mut(writer).filter(|reader| reader.is_linked())
-            && !self.nudges.recalls.contains_key(&id)
+            && !self.callbacks.recalls.contains_key(&id)
         {
             // A recall that overtook the grant would mean nothing to its writer.
             if reader.awaits_a_hold(id) {
                 return Err(Wait::Log);
             }
-            self.nudges.recalls.insert(id, self.served);
+            self.callbacks.recalls.insert(id, self.served);
             reader.send(ToClient::Recall { id }, &mut self.io);
         }
         Err(Wait::File(id))
     }
 
     pub(crate) fn await_unlock(&mut self, id: Id, reader: ReaderId) {
-        let (waiters, now) = (self.nudges.lock_waiters.entry(id).or_default(), self.now.tick);
+        let (waiters, now) = (self.callbacks.lock_waiters.entry(id).or_default(), self.now.tick);
         waiters.entry(reader).or_insert((now, now)).1 = now;
     }
 
     /// Those who have kept asking for a lock, and since when. One refusal may be of a mere try.
     pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ReaderId, Tick)> {
-        let refused = self.nudges.lock_waiters.get(&id).into_iter().flatten();
+        let refused = self.callbacks.lock_waiters.get(&id).into_iter().flatten();
         refused.filter_map(|(reader, &(first, last))| {
             (first < last && self.now.tick - last < self.config.leases.read)
                 .then_some((*reader, first))
@@ -218,9 +226,9 @@ impl Shard {
     }
 
     pub(crate) fn hold_changed(&mut self, id: Id) {
-        self.nudges.recalls.remove(&id);
+        self.callbacks.recalls.remove(&id);
         self.waiting.wake(Wait::File(id));
-        for (waiter, _) in self.nudges.lock_waiters.remove(&id).into_iter().flatten() {
+        for (waiter, _) in self.callbacks.lock_waiters.remove(&id).into_iter().flatten() {
             if let Some(reader) = self.readers.get_mut(waiter) {
                 reader.send(ToClient::Unlocked { id }, &mut self.io);
             }
@@ -240,12 +248,12 @@ impl Shard {
         }
     }
 
-    pub(crate) fn forget_old_nudges(&mut self) {
+    pub(crate) fn forget_old_callbacks(&mut self) {
         let (holds, served) = (&self.state.own, self.served);
-        let nudges = &mut self.nudges;
-        nudges.prods.retain(|key, _| holds.holds.contains_key(key));
-        nudges.recalls.retain(|_, sent| served.since(*sent) < self.config.leases.read / 8);
-        nudges.lock_waiters.retain(|id, waiters| {
+        let callbacks = &mut self.callbacks;
+        callbacks.flush_requests.retain(|key, _| holds.holds.contains_key(key));
+        callbacks.recalls.retain(|_, sent| served.since(*sent) < self.config.leases.read / 8);
+        callbacks.lock_waiters.retain(|id, waiters| {
             waiters.retain(|waiter, _| self.readers.get(*waiter).is_some());
             holds.holds_on(*id).next().is_some()
         });

@@ -6,11 +6,11 @@ use std::time::Duration;
 use baton_protocol::{Id, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::handoff::{Paid, Subtrees};
+use crate::handoff::{PrecopyCursor, Subtrees};
 use crate::pages::Dirty;
-use crate::readers::Roll;
-use crate::state::Consignment;
-use crate::transaction::Letter;
+use crate::readers::ExportedCaps;
+use crate::state::ExportedState;
+use crate::transaction::TxnMessage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -32,29 +32,30 @@ pub enum Message {
     Withdraw {
         dir: Id,
     },
-    Instalment {
+    PrecopyChunk {
         dir: Id,
         /// Once this one is added.
-        paid: Paid,
+        cursor: PrecopyCursor,
         dirty: Arc<Dirty>,
     },
-    Deposited(Paid),
-    /// The roll is missing if the exporter was taken over, in which case the successor has waited
-    /// for the region's readers to lapse. `age` is the roll's, or else how long that successor has served.
+    PrecopyAck(PrecopyCursor),
+    /// The exported capabilities are missing if the exporter was taken over, in which case the
+    /// successor has waited for the region's readers to lapse. `age` is theirs, or else how long
+    /// that successor has served.
     Bundle {
         number: u64,
-        consignment: Arc<Consignment>,
-        counts_on: Option<Paid>,
-        roll: Option<Arc<Roll>>,
+        exported: Arc<ExportedState>,
+        counts_on: Option<PrecopyCursor>,
+        exported_caps: Option<Arc<ExportedCaps>>,
         age: Duration,
     },
     Imported {
         number: u64,
         owns: Subtrees,
     },
-    Letter {
+    Txn {
         to: Id,
-        letter: Letter,
+        txn_message: TxnMessage,
         hops: u8,
     },
     Goodbye(SessionId),
@@ -68,13 +69,13 @@ impl PeerMessage {
             Message::Offer { .. } => "offer",
             Message::Accept { .. } => "accept",
             Message::Withdraw { .. } => "withdraw",
-            Message::Instalment { .. } => "instalment",
-            Message::Deposited(_) => "deposited",
+            Message::PrecopyChunk { .. } => "precopy",
+            Message::PrecopyAck(_) => "precopy-ack",
             Message::Bundle { .. } => "bundle",
             Message::Imported { .. } => "imported",
-            Message::Letter { letter: Letter::Order(_), .. } => "order",
-            Message::Letter { letter: Letter::Prepared { .. }, .. } => "prepared",
-            Message::Letter { letter: Letter::Finished { .. }, .. } => "finished",
+            Message::Txn { txn_message: TxnMessage::TxnCommand(_), .. } => "order",
+            Message::Txn { txn_message: TxnMessage::Prepared { .. }, .. } => "prepared",
+            Message::Txn { txn_message: TxnMessage::Finished { .. }, .. } => "finished",
             Message::Goodbye(_) => "goodbye",
         }
     }

@@ -7,7 +7,7 @@
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
 
-use crate::state::{Edit, Stamp};
+use crate::state::{Edit, Lsn};
 use crate::{Shard, Stop};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub enum Resignation {
     Asked,
     /// Leases are running out, which should take until then.
     Lapsing(Tick),
-    Logged(Stamp),
+    Logged(Lsn),
 }
 
 impl Resignation {
@@ -49,7 +49,7 @@ impl Shard {
                     self.resignation = Resignation::Logged(self.log.latest);
                 }
             }
-            Resignation::Logged(stamp) if stamp <= self.log.durable => self.io.stop(Stop::Resigned),
+            Resignation::Logged(lsn) if lsn <= self.log.durable => self.io.stop(Stop::Resigned),
             _ => {}
         }
     }

@@ -7,21 +7,21 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::chores::Chores;
 use crate::compaction::Compaction;
 use crate::draft::{Change, Draft};
 use crate::eviction::Evictions;
 use crate::facts::Listings;
 use crate::handoff::Handoff;
-use crate::holds::Nudges;
+use crate::holds::Callbacks;
 use crate::io::{Answer, Io, Purpose};
 use crate::log::{Log, LogIo, Recovered, Recovery};
+use crate::maintenance::Maintenance;
 use crate::namespace::Step;
 use crate::pages::{Cache, Loaded, WriteBack};
 use crate::readers::{ReaderId, Readers};
 use crate::resignation::Resignation;
-use crate::state::{Edit, Served, Stamp, State};
-use crate::transaction::Post;
+use crate::state::{Edit, Lsn, ServiceTime, State};
+use crate::transaction::TxnQueue;
 use crate::turns::Turns;
 use crate::waiting::{Wait, Waiting, Work};
 use crate::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
@@ -38,13 +38,13 @@ const RECORD_ROOM: u64 = 16 << 10;
 pub struct Shard {
     pub(crate) config: Config,
     pub(crate) now: Now,
-    pub(crate) served: Served,
+    pub(crate) served: ServiceTime,
     pub(crate) started: Tick,
     /// Until then a predecessor's readers may be using what they cached.
     pub(crate) grace_until: Tick,
     /// The last expiry or abort. It changes no key, and yet a reader relies on it: a successor that
     /// never saw it would let the writer buffer again, or commit the transaction.
-    pub(crate) reads_await: Stamp,
+    pub(crate) reads_await: Lsn,
     pub(crate) io: Io,
     pub(crate) log: Log,
     pub(crate) state: State,
@@ -52,12 +52,12 @@ pub struct Shard {
     pub(crate) write_back: WriteBack,
     pub(crate) readers: Readers,
     pub(crate) listings: Listings,
-    pub(crate) nudges: Nudges,
+    pub(crate) callbacks: Callbacks,
     pub(crate) waiting: Waiting,
-    pub(crate) post: Post,
+    pub(crate) txn_queue: TxnQueue,
     pub(crate) turns: Turns,
     pub(crate) handoff: Handoff,
-    pub(crate) chores: Chores,
+    pub(crate) maintenance: Maintenance,
     pub(crate) evictions: Evictions,
     pub(crate) compaction: Compaction,
     pub(crate) load: FxHashMap<Id, u64>,
@@ -80,10 +80,10 @@ impl Shard {
     pub fn new(config: Config) -> Shard {
         Shard {
             now: Now::default(),
-            served: Served::START,
+            served: ServiceTime::START,
             started: Tick(0),
             grace_until: Tick(0),
-            reads_await: Stamp::default(),
+            reads_await: Lsn::default(),
             io: Io::default(),
             log: Log::default(),
             state: State::default(),
@@ -91,12 +91,12 @@ impl Shard {
             write_back: WriteBack::default(),
             readers: Readers::new(config.leases.read),
             listings: Listings::default(),
-            nudges: Nudges::default(),
+            callbacks: Callbacks::default(),
             waiting: Waiting::default(),
-            post: Post::default(),
+            txn_queue: TxnQueue::default(),
             turns: Turns::default(),
             handoff: Handoff::default(),
-            chores: Chores::default(),
+            maintenance: Maintenance::default(),
             evictions: Evictions::default(),
             compaction: Compaction::default(),
             load: FxHashMap::default(),
@@ -228,7 +228,7 @@ impl Shard {
                     self.waiting.wake(Wait::Revocation(cap));
                 }
             }
-            ToShard::Prodded { id, nonce } => self.prodded(id, session, nonce),
+            ToShard::FlushDone { id, nonce } => self.flush_requested(id, session, nonce),
             ToShard::Answered(watermark) if watermark.is_well_formed() => {
                 self.state.own.session(session).advance(&watermark, self.served);
             }
@@ -296,7 +296,7 @@ impl Shard {
         (self.state, self.log, self.stage) = (state, log, Stage::Running);
         self.grace_until =
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
-        self.expect_any_strays();
+        self.expect_any_unnotified();
     }
 
     fn keep_house(&mut self) {
@@ -307,8 +307,8 @@ impl Shard {
         }
         if self.is_serving() {
             self.advance_offers();
-            self.discard_unclaimed_deposits();
-            self.repeat_orders();
+            self.discard_unclaimed_precopies();
+            self.repeat_commands();
             if self.ticks.is_multiple_of(8) {
                 self.repeat_votes();
             }
@@ -317,9 +317,9 @@ impl Shard {
         }
         if self.ticks.is_multiple_of(8) {
             self.start_what_is_due();
-            self.forget_old_nudges();
-            self.forget_strays();
-            self.forget_early_letters();
+            self.forget_old_callbacks();
+            self.forget_unnotified();
+            self.forget_early_txn_messages();
             self.readers.forget_departed(now, self.served);
             self.listings.forget_old(now);
             self.evictions.forget_old(now);
@@ -343,12 +343,12 @@ impl Shard {
 
     /// Tries everything that is ready, and whatever that makes ready.
     fn run(&mut self) {
-        while !self.io.stopped && (!self.waiting.ready.is_empty() || self.send_letters()) {
+        while !self.io.stopped && (!self.waiting.ready.is_empty() || self.send_txn_messages()) {
             let Some(work) = self.waiting.ready.pop_front() else { continue };
             let tried = match &work {
                 Work::Request(admitted) => self.serve(admitted),
-                Work::Part(call, part) => self.obey(*call, *part),
-                Work::Chore(chore) => self.do_chore(*chore),
+                Work::Part(call, part) => self.participate(*call, *part),
+                Work::Maintenance(job) => self.do_job(*job),
             };
             match tried {
                 Ok(()) => {}
@@ -424,16 +424,16 @@ impl Shard {
                 self.hold_changed(id);
             }
             // Writing the state out holds the core, which would lengthen the move's pause.
-            Edit::Deposit { .. } | Edit::Export { .. } | Edit::Import { .. } => {
+            Edit::PrecopyBuffer { .. } | Edit::Export { .. } | Edit::Import { .. } => {
                 self.log.postpone_checkpoints(self.now.tick + self.config.leases.read / 8);
             }
             _ => {}
         }
-        let stamp = self.log.push(edit.clone());
+        let lsn = self.log.push(edit.clone());
         if let Edit::Transaction { .. } | Edit::Intent { .. } | Edit::Import { .. } = edit {
-            self.post.decided = stamp;
+            self.txn_queue.decided = lsn;
         }
-        self.state.apply(edit, stamp, self.served);
+        self.state.apply(edit, lsn, self.served);
     }
 
     pub fn status(&self, now: Now) -> Status {

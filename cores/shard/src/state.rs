@@ -1,7 +1,7 @@
 //! All that a shard's log describes. It changes only by [`State::apply`], live and at replay alike.
 //!
-//! A checkpoint is this state written out, and a move's cargo is a part of it split off, so
-//! whatever is added to [`Cargo`] survives a takeover and follows a move with no further work.
+//! A checkpoint is this state written out, and what a move carries is a part of it split off, so
+//! whatever is added to [`SubtreeState`] survives a takeover and follows a move with no further work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,16 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Stored, are_counts};
 use crate::completions::{Call, Completion, Part, Session};
-use crate::handoff::{Deposit, Ownership, Paid};
+use crate::handoff::{Ownership, PrecopyBuffer, PrecopyCursor};
 use crate::holds::Hold;
 use crate::namespace::Step;
 use crate::pages::{Dirty, Key};
 use crate::transaction::{Intent, Transaction};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
-/// before the log is durable up to its stamp.
+/// before the log is durable up to its LSN.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp(pub u64);
+pub struct Lsn(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
@@ -72,13 +72,13 @@ pub enum Edit {
     },
     Import {
         id: MoveId,
-        consignment: Arc<Consignment>,
-        with_deposit: bool,
+        exported: Arc<ExportedState>,
+        with_precopy: bool,
     },
     /// Adds to what was sent ahead of a move, or discards it all.
-    Deposit {
+    PrecopyBuffer {
         from: ShardId,
-        instalment: Option<(Paid, Arc<Dirty>)>,
+        chunk: Option<(PrecopyCursor, Arc<Dirty>)>,
     },
     Fence,
     /// Its writer serves no more, and every lease that it knew of has run out.
@@ -90,50 +90,50 @@ pub enum Edit {
 /// Nanoseconds in which the shard could have taken a renewal. An outage does not count, so it
 /// expires nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Served(pub u64);
+pub struct ServiceTime(pub u64);
 
-impl Served {
+impl ServiceTime {
     /// Far enough from zero that an age from another shard can be subtracted.
-    pub const START: Served = Served(1 << 55);
+    pub const START: ServiceTime = ServiceTime(1 << 55);
 
-    pub fn since(self, earlier: Served) -> Duration {
+    pub fn since(self, earlier: ServiceTime) -> Duration {
         Tick(self.0) - Tick(earlier.0)
     }
 
-    pub fn earlier_by(self, time: Duration) -> Served {
-        Served(Tick(self.0).earlier_by(time).0)
+    pub fn earlier_by(self, time: Duration) -> ServiceTime {
+        ServiceTime(Tick(self.0).earlier_by(time).0)
     }
 
     /// The moment as long before `here` as this one was before `there`.
-    pub fn rebased(self, there: Served, here: Served) -> Served {
-        Served(here.0.saturating_sub(there.0.saturating_sub(self.0)))
+    pub fn rebased(self, there: ServiceTime, here: ServiceTime) -> ServiceTime {
+        ServiceTime(here.0.saturating_sub(there.0.saturating_sub(self.0)))
     }
 }
 
 /// The durable state that belongs to ids, and goes where they go.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Cargo {
+pub struct SubtreeState {
     pub dirty: Dirty,
     pub holds: BTreeMap<(Id, SessionId), Hold>,
     pub sessions: BTreeMap<SessionId, Session>,
     /// Unlinked, and not yet reaped.
-    pub orphans: BTreeMap<Id, Served>,
+    pub orphans: BTreeMap<Id, ServiceTime>,
     pub transactions: BTreeMap<(Id, Call), Transaction>,
     pub intents: BTreeMap<(Id, Call), Intent>,
 }
 
 /// The durable half of a bundle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Consignment {
+pub struct ExportedState {
     pub region: Region,
     pub epoch: u64,
-    pub served: Served,
-    pub cargo: Cargo,
+    pub served: ServiceTime,
+    pub subtree: SubtreeState,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
-    pub own: Cargo,
+    pub own: SubtreeState,
     pub ownership: Ownership,
     /// Pages carry it. It rises past the last owner's with every takeover and import.
     pub epoch: u64,
@@ -143,10 +143,10 @@ pub struct State {
     /// How many moves this shard has committed.
     pub exports: u64,
     /// At most one move to each shard is undelivered, so the last number tells every duplicate.
-    pub outbox: BTreeMap<ShardId, (u64, Arc<Consignment>)>,
+    pub outbox: BTreeMap<ShardId, (u64, Arc<ExportedState>)>,
     pub imported: BTreeMap<ShardId, u64>,
     /// By exporter.
-    pub deposits: BTreeMap<ShardId, Deposit>,
+    pub precopy_buffers: BTreeMap<ShardId, PrecopyBuffer>,
 }
 
 impl State {
@@ -154,10 +154,10 @@ impl State {
         State { ownership: Ownership::at_format(shard), ..State::default() }
     }
 
-    pub fn apply(&mut self, edit: Edit, stamp: Stamp, now: Served) {
+    pub fn apply(&mut self, edit: Edit, lsn: Lsn, now: ServiceTime) {
         let own = &mut self.own;
         match edit {
-            Edit::Put { home, key, value } => own.dirty.put(home, key, value, stamp, now),
+            Edit::Put { home, key, value } => own.dirty.put(home, key, value, lsn, now),
             Edit::Hold { id, session, hold } => {
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
             }
@@ -179,28 +179,30 @@ impl State {
             Edit::Export { to, region } => {
                 self.ownership.assign(&region, false);
                 self.exports += 1;
-                let cargo = own.split_off(&region);
-                let consignment = Consignment { region, epoch: self.epoch, served: now, cargo };
-                self.outbox.insert(to, (self.exports, Arc::new(consignment)));
+                let subtree = own.split_off(&region);
+                let exported = ExportedState { region, epoch: self.epoch, served: now, subtree };
+                self.outbox.insert(to, (self.exports, Arc::new(exported)));
             }
             Edit::Delivered { to } => _ = self.outbox.remove(&to),
-            Edit::Import { id, consignment, with_deposit } => {
-                let Consignment { region, epoch, served, mut cargo } =
-                    Arc::unwrap_or_clone(consignment);
-                if let Some(deposit) = self.deposits.remove(&id.exporter).filter(|_| with_deposit) {
-                    let newer = std::mem::replace(&mut cargo.dirty, deposit.dirty);
-                    cargo.dirty.overlay(&newer);
+            Edit::Import { id, exported, with_precopy } => {
+                let ExportedState { region, epoch, served, mut subtree } =
+                    Arc::unwrap_or_clone(exported);
+                if let Some(precopy) =
+                    self.precopy_buffers.remove(&id.exporter).filter(|_| with_precopy)
+                {
+                    let newer = std::mem::replace(&mut subtree.dirty, precopy.dirty);
+                    subtree.dirty.overlay(&newer);
                 }
                 self.ownership.assign(&region, true);
                 self.epoch = self.epoch.max(epoch) + 1;
                 self.imported.insert(id.exporter, id.number);
-                cargo.clocks().for_each(|clock| *clock = clock.rebased(served, now));
-                own.absorb(cargo, stamp, now);
+                subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
+                own.absorb(subtree, lsn, now);
             }
-            Edit::Deposit { from, instalment: Some((paid, dirty)) } => {
-                self.deposits.entry(from).or_default().add(paid, &dirty);
+            Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) } => {
+                self.precopy_buffers.entry(from).or_default().add(cursor, &dirty);
             }
-            Edit::Deposit { from, instalment: None } => _ = self.deposits.remove(&from),
+            Edit::PrecopyBuffer { from, chunk: None } => _ = self.precopy_buffers.remove(&from),
             Edit::Fence => self.epoch += 1,
             Edit::Resign | Edit::Silences(_) => {}
         }
@@ -210,17 +212,17 @@ impl State {
 impl Stored for State {
     fn is_sound(&self) -> bool {
         are_counts([self.epoch, self.inos_drawn, self.exports])
-            && self.outbox.values().all(|(_, consignment)| consignment.is_sound())
+            && self.outbox.values().all(|(_, exported)| exported.is_sound())
     }
 }
 
-impl Stored for Consignment {
+impl Stored for ExportedState {
     fn is_sound(&self) -> bool {
         are_counts([self.epoch])
     }
 }
 
-impl Cargo {
+impl SubtreeState {
     pub fn holds_on(&self, id: Id) -> impl Iterator<Item = (SessionId, &Hold)> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         self.holds.range(all).map(|((_, session), hold)| (*session, hold))
@@ -238,8 +240,8 @@ impl Cargo {
     }
 
     /// A copy with other dirty keys.
-    pub fn with(&self, dirty: Dirty) -> Cargo {
-        Cargo {
+    pub fn with(&self, dirty: Dirty) -> SubtreeState {
+        SubtreeState {
             dirty,
             holds: self.holds.clone(),
             sessions: self.sessions.clone(),
@@ -256,15 +258,15 @@ impl Cargo {
     }
 
     /// Renewals are not logged, so after a replay every one of these must start afresh.
-    pub fn clocks(&mut self) -> impl Iterator<Item = &mut Served> {
+    pub fn clocks(&mut self) -> impl Iterator<Item = &mut ServiceTime> {
         let holds = self.holds.values_mut().map(|hold| &mut hold.heard);
         let sessions = self.sessions.values_mut().map(|session| &mut session.heard);
         holds.chain(sessions).chain(self.orphans.values_mut())
     }
 
-    fn split_off(&mut self, region: &Region) -> Cargo {
+    fn split_off(&mut self, region: &Region) -> SubtreeState {
         let sessions = self.sessions.iter_mut().map(|(id, it)| (*id, it.split_off(region)));
-        Cargo {
+        SubtreeState {
             sessions: sessions.collect(),
             dirty: self.dirty.split_off(region),
             holds: self.holds.extract_if(.., |(id, _), _| region.contains(id)).collect(),
@@ -274,15 +276,15 @@ impl Cargo {
         }
     }
 
-    fn absorb(&mut self, cargo: Cargo, stamp: Stamp, now: Served) {
-        for (id, arriving) in cargo.sessions {
+    fn absorb(&mut self, subtree: SubtreeState, lsn: Lsn, now: ServiceTime) {
+        for (id, arriving) in subtree.sessions {
             self.session(id).absorb(arriving);
         }
-        self.dirty.absorb(cargo.dirty, stamp, now);
-        self.holds.extend(cargo.holds);
-        self.orphans.extend(cargo.orphans);
-        self.transactions.extend(cargo.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
-        self.intents.extend(cargo.intents);
+        self.dirty.absorb(subtree.dirty, lsn, now);
+        self.holds.extend(subtree.holds);
+        self.orphans.extend(subtree.orphans);
+        self.transactions.extend(subtree.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
+        self.intents.extend(subtree.intents);
     }
 }
 

@@ -6,7 +6,7 @@
 //! what it will change from every reader until the verdict, so no observer sees half of it.
 //!
 //! A log loses only its end, so steps on one shard need not wait for each other to be durable. Only
-//! a letter that leaves the shard waits, and so a transaction pays for its shards, not its parts.
+//! a message that leaves the shard waits, and so a transaction pays for its shards, not its parts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,30 +18,30 @@ use crate::completions::{Call, Completion, Progress};
 use crate::draft::Change;
 use crate::namespace::{Plan, Step};
 use crate::peer::Message;
-use crate::state::{Edit, Stamp};
+use crate::state::{Edit, Lsn};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
 
-/// Orders that are waiting at a participant. Any beyond it will be sent again.
-const ORDERS_MAX: usize = 1 << 16;
+/// Commands that are waiting at a participant. Any beyond it will be sent again.
+const COMMANDS_MAX: usize = 1 << 16;
 const EARLY_MAX: usize = 1024;
-/// An order to prepare brings so many of the next parts, in case the same shard owns them.
+/// A command to prepare brings so many of the next parts, in case the same shard owns them.
 const LATER_MAX: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
     parts: Vec<(Id, Vec<Step>)>,
     verdict: Option<Result<(), Error>>,
-    /// Lost in a move or a takeover, after which the same orders are simply given again.
+    /// Lost in a move or a takeover, after which the same commands are simply given again.
     #[serde(skip)]
-    obeyed: BTreeSet<u16>,
+    acknowledged: BTreeSet<u16>,
     #[serde(skip)]
     resend_at: Tick,
 }
 
 impl Transaction {
     pub fn resumed(self) -> Transaction {
-        Transaction { obeyed: BTreeSet::new(), resend_at: Tick(0), ..self }
+        Transaction { acknowledged: BTreeSet::new(), resend_at: Tick(0), ..self }
     }
 }
 
@@ -63,7 +63,7 @@ pub enum Phase {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Order {
+pub struct TxnCommand {
     coordinator: Id,
     call: Call,
     part: u16,
@@ -72,9 +72,9 @@ pub struct Order {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Letter {
-    Order(Order),
-    /// With `goes_on`, the next part needs no order of its own.
+pub enum TxnMessage {
+    TxnCommand(TxnCommand),
+    /// With `goes_on`, the next part needs no command of its own.
     Prepared {
         call: Call,
         part: u16,
@@ -89,16 +89,16 @@ pub enum Letter {
 }
 
 #[derive(Default)]
-pub struct Post {
-    orders: BTreeMap<(Call, u16), (Id, Order)>,
-    /// Letters that wait for the log, in order of stamp.
-    outgoing: VecDeque<(Stamp, Id, Letter)>,
-    /// Letters to this shard itself.
-    local: VecDeque<(Id, Letter)>,
-    /// The last edit that an order may depend on.
-    pub decided: Stamp,
-    /// Letters for a subtree that is on its way here.
-    early: Vec<(Id, Letter)>,
+pub struct TxnQueue {
+    commands: BTreeMap<(Call, u16), (Id, TxnCommand)>,
+    /// Messages that wait for the log, in order of LSN.
+    outgoing: VecDeque<(Lsn, Id, TxnMessage)>,
+    /// Messages to this shard itself.
+    local: VecDeque<(Id, TxnMessage)>,
+    /// The last edit that a command may depend on.
+    pub decided: Lsn,
+    /// Messages for a subtree that is on its way here.
+    early: Vec<(Id, TxnMessage)>,
 }
 
 impl Shard {
@@ -108,14 +108,14 @@ impl Shard {
         let transaction = Transaction {
             parts: plan.into_iter().collect(),
             verdict: None,
-            obeyed: BTreeSet::new(),
+            acknowledged: BTreeSet::new(),
             resend_at: Tick(0),
         };
         self.log_edit(Edit::Transaction { id, call, transaction: Some(transaction) });
         self.give_orders(id, call);
     }
 
-    pub(crate) fn repeat_orders(&mut self) {
+    pub(crate) fn repeat_commands(&mut self) {
         let due =
             self.state.own.transactions.iter().filter(|(_, it)| it.resend_at <= self.now.tick);
         for (id, call) in due.map(|(key, _)| *key).collect::<Vec<_>>() {
@@ -127,8 +127,8 @@ impl Shard {
         let answered = self.state.own.session(call.session).answered.clone();
         let Some(it) = self.state.own.transactions.get_mut(&(coordinator, call)) else { return };
         it.resend_at = self.now.tick + self.config.leases.read / 16;
-        let pending = (0..).zip(&it.parts).filter(|(part, _)| !it.obeyed.contains(part));
-        let mut orders = Vec::new();
+        let pending = (0..).zip(&it.parts).filter(|(part, _)| !it.acknowledged.contains(part));
+        let mut commands = Vec::new();
         for (part, (id, steps)) in pending.take(if it.verdict.is_none() { 1 } else { usize::MAX }) {
             let later = it.parts.iter().skip(usize::from(part) + 1).take(LATER_MAX);
             let phase = match it.verdict {
@@ -136,96 +136,110 @@ impl Shard {
                 Some(Ok(())) => Phase::Commit,
                 Some(Err(_)) => Phase::Abort,
             };
-            orders
-                .push((*id, Order { coordinator, call, part, answered: answered.clone(), phase }));
+            commands.push((
+                *id,
+                TxnCommand { coordinator, call, part, answered: answered.clone(), phase },
+            ));
         }
-        for (id, order) in orders {
-            self.post(self.post.decided, id, Letter::Order(order));
+        for (id, command) in commands {
+            self.txn_queue(self.txn_queue.decided, id, TxnMessage::TxnCommand(command));
         }
     }
 
-    /// An intent that a stray order made has no coordinator to end it, unless it keeps asking.
+    /// An intent that a stray command made has no coordinator to end it, unless it keeps asking.
     pub(crate) fn repeat_votes(&mut self) {
         let mut votes = Vec::new();
         for (&(by, call), intent) in &mut self.state.own.intents {
             if std::mem::replace(&mut intent.lingers, true) {
                 let (part, vote, goes_on) = (intent.part, Ok(()), false);
-                votes
-                    .push((intent.coordinator, Letter::Prepared { call, part, by, vote, goes_on }));
+                votes.push((
+                    intent.coordinator,
+                    TxnMessage::Prepared { call, part, by, vote, goes_on },
+                ));
             }
         }
-        votes.into_iter().for_each(|(to, vote)| self.post(self.post.decided, to, vote));
+        votes.into_iter().for_each(|(to, vote)| self.txn_queue(self.txn_queue.decided, to, vote));
     }
 
-    fn post(&mut self, after: Stamp, to: Id, letter: Letter) {
+    fn txn_queue(&mut self, after: Lsn, to: Id, txn_message: TxnMessage) {
         if self.state.ownership.owns(to) {
-            self.post.local.push_back((to, letter));
+            self.txn_queue.local.push_back((to, txn_message));
         } else {
-            let place = self.post.outgoing.partition_point(|it| it.0 <= after);
-            self.post.outgoing.insert(place, (after, to, letter));
+            let place = self.txn_queue.outgoing.partition_point(|it| it.0 <= after);
+            self.txn_queue.outgoing.insert(place, (after, to, txn_message));
         }
     }
 
-    /// Sends the letters that no longer depend on anything that might be lost.
-    pub(crate) fn send_letters(&mut self) -> bool {
+    /// Sends the messages that no longer depend on anything that might be lost.
+    pub(crate) fn send_txn_messages(&mut self) -> bool {
         let durable = self.log.durable;
         let mut any = false;
-        while let Some((to, letter)) = self.post.local.pop_front() {
+        while let Some((to, txn_message)) = self.txn_queue.local.pop_front() {
             match self.state.ownership.owns(to) {
-                true => self.deliver(to, letter, 0),
-                false => self.post(self.log.latest, to, letter),
+                true => self.deliver(to, txn_message, 0),
+                false => self.txn_queue(self.log.latest, to, txn_message),
             }
             any = true;
         }
-        while let Some((_, to, letter)) = self.post.outgoing.pop_front_if(|it| it.0 <= durable) {
-            self.deliver(to, letter, 3);
+        while let Some((_, to, txn_message)) =
+            self.txn_queue.outgoing.pop_front_if(|it| it.0 <= durable)
+        {
+            self.deliver(to, txn_message, 3);
             any = true;
         }
         any
     }
 
     /// Saves the senders from waiting to send them again.
-    pub(crate) fn deliver_early_letters(&mut self) {
-        let early = std::mem::take(&mut self.post.early);
-        early.into_iter().for_each(|(to, letter)| self.deliver(to, letter, 1));
+    pub(crate) fn deliver_early_txn_messages(&mut self) {
+        let early = std::mem::take(&mut self.txn_queue.early);
+        early.into_iter().for_each(|(to, txn_message)| self.deliver(to, txn_message, 1));
     }
 
     /// Whatever mattered in them has been sent again by now.
-    pub(crate) fn forget_early_letters(&mut self) {
-        self.post.early.clear();
+    pub(crate) fn forget_early_txn_messages(&mut self) {
+        self.txn_queue.early.clear();
     }
 
-    pub(crate) fn deliver(&mut self, to: Id, letter: Letter, hops: u8) {
+    pub(crate) fn deliver(&mut self, to: Id, txn_message: TxnMessage, hops: u8) {
         if !self.state.ownership.owns(to) {
             match (self.route(to), hops.checked_sub(1)) {
                 (Some((_, shard)), Some(hops)) => {
-                    self.io.tell(shard, Message::Letter { to, letter, hops });
+                    self.io.tell(shard, Message::Txn { to, txn_message, hops });
                 }
-                (None, _) if self.post.early.len() < EARLY_MAX => {
-                    self.post.early.push((to, letter))
+                (None, _) if self.txn_queue.early.len() < EARLY_MAX => {
+                    self.txn_queue.early.push((to, txn_message))
                 }
                 _ => {}
             }
             return;
         }
-        let (call, part, vote, goes_on) = match letter {
-            Letter::Order(order) => return self.take_order(to, order),
-            // Only a stray order can have prepared a part of a transaction that is over.
-            Letter::Prepared { call, part, by, vote: Ok(()), .. }
+        let (call, part, vote, goes_on) = match txn_message {
+            TxnMessage::TxnCommand(command) => return self.take_order(to, command),
+            // Only a stray command can have prepared a part of a transaction that is over.
+            TxnMessage::Prepared { call, part, by, vote: Ok(()), .. }
                 if !self.state.own.transactions.contains_key(&(to, call)) =>
             {
                 let (answered, phase) = (Watermark::default(), Phase::Abort);
-                let abort = Letter::Order(Order { coordinator: to, call, part, answered, phase });
-                return self.post(self.log.latest, by, abort);
+                let abort = TxnMessage::TxnCommand(TxnCommand {
+                    coordinator: to,
+                    call,
+                    part,
+                    answered,
+                    phase,
+                });
+                return self.txn_queue(self.log.latest, by, abort);
             }
-            Letter::Prepared { call, part, vote, goes_on, .. } => (call, part, Some(vote), goes_on),
-            Letter::Finished { call, part } => (call, part, None, false),
+            TxnMessage::Prepared { call, part, vote, goes_on, .. } => {
+                (call, part, Some(vote), goes_on)
+            }
+            TxnMessage::Finished { call, part } => (call, part, None, false),
         };
         let Some(it) = self.state.own.transactions.get_mut(&(to, call)) else { return };
-        if vote.is_none() == it.verdict.is_none() || !it.obeyed.insert(part) {
+        if vote.is_none() == it.verdict.is_none() || !it.acknowledged.insert(part) {
             return;
         }
-        let is_last = it.obeyed.len() == it.parts.len();
+        let is_last = it.acknowledged.len() == it.parts.len();
         match (vote, it.verdict) {
             (Some(Ok(())), _) if !is_last && goes_on => {}
             (Some(Ok(())), _) if !is_last => self.give_orders(to, call),
@@ -248,64 +262,67 @@ impl Shard {
         }
     }
 
-    fn take_order(&mut self, id: Id, order: Order) {
-        let (key, has_room) = ((order.call, order.part), self.post.orders.len() < ORDERS_MAX);
-        match self.post.orders.get_mut(&key) {
-            Some(_) if matches!(order.phase, Phase::Prepare { .. }) => {}
-            Some(waiting) => *waiting = (id, order),
+    fn take_order(&mut self, id: Id, command: TxnCommand) {
+        let (key, has_room) =
+            ((command.call, command.part), self.txn_queue.commands.len() < COMMANDS_MAX);
+        match self.txn_queue.commands.get_mut(&key) {
+            Some(_) if matches!(command.phase, Phase::Prepare { .. }) => {}
+            Some(waiting) => *waiting = (id, command),
             None if has_room => {
-                self.post.orders.insert(key, (id, order));
+                self.txn_queue.commands.insert(key, (id, command));
                 self.waiting.ready.push_back(Work::Part(key.0, key.1));
             }
             None => {}
         }
     }
 
-    pub(crate) fn obey(&mut self, call: Call, part: u16) -> Result<(), Wait> {
-        let Some((id, order)) = self.post.orders.get(&(call, part)).cloned() else { return Ok(()) };
+    pub(crate) fn participate(&mut self, call: Call, part: u16) -> Result<(), Wait> {
+        let Some((id, command)) = self.txn_queue.commands.get(&(call, part)).cloned() else {
+            return Ok(());
+        };
         if self.state.ownership.owns(id) {
-            self.state.own.session(call.session).advance(&order.answered, self.served);
+            self.state.own.session(call.session).advance(&command.answered, self.served);
             // A client can raise its watermark too soon. That must neither strand an intent, nor
             // leave the coordinator without a vote.
             let progress = self.state.own.progress(call, Some(part), call.seq);
             let is_over = !matches!(progress, Progress::New)
                 && !self.state.own.intents.contains_key(&(id, call));
-            let vote = |vote, goes_on| Letter::Prepared { call, part, by: id, vote, goes_on };
-            let letter = match &order.phase {
+            let vote = |vote, goes_on| TxnMessage::Prepared { call, part, by: id, vote, goes_on };
+            let txn_message = match &command.phase {
                 Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
-                _ if is_over => Letter::Finished { call, part },
-                Phase::Prepare { steps, later } => match self.prepare(id, &order, steps) {
-                    Ok(()) => vote(Ok(()), self.go_on(&order, later)),
+                _ if is_over => TxnMessage::Finished { call, part },
+                Phase::Prepare { steps, later } => match self.prepare(id, &command, steps) {
+                    Ok(()) => vote(Ok(()), self.go_on(&command, later)),
                     Err(Halt::Refuse(error)) => vote(Err(error), false),
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
-                Phase::Commit | Phase::Abort => match self.finish(id, &order) {
-                    Ok(()) => Letter::Finished { call, part },
+                Phase::Commit | Phase::Abort => match self.finish(id, &command) {
+                    Ok(()) => TxnMessage::Finished { call, part },
                     // Only a damaged page can refuse now, and the verdict stands until it is mended.
                     Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
             };
-            self.post(self.log.latest, order.coordinator, letter);
+            self.txn_queue(self.log.latest, command.coordinator, txn_message);
         } else {
             // It may have come from this shard itself, and then nothing behind it is durable yet.
-            self.post(self.log.latest, id, Letter::Order(order));
+            self.txn_queue(self.log.latest, id, TxnMessage::TxnCommand(command));
         }
-        self.post.orders.remove(&(call, part));
+        self.txn_queue.commands.remove(&(call, part));
         Ok(())
     }
 
     /// Returns whether the next part is ours too, and has been taken up.
-    fn go_on(&mut self, order: &Order, later: &[(Id, Vec<Step>)]) -> bool {
+    fn go_on(&mut self, command: &TxnCommand, later: &[(Id, Vec<Step>)]) -> bool {
         let next = later.split_first().filter(|((id, _), _)| self.state.ownership.owns(*id));
         let Some(((id, steps), later)) = next else { return false };
         let phase = Phase::Prepare { steps: steps.clone(), later: later.to_vec() };
-        self.take_order(*id, Order { part: order.part + 1, phase, ..order.clone() });
+        self.take_order(*id, TxnCommand { part: command.part + 1, phase, ..command.clone() });
         true
     }
 
-    fn prepare(&mut self, id: Id, order: &Order, steps: &[Step]) -> Result<(), Halt> {
-        let Order { coordinator, call, part, .. } = *order;
+    fn prepare(&mut self, id: Id, command: &TxnCommand, steps: &[Step]) -> Result<(), Halt> {
+        let TxnCommand { coordinator, call, part, .. } = *command;
         if self.state.own.intents.contains_key(&(id, call)) {
             return Ok(());
         }
@@ -324,22 +341,22 @@ impl Shard {
         Ok(self.commit(Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
     }
 
-    fn finish(&mut self, id: Id, order: &Order) -> Result<(), Halt> {
-        let (call, part, answered_below) = (order.call, order.part, order.answered.floor());
+    fn finish(&mut self, id: Id, command: &TxnCommand) -> Result<(), Halt> {
+        let (call, part, answered_below) = (command.call, command.part, command.answered.floor());
         self.may_change()?;
         let mut draft = self.draft();
         draft.heeds_intents = false;
-        if order.phase == Phase::Commit {
+        if command.phase == Phase::Commit {
             let intent = self.state.own.intents.get(&(id, call));
             intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
-        // Also for a part that was never prepared: a stray order to prepare it may yet arrive.
+        // Also for a part that was never prepared: a stray command to prepare it may yet arrive.
         let record = Completion { id, outcome: Ok(Outcome::Done) };
         let mut change = draft.change;
         change.edits.push(Edit::Intent { id, call, intent: None });
         change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
         self.clear_and_apply(change, call.session, |_| None)?;
-        if order.phase == Phase::Abort && self.state.ownership.owns(order.coordinator) {
+        if command.phase == Phase::Abort && self.state.ownership.owns(command.coordinator) {
             self.reads_await = self.log.latest;
         }
         self.waiting.wake(Wait::File(id));

@@ -4,7 +4,7 @@
 //! anyway. A missed wake-up therefore costs time, and can never hang a call.
 //!
 //! It is bounded by its sources: so many requests per link, one message per part of a transaction,
-//! and a few chores of each kind.
+//! and a few maintenance jobs of each kind.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,8 +12,8 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::chores::Chore;
 use crate::completions::Call;
+use crate::maintenance::MaintenanceJob;
 use crate::pages::PageId;
 use crate::requests::Admitted;
 
@@ -23,7 +23,8 @@ pub enum Wait {
     /// For any load to finish, because too many are in flight.
     AnyPage,
     Revocation(Cap),
-    /// For a change in its holds, intents or transactions, or for its writer to answer a prod.
+    /// For a change in its holds, intents or transactions, or for its writer to answer a flush
+    /// request.
     File(Id),
     /// For the log to take more, or to renew the shard's own lease.
     Log,
@@ -55,7 +56,7 @@ impl From<Error> for Halt {
 pub enum Work {
     Request(Box<Admitted>),
     Part(Call, u16),
-    Chore(Chore),
+    Maintenance(MaintenanceJob),
 }
 
 #[derive(Default)]

@@ -7,21 +7,21 @@
 //! `journal/fuse.md` says why this is not a library off the shelf.
 
 mod attach;
+mod inode_probe;
 mod kernel;
 mod reply;
 mod request;
 mod session;
 mod sys;
-mod visitor;
 mod wire;
 
 pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
+pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
 pub use rustix::io::Errno;
 pub use session::Session;
-pub use visitor::{Visited, Visitor};
 
 /// The number by which the kernel names an inode. Not its `st_ino`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

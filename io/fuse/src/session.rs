@@ -9,7 +9,7 @@ use rustix::io::Errno;
 use crate::attach::{self, MountError, MountOptions, SyncDelivery};
 use crate::request::{Header, opcode};
 use crate::wire::{Fields, Record};
-use crate::{Kernel, Operation, Reply, Request, Visitor};
+use crate::{InodeProbe, Kernel, Operation, Reply, Request};
 
 /// The largest read or write in one request, which is also the kernel's default limit.
 const MAX_TRANSFER: u32 = 1 << 20;
@@ -68,7 +68,7 @@ pub struct Session {
     kernel: Kernel,
     sync: SyncDelivery,
     maps_direct_files: bool,
-    visitor: Option<Visitor>,
+    inode_probe: Option<InodeProbe>,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
 }
@@ -85,16 +85,16 @@ impl Session {
         }
         attach::tune(mountpoint);
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-        let visitor = Visitor::new(mountpoint);
-        Ok(Session { kernel, sync, maps_direct_files, visitor, watch: Mutex::new(()) })
+        let inode_probe = InodeProbe::new(mountpoint);
+        Ok(Session { kernel, sync, maps_direct_files, inode_probe, watch: Mutex::new(()) })
     }
 
     pub fn kernel(&self) -> Kernel {
         self.kernel.clone()
     }
 
-    pub fn visitor(&self) -> Option<Visitor> {
-        self.visitor.clone()
+    pub fn inode_probe(&self) -> Option<InodeProbe> {
+        self.inode_probe.clone()
     }
 
     pub fn sync_delivery(&self) -> &SyncDelivery {

@@ -125,7 +125,7 @@ pub struct ShardReport {
     pub gauges: BTreeMap<String, u64>,
     /// Since this start of the shard: `requests`, `changes`, `messages`, `appends` and others.
     pub counters: BTreeMap<String, u64>,
-    /// The busiest first. [`crate::Errand::path_of`] names them.
+    /// The busiest first. [`crate::AdminClient::path_of`] names them.
     pub hot: Vec<HotDirectory>,
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use baton_failover::Host;
 use baton_protocol::{Leases, ShardId};
-use baton_warden::Host;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

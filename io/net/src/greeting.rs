@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
-use crate::carriage::Carriage;
+use crate::block_proxy::BlockProxy;
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
 use crate::{Cluster, Connection, Error};
@@ -45,8 +45,8 @@ pub enum Purpose {
     Heartbeats,
     /// One [`crate::admin::Request`] and its reply.
     Admin,
-    /// One block, and then one [`crate::carriage::Carried`].
-    Carriage(Carriage),
+    /// One block, and then one [`crate::block_proxy::Proxied`].
+    BlockProxy(BlockProxy),
 }
 
 impl Purpose {
@@ -54,7 +54,7 @@ impl Purpose {
     pub(crate) fn session(&self) -> Option<SessionId> {
         match *self {
             Purpose::Link { session, .. } => Some(session),
-            Purpose::Carriage(Carriage { block, read: None, .. }) => Some(block.session),
+            Purpose::BlockProxy(BlockProxy { block, read: None, .. }) => Some(block.session),
             _ => None,
         }
     }

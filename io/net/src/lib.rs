@@ -15,23 +15,23 @@
 //! ```
 
 pub mod admin;
-pub mod carriage;
+mod admin_client;
+pub mod block_proxy;
 pub mod clock;
 mod cluster;
 mod connection;
 mod dialer;
-mod errand;
 pub mod greeting;
 pub mod latency;
 pub mod security;
 mod transport;
 
+pub use admin_client::{AdminClient, AdminError};
+pub use baton_failover::Host;
 use baton_protocol::codec::WIRE_VERSION;
-pub use baton_warden::Host;
 pub use cluster::{Cluster, Server};
 pub use connection::{Connection, Receiver, Sender};
 pub use dialer::{Dialer, Link};
-pub use errand::{Errand, ErrandError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use transport::listen;
 

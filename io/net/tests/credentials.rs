@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::carriage::Carriage;
+use baton_net::block_proxy::BlockProxy;
 use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::security::{Authority, Credential, Gate, Role};
 use baton_net::{Cluster, Connection, Dialer, Error, Server, clock};
@@ -128,17 +128,17 @@ async fn a_server_stores_a_block_only_for_a_writer_whose_session_it_names() {
     let mut studio = Studio::open().await;
     let [writer, reader] = [Role::ReadWrite, Role::ReadOnly].map(|it| studio.issue("farm", it, 1));
     let (owner, rival, reader) = (holding(&writer), holding(&writer), holding(&reader));
-    let carriage = |session, read| {
+    let block_proxy = |session, read| {
         let block = BlockId { session, token: Token(1), number: 1 };
-        Purpose::Carriage(Carriage { file: Id::ROOT, block, read })
+        Purpose::BlockProxy(BlockProxy { file: Id::ROOT, block, read })
     };
     let session = owner.new_session();
-    studio.call(&owner, carriage(session, None)).await.unwrap();
-    studio.call(&reader, carriage(session, Some((0, 1)))).await.unwrap();
+    studio.call(&owner, block_proxy(session, None)).await.unwrap();
+    studio.call(&reader, block_proxy(session, Some((0, 1)))).await.unwrap();
 
-    let refusal = studio.refusal(&rival, carriage(session, None)).await;
+    let refusal = studio.refusal(&rival, block_proxy(session, None)).await;
     assert!(refusal.contains("belongs to another client"), "{refusal}");
-    let refusal = studio.refusal(&reader, carriage(reader.new_session(), None)).await;
+    let refusal = studio.refusal(&reader, block_proxy(reader.new_session(), None)).await;
     assert!(refusal.contains("a writer's credential"), "{refusal}");
 }
 

@@ -141,11 +141,11 @@ async fn a_relayed_link_outlasts_a_quiet_host_but_not_a_silent_relay() {
 #[tokio::test]
 async fn a_direct_link_outlasts_a_quiet_host_but_not_one_that_only_others_can_reach() {
     let farm = Farm::start().await;
-    let door = baton_net::listen("127.0.0.1:0").await.unwrap();
-    farm.told.lock().servers[0].address = door.local_addr().unwrap().to_string();
+    let acceptor = baton_net::listen("127.0.0.1:0").await.unwrap();
+    farm.told.lock().servers[0].address = acceptor.local_addr().unwrap().to_string();
     let host = farm.clone();
     let admitting = tokio::spawn(async move {
-        while let Ok((stream, _)) = door.accept().await {
+        while let Ok((stream, _)) = acceptor.accept().await {
             tokio::spawn(host.clone().serve(ShardId(0), stream));
         }
     });

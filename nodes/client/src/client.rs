@@ -101,8 +101,8 @@ impl Client {
     }
 
     /// Whether creates there are buffered, so that they wait for no other client.
-    pub fn has_licence(&self, dir: Id) -> bool {
-        self.driver().options.buffer_names && self.driver().with(|core| core.has_licence(dir))
+    pub fn has_delegation(&self, dir: Id) -> bool {
+        self.driver().options.buffer_names && self.driver().with(|core| core.has_delegation(dir))
     }
 
     pub async fn lookup(&self, dir: Id, name: &Name) -> Result<Leased<Option<Entry>>> {
@@ -124,7 +124,7 @@ impl Client {
         }
         // A shard's answer would lack what we have buffered.
         if self.driver().with(|core| core.is_dirty(id)) {
-            self.driver().settle(id).await?;
+            self.driver().flush_and_wait(id).await?;
             if let Some(cached) = self.cached_attr(id) {
                 return Ok(cached);
             }
@@ -170,14 +170,14 @@ impl Client {
 
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
-        self.driver().settle(id).await?;
+        self.driver().flush_and_wait(id).await?;
         self.driver().with(|core| core.report_loss_of(id))
     }
 
     /// `syncfs`. Fails if any write has been lost since the last time.
     pub async fn sync_all(&self) -> Result<()> {
         let dirty = self.driver().with(|core| core.dirty_files());
-        try_join_all(dirty.into_iter().map(|id| self.driver().settle(id))).await?;
+        try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
         self.driver().with(|core| core.report_any_loss())
     }
 

@@ -123,8 +123,8 @@ impl Driver {
     }
 
     /// Returns once every write to the file that has returned is committed or lost.
-    pub async fn settle(self: &Arc<Self>, id: Id) -> Result<()> {
-        self.begin(|core, ticket| core.settle(ticket, id)).1.await.map(drop)
+    pub async fn flush_and_wait(self: &Arc<Self>, id: Id) -> Result<()> {
+        self.begin(|core, ticket| core.flush_and_wait(ticket, id)).1.await.map(drop)
     }
 
     /// Notified whenever a lock on the file may have come free.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::select;
 use parking_lot::Mutex;
 
-use crate::read::Habits;
+use crate::read::ReadaheadState;
 use crate::{Attr, Client, Error, Leased, Result};
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
@@ -16,7 +16,7 @@ pub struct File {
     pub(crate) client: Client,
     pub(crate) id: Id,
     pub(crate) handle: Handle,
-    pub(crate) habits: Mutex<Habits>,
+    pub(crate) readahead: Mutex<ReadaheadState>,
 }
 
 impl Drop for File {
@@ -33,7 +33,7 @@ impl std::fmt::Debug for File {
 
 impl File {
     pub(crate) fn new(client: Client, id: Id, handle: Handle) -> File {
-        File { client, id, handle, habits: Mutex::default() }
+        File { client, id, handle, readahead: Mutex::default() }
     }
 
     pub fn id(&self) -> Id {
@@ -88,7 +88,7 @@ impl File {
 
     /// `fsync`. Fails if a write to the file has been lost since the last time.
     pub async fn sync(&self) -> Result<()> {
-        self.client.driver().settle(self.id).await?;
+        self.client.driver().flush_and_wait(self.id).await?;
         self.client.driver().with(|core| core.report_loss(self.handle))
     }
 

@@ -29,12 +29,12 @@
 mod admin;
 mod blocks;
 mod client;
-mod detour;
 mod driver;
 mod file;
 mod host;
 mod names;
 mod paths;
+mod proxy_fallback;
 mod read;
 mod real;
 

@@ -109,7 +109,7 @@ impl Client {
         if entry.kind == Kind::Directory {
             return Err(Refusal::Denied.into());
         }
-        self.driver().settle(entry.id).await?;
+        self.driver().flush_and_wait(entry.id).await?;
         let answer = self.driver().ask(Op::Link { dir, name: name.clone(), entry }).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
@@ -166,7 +166,7 @@ impl Client {
         {
             // In a directory that many are filling, nobody may cache that a name is absent. It
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
-            self.driver().settle(entry.id).await?;
+            self.driver().flush_and_wait(entry.id).await?;
             let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
             let (replaced, exchange) = (None, false);
             let rename = Rename {
@@ -196,7 +196,7 @@ impl Client {
         let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
-            self.driver().settle(entry.id).await.map(|()| entry)
+            self.driver().flush_and_wait(entry.id).await.map(|()| entry)
         };
         let (entry, replaced) = futures::future::join(source, self.lookup(to_dir, to)).await;
         let (entry, replaced) = (entry?, replaced?.value);
@@ -226,7 +226,7 @@ impl Client {
             return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
         }
         if let Some(other) = replaced.filter(|_| exchange) {
-            self.driver().settle(other.id).await?;
+            self.driver().flush_and_wait(other.id).await?;
         }
         let (from_name, to_name) = (from.clone(), to.clone());
         let rename =

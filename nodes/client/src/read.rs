@@ -20,7 +20,7 @@ const RESTARTS_MAX: u32 = 8;
 
 /// How a handle has been read so far.
 #[derive(Default)]
-pub(crate) struct Habits {
+pub(crate) struct ReadaheadState {
     next: u64,
     /// Bytes read in order, up to `next`.
     streak: u64,
@@ -29,11 +29,11 @@ pub(crate) struct Habits {
     contended: bool,
 }
 
-impl Habits {
+impl ReadaheadState {
     /// What to fetch ahead of this read. It comes in large steps, which make large requests.
     fn ahead_of(&mut self, read: Range<u64>, limit: u64) -> Option<Range<u64>> {
         if read.start.abs_diff(self.next) > self.streak.min(REORDERING) {
-            *self = Habits { contended: self.contended, ..Habits::default() };
+            *self = ReadaheadState { contended: self.contended, ..ReadaheadState::default() };
         }
         self.next = self.next.max(read.end);
         self.streak += read.end - read.start;
@@ -145,16 +145,16 @@ impl File {
             return Ok(view);
         }
         // A shard's answer would lack what we have buffered.
-        driver.settle(id).await?;
+        driver.flush_and_wait(id).await?;
         if let Some(view) = cached()? {
             return Ok(view);
         }
-        let span = if self.habits.lock().contended { 1 } else { LAYOUT_SPAN };
+        let span = if self.readahead.lock().contended { 1 } else { LAYOUT_SPAN };
         let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
         let neighbours = driver.with(|core| core.wants_neighbours(id));
         let answer = driver.ask(Op::Layout { id, offset: range.start, len, neighbours }).await?;
         let view = cached()?;
-        self.habits.lock().contended = view.is_none();
+        self.readahead.lock().contended = view.is_none();
         view.map_or_else(|| answer.view(id, range), Ok)
     }
 
@@ -196,7 +196,7 @@ impl File {
     fn read_ahead(&self, read: &View) {
         let driver = self.client.driver();
         let limit = AHEAD_MAX.min(driver.blocks.capacity() as u64 / 4);
-        let ahead = self.habits.lock().ahead_of(read.range.clone(), limit);
+        let ahead = self.readahead.lock().ahead_of(read.range.clone(), limit);
         if let Some(ahead) = ahead.filter(|ahead| ahead.start < ahead.end.min(read.size))
             && let Some(view) = driver.with(|core| core.cached_view(self.id, ahead))
         {
@@ -233,10 +233,10 @@ mod tests {
 
     #[test]
     fn a_stream_is_fetched_ahead_and_a_tile_is_not() {
-        let mut habits = Habits::default();
-        assert_eq!(habits.ahead_of(9000 * K..9128 * K, AHEAD_MAX), None);
-        assert_eq!(habits.ahead_of(0..128 * K, AHEAD_MAX), Some(128 * K..640 * K));
-        assert_eq!(habits.ahead_of(128 * K..256 * K, AHEAD_MAX), Some(640 * K..1280 * K));
-        assert_eq!(habits.ahead_of(5000 * K..5128 * K, AHEAD_MAX), None);
+        let mut readahead = ReadaheadState::default();
+        assert_eq!(readahead.ahead_of(9000 * K..9128 * K, AHEAD_MAX), None);
+        assert_eq!(readahead.ahead_of(0..128 * K, AHEAD_MAX), Some(128 * K..640 * K));
+        assert_eq!(readahead.ahead_of(128 * K..256 * K, AHEAD_MAX), Some(640 * K..1280 * K));
+        assert_eq!(readahead.ahead_of(5000 * K..5128 * K, AHEAD_MAX), None);
     }
 }

@@ -11,14 +11,14 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
-use crate::detour::Detour;
+use crate::proxy_fallback::ProxyFallback;
 use crate::{Host, Link, Space};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
     dialer: Dialer,
     store: Arc<dyn Store>,
-    detour: Arc<Detour>,
+    proxy_fallback: Arc<ProxyFallback>,
     runtime: Handle,
 }
 
@@ -48,7 +48,7 @@ impl RealHost {
         Arc::new(RealHost {
             dialer,
             store,
-            detour: Arc::new(Detour::new()),
+            proxy_fallback: Arc::new(ProxyFallback::new()),
             runtime: Handle::current(),
         })
     }
@@ -109,9 +109,9 @@ impl Host for RealHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        let (store, dialer, detour) =
-            (self.store.clone(), self.dialer.clone(), self.detour.clone());
-        Box::pin(async move { detour.execute(&*store, &dialer, op).await })
+        let (store, dialer, proxy_fallback) =
+            (self.store.clone(), self.dialer.clone(), self.proxy_fallback.clone());
+        Box::pin(async move { proxy_fallback.execute(&*store, &dialer, op).await })
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::convert;
 use crate::files::OpenFile;
-use crate::ledger::{Asking, Ledger};
+use crate::ledger::{Ledger, RequestContext};
 use crate::serve::FileSystem;
 
 pub enum Answer {
@@ -52,7 +52,7 @@ pub struct Listed {
 }
 
 impl FileSystem {
-    pub fn send(&self, asking: &Asking, answer: Answer, reply: Reply) {
+    pub fn send(&self, context: &RequestContext, answer: Answer, reply: Reply) {
         let caches = &self.caches;
         match answer {
             Answer::Done => reply.done(),
@@ -63,28 +63,30 @@ impl FileSystem {
             Answer::Lock(lock) => reply.lock(&lock),
             Answer::Space(space) => reply.space(&space),
             Answer::Attr(attr) => caches.promise(
-                |ledger, now| describe(ledger, asking, &attr, true, now),
+                |ledger, now| describe(ledger, context, &attr, true, now),
                 |(attr, timeout)| reply.attr(&attr, timeout),
             ),
             Answer::Changed(mut attr) => caches.promise(
                 |ledger, now| {
-                    ledger.with_newest_size(asking, &mut attr, now);
-                    describe(ledger, asking, &attr, false, now)
+                    ledger.with_newest_size(context, &mut attr, now);
+                    describe(ledger, context, &attr, false, now)
                 },
                 |(attr, timeout)| reply.attr(&attr, timeout),
             ),
             Answer::Absent(name) => caches.promise(
-                |ledger, now| ledger.promise_name(asking, (&name.value, None), name.valid_for, now),
+                |ledger, now| {
+                    ledger.promise_name(context, (&name.value, None), name.valid_for, now)
+                },
                 |timeout| reply.entry(&fuse::Entry::absent(timeout)),
             ),
             Answer::Found(found) => caches.promise(
-                |ledger, now| found.enter(ledger, asking, now),
+                |ledger, now| found.enter(ledger, context, now),
                 |entry| reply.entry(&entry),
             ),
             Answer::StandIn(Found { name, entry, attr }) => {
                 let mut ledger = caches.ledger();
                 let node = ledger.stand_in(entry.value, &attr.value);
-                ledger.places.found(node, (asking.node, name));
+                ledger.places.found(node, (context.node, name));
                 drop(ledger);
                 let (attr, name_timeout, attr_timeout) =
                     (convert::attr(&attr.value), Duration::ZERO, Duration::ZERO);
@@ -92,11 +94,11 @@ impl FileSystem {
             }
             Answer::Made(mut found) => {
                 let Entry { kind, id, .. } = found.entry.value;
-                let is_new_directory = kind == Kind::Directory && !self.client.has_licence(id);
+                let is_new_directory = kind == Kind::Directory && !self.client.has_delegation(id);
                 caches.promise(
                     |ledger, now| {
-                        ledger.with_newest_size(asking, &mut found.attr, now);
-                        let entry = found.enter(ledger, asking, now);
+                        ledger.with_newest_size(context, &mut found.attr, now);
+                        let entry = found.enter(ledger, context, now);
                         if is_new_directory {
                             ledger.is_about_to_be_filled(entry.node, now);
                         }
@@ -107,8 +109,8 @@ impl FileSystem {
             }
             Answer::Created(mut found, file) => caches.promise(
                 |ledger, now| {
-                    ledger.with_newest_size(asking, &mut found.attr, now);
-                    (found.enter(ledger, asking, now), self.hand_out(ledger, file))
+                    ledger.with_newest_size(context, &mut found.attr, now);
+                    (found.enter(ledger, context, now), self.hand_out(ledger, file))
                 },
                 |(entry, opened)| reply.created(&entry, &opened),
             ),
@@ -126,7 +128,7 @@ impl FileSystem {
                 });
             }
             Answer::Listing(listed) => caches.promise(
-                |ledger, now| listed.enter(ledger, asking, now),
+                |ledger, now| listed.enter(ledger, context, now),
                 |listing| reply.listing(&listing),
             ),
         }
@@ -144,12 +146,12 @@ impl FileSystem {
 
 fn describe(
     ledger: &mut Ledger,
-    asking: &Asking,
+    context: &RequestContext,
     Leased { value, valid_for }: &Leased<Attr>,
     is_getattr: bool,
     now: Tick,
 ) -> (fuse::Attr, Duration) {
-    let timeout = ledger.promise_attrs(asking, (asking.node, value), is_getattr, *valid_for, now);
+    let timeout = ledger.promise_attrs(context, (context.node, value), is_getattr, *valid_for, now);
     (convert::attr(value), timeout)
 }
 
@@ -158,22 +160,22 @@ impl Found {
         NodeId(self.entry.value.ino.0)
     }
 
-    fn enter(&self, ledger: &mut Ledger, asking: &Asking, now: Tick) -> fuse::Entry {
+    fn enter(&self, ledger: &mut Ledger, context: &RequestContext, now: Tick) -> fuse::Entry {
         let Found { name, entry, attr } = self;
         let node = ledger.remember(entry.value, &attr.value);
         if entry.value.kind == Kind::Directory {
-            ledger.places.found(node, (asking.node, name.clone()));
+            ledger.places.found(node, (context.node, name.clone()));
         }
         let name_timeout =
-            ledger.promise_name(asking, (name, Some(entry.value.kind)), entry.valid_for, now);
+            ledger.promise_name(context, (name, Some(entry.value.kind)), entry.valid_for, now);
         let attr_timeout =
-            ledger.promise_attrs(asking, (node, &attr.value), false, attr.valid_for, now);
+            ledger.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
         fuse::Entry { node, attr: convert::attr(&attr.value), name_timeout, attr_timeout }
     }
 }
 
 impl Listed {
-    fn enter(mut self, ledger: &mut Ledger, asking: &Asking, now: Tick) -> Listing {
+    fn enter(mut self, ledger: &mut Ledger, context: &RequestContext, now: Tick) -> Listing {
         for (name, entry, found) in self.names {
             if !self.listing.has_room_for(name.as_bytes()) {
                 break;
@@ -182,9 +184,9 @@ impl Listed {
             let found = found.filter(|found| {
                 let pages = ledger.pages(found.node());
                 !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
-                    && !ledger.places.has_moved(found.node(), asking.node)
+                    && !ledger.places.has_moved(found.node(), context.node)
             });
-            let known = found.map(|found| found.enter(ledger, asking, now));
+            let known = found.map(|found| found.enter(ledger, context, now));
             let mode = convert::type_bits(entry.kind);
             self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());
         }

@@ -8,15 +8,19 @@ use bytes::Bytes;
 use crate::acl::{self, Acl};
 use crate::answer::Answer;
 use crate::convert::{self, Result};
-use crate::ledger::Asking;
+use crate::ledger::RequestContext;
 use crate::serve::{FileSystem, done};
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
 
 impl FileSystem {
-    pub async fn getattr(&self, asking: &Asking, reading: Option<HandleId>) -> Result<Answer> {
-        let attr = self.client.getattr(asking.id).await?;
+    pub async fn getattr(
+        &self,
+        context: &RequestContext,
+        reading: Option<HandleId>,
+    ) -> Result<Answer> {
+        let attr = self.client.getattr(context.id).await?;
         match reading {
             Some(_) => self.caches.prepare_to_read(&attr.value).await,
             None => self.caches.before_telling(&attr.value).await,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Stale, UpperCache};
-use baton_fuse::{ALL_PAGES, Kernel, NodeId, Notice, Visitor};
+use baton_fuse::{ALL_PAGES, InodeProbe, Kernel, NodeId, Notice};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, OptionFuture, join_all};
@@ -30,7 +30,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Caches {
     kernel: Kernel,
-    pub visitor: Option<Visitor>,
+    pub inode_probe: Option<InodeProbe>,
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
@@ -57,10 +57,10 @@ impl Drop for Changing<'_> {
 }
 
 impl Caches {
-    pub fn new(kernel: Kernel, visitor: Option<Visitor>) -> Arc<Caches> {
+    pub fn new(kernel: Kernel, inode_probe: Option<InodeProbe>) -> Arc<Caches> {
         Arc::new(Caches {
             kernel,
-            visitor,
+            inode_probe,
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
         })
@@ -223,10 +223,10 @@ impl Caches {
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
     fn shorten(&self, node: NodeId) {
-        let Some(visitor) = &self.visitor else { return };
+        let Some(inode_probe) = &self.inode_probe else { return };
         self.pages(node, |pages| pages.size.start_look());
         self.wait_for_users_of_the_size(node);
-        let seen = visitor.visit(node).and_then(|file| {
+        let seen = inode_probe.visit(node).and_then(|file| {
             let mut size = file.true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {
                 let believed = file.believed_size()?;
@@ -274,11 +274,11 @@ impl Caches {
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless a
     /// lease covers them.
     async fn check_pages(self: Arc<Self>, client: Client, node: NodeId, id: Id) {
-        let Some(asking) = self.ledger().begin(node, 0, now()) else { return };
+        let Some(context) = self.ledger().begin(node, 0, now()) else { return };
         let attr = timeout(MARGIN, client.getattr(id)).await.ok().and_then(Result::ok);
         let covered = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();
-            let until = ledger.until(&asking, &Stale::Inode(id), attr.valid_for);
+            let until = ledger.until(&context, &Stale::Inode(id), attr.valid_for);
             until > now() && ledger.pages(node).is_some_and(|it| it.confirm(&attr.value, until))
         });
         if !covered {

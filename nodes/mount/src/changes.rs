@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::caches::Caches;
 use crate::convert::Result;
-use crate::ledger::{Asking, Recall};
+use crate::ledger::{Recall, RequestContext};
 use crate::places::Place;
 
 /// A second try that has not reached us after this long has failed in the kernel.
@@ -42,13 +42,13 @@ struct SecondTry {
     of: Call,
     clearing: Vec<oneshot::Receiver<()>>,
     keeping_clear: Vec<oneshot::Sender<()>>,
-    met: Option<Met>,
+    reparent: Option<PendingReparent>,
     /// We do not know its directories, so it is promised none of the names that it looks up.
     promised_nothing_until: Tick,
 }
 
 /// A directory that the kernel had to move to `place` on the thread's last lookup.
-pub struct Met {
+pub struct PendingReparent {
     pub dir: NodeId,
     pub place: Place,
     pub may_change: bool,
@@ -132,8 +132,8 @@ impl SecondTries {
         });
     }
 
-    pub fn met(&self, thread: u32, met: Met) {
-        self.note(thread, |second| second.met = Some(met));
+    pub fn reparent(&self, thread: u32, reparent: PendingReparent) {
+        self.note(thread, |second| second.reparent = Some(reparent));
     }
 
     pub fn is_on_one(&self, thread: u32) -> bool {
@@ -173,22 +173,22 @@ impl SecondTries {
     }
 
     /// Holds a second try back, at a point where it should have no lock yet.
-    pub async fn prepare(&self, asking: &Asking) -> Option<Met> {
-        let (clearing, met) = self.0.lock().get_mut(&asking.thread).map(|second| {
+    pub async fn prepare(&self, context: &RequestContext) -> Option<PendingReparent> {
+        let (clearing, reparent) = self.0.lock().get_mut(&context.thread).map(|second| {
             // Had the kernel moved the directory, the thread would have gone on into it.
-            match second.met.as_ref().filter(|met| met.dir != asking.node) {
-                Some(Met { may_change: true, .. }) => {
+            match second.reparent.as_ref().filter(|reparent| reparent.dir != context.node) {
+                Some(PendingReparent { may_change: true, .. }) => {
                     second.of = Call::Unknown;
                     second.promised_nothing_until = now() + KEPT_CLEAR_FOR;
                 }
                 Some(_) if second.of == Call::HasNotFailed => second.of = Call::ChangesNothing,
                 _ => {}
             }
-            (std::mem::take(&mut second.clearing), second.met.take())
+            (std::mem::take(&mut second.clearing), second.reparent.take())
         })?;
         if !clearing.is_empty() {
             let _ = timeout(PATIENCE, futures::future::join_all(clearing)).await;
         }
-        met
+        reparent
     }
 }

@@ -69,13 +69,13 @@ impl FileSystem {
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
     /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
     /// So do readers of a file that keeps changing, since its pages would only be dropped again.
-    /// Without a visitor everybody does, since we could not tell the kernel of a truncate.
+    /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile { file, node, flags, is_direct: false };
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
-                || self.caches.visitor.is_none()
+                || self.caches.inode_probe.is_none()
                 || self.caches.ledger().is_contended(node, now())
         } else {
             !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)

@@ -29,7 +29,7 @@ const STAND_INS: u64 = 1 << 63;
 
 /// One request from the kernel, from the moment at which it was read.
 #[derive(Clone, Copy)]
-pub struct Asking {
+pub struct RequestContext {
     pub node: NodeId,
     pub id: Id,
     pub thread: u32,
@@ -142,9 +142,15 @@ impl Ledger {
         ledger
     }
 
-    pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<Asking> {
+    pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<RequestContext> {
         self.told.remove(&thread);
-        Some(Asking { node, id: self.id(node)?, thread, at, revocations_before: self.revocations })
+        Some(RequestContext {
+            node,
+            id: self.id(node)?,
+            thread,
+            at,
+            revocations_before: self.revocations,
+        })
     }
 
     pub fn id(&self, node: NodeId) -> Option<Id> {
@@ -237,41 +243,46 @@ impl Ledger {
     }
 
     /// When a lease ends, unless it was revoked while its answer was on the way to us.
-    pub fn until(&self, asking: &Asking, subject: &Stale, valid_for: Duration) -> Tick {
-        let since = (self.revocations - asking.revocations_before) as usize;
+    pub fn until(&self, context: &RequestContext, subject: &Stale, valid_for: Duration) -> Tick {
+        let since = (self.revocations - context.revocations_before) as usize;
         let revoked = since > self.recent.len() || self.recent.range(..since).any(|s| s == subject);
-        if revoked { Tick(0) } else { asking.at + valid_for }
+        if revoked { Tick(0) } else { context.at + valid_for }
     }
 
     /// The timeout for a name, present as `kind` or absent, in the directory asked about.
     pub fn promise_name(
         &mut self,
-        asking: &Asking,
+        context: &RequestContext,
         (name, kind): (&Name, Option<Kind>),
         valid_for: Duration,
         now: Tick,
     ) -> Duration {
-        let until = self.until(asking, &Stale::Name(asking.id, name.clone()), valid_for);
+        let until = self.until(context, &Stale::Name(context.id, name.clone()), valid_for);
         let timeout = until - (now + MARGIN);
-        let Some(dir) = self.nodes.get_mut(&asking.node) else { return Duration::ZERO };
+        let Some(dir) = self.nodes.get_mut(&context.node) else { return Duration::ZERO };
         dir.names.looked_up();
         if timeout.is_zero()
-            || asking.node.0 > STAND_INS
+            || context.node.0 > STAND_INS
             || dir.names.is_withheld(kind, now)
-            || self.places.is_uprooted(asking.node)
+            || self.places.is_uprooted(context.node)
         {
             return Duration::ZERO;
         }
         dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));
-        self.tell(asking, asking.node, now);
+        self.tell(context, context.node, now);
         timeout.min(NAME_TIMEOUT)
     }
 
     /// For a reply whose size the kernel takes over even if it has heard a newer one.
-    pub fn with_newest_size(&mut self, asking: &Asking, attr: &mut Leased<Attr>, now: Tick) {
+    pub fn with_newest_size(
+        &mut self,
+        context: &RequestContext,
+        attr: &mut Leased<Attr>,
+        now: Tick,
+    ) {
         let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.handles > 0);
         let Some(Pages { size, .. }) = pages else { return };
-        size.will_be_set_by(asking.thread, now);
+        size.will_be_set_by(context.thread, now);
         if let Some(newer) = size.newer_than(attr.value.data_version) {
             Arc::make_mut(&mut attr.value).size = newer;
             attr.valid_for = Duration::ZERO;
@@ -282,14 +293,14 @@ impl Ledger {
     /// which the kernel drops its ACLs.
     pub fn promise_attrs(
         &mut self,
-        asking: &Asking,
+        context: &RequestContext,
         (node, inode): (NodeId, &Inode),
         getattr: bool,
         valid_for: Duration,
         now: Tick,
     ) -> Duration {
         let Some(id) = self.id(node) else { return Duration::ZERO };
-        let until = self.until(asking, &Stale::Inode(id), valid_for);
+        let until = self.until(context, &Stale::Inode(id), valid_for);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
         known.ownership = (inode.mode, inode.uid, inode.gid);
@@ -308,14 +319,14 @@ impl Ledger {
             return Duration::ZERO;
         }
         known.attrs_until = known.attrs_until.max(until);
-        self.tell(asking, node, now);
+        self.tell(context, node, now);
         timeout
     }
 
-    fn tell(&mut self, asking: &Asking, node: NodeId, at: Tick) {
+    fn tell(&mut self, context: &RequestContext, node: NodeId, at: Tick) {
         self.live.insert(node);
-        let about = [asking.node, node];
-        let told = self.told.entry(asking.thread).or_insert(Told { about, is_listing: false, at });
+        let about = [context.node, node];
+        let told = self.told.entry(context.thread).or_insert(Told { about, is_listing: false, at });
         if !told.about.contains(&node) {
             told.is_listing |= told.about[0] != told.about[1];
             told.about[1] = node;
@@ -487,8 +498,8 @@ mod tests {
     }
 
     fn promise(ledger: &mut Ledger, text: &str, kind: Option<Kind>) -> Duration {
-        let asking = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
-        ledger.promise_name(&asking, (&name(text), kind), LEASE, NOW)
+        let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
+        ledger.promise_name(&context, (&name(text), kind), LEASE, NOW)
     }
 
     #[test]
@@ -516,10 +527,10 @@ mod tests {
     #[test]
     fn an_answer_overtaken_by_its_revocation_is_not_cached() {
         let mut ledger = Ledger::new();
-        let asking = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
+        let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
         revoke(&mut ledger, "a");
         let kind = Some(Kind::Directory);
-        let mut timeout = |text| ledger.promise_name(&asking, (&name(text), kind), LEASE, NOW);
+        let mut timeout = |text| ledger.promise_name(&context, (&name(text), kind), LEASE, NOW);
         assert!(timeout("a").is_zero() && !timeout("b").is_zero());
     }
 
@@ -547,9 +558,9 @@ mod tests {
     fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
         let mut ledger = Ledger::new();
         let entry = Entry { id: Id::ROOT.file(Ino(9)), ino: Ino(9), kind: Kind::File };
-        let (asking, inode) = (ledger.begin(NodeId::ROOT, 7, NOW).unwrap(), Inode::default());
+        let (context, inode) = (ledger.begin(NodeId::ROOT, 7, NOW).unwrap(), Inode::default());
         let node = ledger.remember(entry, &inode);
-        ledger.promise_attrs(&asking, (node, &inode), false, LEASE, NOW);
+        ledger.promise_attrs(&context, (node, &inode), false, LEASE, NOW);
         promise(&mut ledger, "a", Some(Kind::File));
         assert!(ledger.revoke_all().attrs.contains(&node));
 

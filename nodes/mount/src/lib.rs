@@ -82,7 +82,7 @@ impl Mount {
             );
             options.client.write_through = true;
         }
-        let caches = Caches::new(session.kernel(), session.visitor());
+        let caches = Caches::new(session.kernel(), session.inode_probe());
         options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone())));
         let client = Client::new(host, options.client);
         let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();

@@ -17,15 +17,15 @@ use tokio::time::{sleep, timeout};
 
 use crate::answer::{Answer, Found};
 use crate::caches::Changing;
-use crate::changes::{Change, Met, PATIENCE};
-use crate::ledger::Asking;
+use crate::changes::{Change, PATIENCE, PendingReparent};
+use crate::ledger::RequestContext;
 use crate::serve::FileSystem;
 use crate::threads::{self, Doing};
 
 impl FileSystem {
     /// The answer to a lookup that has found a directory.
-    pub async fn found_directory(&self, asking: &Asking, mut found: Found) -> Answer {
-        let (dir, parent, thread) = (found.node(), asking.node, asking.thread);
+    pub async fn found_directory(&self, context: &RequestContext, mut found: Found) -> Answer {
+        let (dir, parent, thread) = (found.node(), context.node, context.thread);
         let has_moved = || self.caches.ledger().places.has_moved(dir, parent);
         if !has_moved() || threads::is_ours(thread) {
             return Answer::Found(found);
@@ -56,20 +56,25 @@ impl FileSystem {
             caches.ledger().attrs_changed(parent);
         });
         let place = (parent, found.name.clone());
-        self.second_tries.met(thread, Met { dir, place, may_change: doing == Doing::Unknown });
+        self.second_tries
+            .reparent(thread, PendingReparent { dir, place, may_change: doing == Doing::Unknown });
         Answer::Found(found)
     }
 
     /// Sees the move through that the thread's last lookup began, from a thread that has no lock.
-    pub async fn settle(&self, asking: &Asking, Met { dir, place, .. }: Met) {
-        let has_settled = match self.caches.visitor.clone() {
-            None => asking.node == dir,
-            Some(visitor) => {
+    pub async fn finish_reparent(
+        &self,
+        context: &RequestContext,
+        PendingReparent { dir, place, .. }: PendingReparent,
+    ) {
+        let has_settled = match self.caches.inode_probe.clone() {
+            None => context.node == dir,
+            Some(inode_probe) => {
                 let ((parent, name), until) = (place.clone(), now() + PATIENCE);
                 let moving = spawn_blocking(move || {
                     loop {
                         // It fails while any rename between directories is under way on this mount.
-                        match visitor.visit(parent).and_then(|it| it.look_up(name.as_bytes())) {
+                        match inode_probe.visit(parent).and_then(|it| it.look_up(name.as_bytes())) {
                             Err(Errno::STALE) if now() < until => {}
                             outcome => return outcome.is_ok(),
                         }
@@ -87,7 +92,7 @@ impl FileSystem {
     /// The kernel does not know that a change in a stand-in is one in the real directory too.
     pub async fn clear_real_directories(
         &self,
-        asking: &Asking,
+        context: &RequestContext,
         operation: &Operation,
     ) -> Vec<(Change, Changing<'_>)> {
         use Operation::*;
@@ -98,7 +103,7 @@ impl FileSystem {
             _ => return Vec::new(),
         };
         let mut cleared = Vec::new();
-        for dir in [asking.node].into_iter().chain(other) {
+        for dir in [context.node].into_iter().chain(other) {
             let real: Option<NodeId> = self.caches.ledger().stands_in_for(dir);
             if let Some(real) = real {
                 let change = Change::once_clear(&self.caches, real).await;

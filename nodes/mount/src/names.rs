@@ -16,7 +16,7 @@ use crate::answer::{Answer, Found, Listed};
 use crate::changes::Change;
 use crate::convert::{self, Failure, Result};
 use crate::files::access;
-use crate::ledger::Asking;
+use crate::ledger::RequestContext;
 use crate::serve::FileSystem;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
@@ -42,13 +42,19 @@ fn found(name: Name, Created { entry, attr }: Created) -> Found {
 
 impl FileSystem {
     /// Prepares for the request, if it changes names.
-    pub fn begin_change(&self, asking: &Asking, operation: &Operation) -> Result<Option<Change>> {
+    pub fn begin_change(
+        &self,
+        context: &RequestContext,
+        operation: &Operation,
+    ) -> Result<Option<Change>> {
         use Operation::*;
-        let dir = asking.node;
+        let dir = context.node;
         // The kernel also locks the directories that it moves or removes.
         let subdirectory = |dir, name| self.caches.ledger().places.occupant(dir, name);
         let (locked, names) = match operation {
-            Make { .. } | Symlink { .. } | Create { .. } if self.client.has_licence(asking.id) => {
+            Make { .. } | Symlink { .. } | Create { .. }
+                if self.client.has_delegation(context.id) =>
+            {
                 return Ok(None);
             }
             Make { name, .. }
@@ -69,11 +75,11 @@ impl FileSystem {
         // `bind` is the one such call that the kernel does not try again.
         let is_bind =
             matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
-        let retrying_thread = Some(asking.thread).filter(|&thread| thread != 0 && !is_bind);
+        let retrying_thread = Some(context.thread).filter(|&thread| thread != 0 && !is_bind);
         self.second_tries.begin(&self.caches, (dirs, names), retrying_thread).map(Some)
     }
 
-    pub async fn lookup(&self, dir: &Asking, name: Name) -> Result<Answer> {
+    pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<Answer> {
         let mut answer = self.find(dir.id, name, true).await?;
         if let Answer::Found(Found { entry: Leased { valid_for, .. }, .. })
         | Answer::Absent(Leased { valid_for, .. }) = &mut answer
@@ -225,14 +231,14 @@ impl FileSystem {
 
     pub async fn read_dir(
         &self,
-        asking: &Asking,
+        context: &RequestContext,
         open: &OpenDirectory,
         cookie: u64,
         size: u32,
         with_entries: bool,
     ) -> Result<Answer> {
-        let dir = asking.id;
-        let real = self.caches.ledger().stands_in_for(asking.node).unwrap_or(asking.node);
+        let dir = context.id;
+        let real = self.caches.ledger().stands_in_for(context.node).unwrap_or(context.node);
         let mut listing = Listing::new(size, with_entries);
         if cookie < AFTER_DOT {
             listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
@@ -252,7 +258,7 @@ impl FileSystem {
             Some(kept) => kept,
             None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
         };
-        let with_entries = with_entries && !self.caches.ledger().is_contended(asking.node, now());
+        let with_entries = with_entries && !self.caches.ledger().is_contended(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
             let found = with_entries.then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)
@@ -262,7 +268,8 @@ impl FileSystem {
         Ok(Answer::Listing(Listed { listing, names }))
     }
 
-    /// A listing may be old and must not prod every writer, so it carries only what is cached.
+    /// A listing may be old and must not ask every writer to flush, so it carries only what is
+    /// cached.
     fn cached(&self, dir: Id, name: &Name, entry: Entry) -> Option<Found> {
         let attr = self.client.cached_attr(entry.id)?;
         let named =

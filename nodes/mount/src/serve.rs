@@ -19,7 +19,7 @@ use crate::changes::SecondTries;
 use crate::convert::{self, Failure, Result, name};
 use crate::files::OpenFile;
 use crate::handles::Handles;
-use crate::ledger::Asking;
+use crate::ledger::RequestContext;
 use crate::locks::Locks;
 use crate::names::OpenDirectory;
 use crate::threads;
@@ -65,22 +65,22 @@ impl FileSystem {
             }
             _ => node,
         };
-        let Some(asking) = self.caches.ledger().begin(node, caller.thread, now()) else {
+        let Some(context) = self.caches.ledger().begin(node, caller.thread, now()) else {
             return reply.error(Errno::STALE);
         };
         let (this, id) = (self.clone(), reply.id());
-        let mut answer = Box::pin(async move { this.answer(id, asking, caller, operation).await });
+        let mut answer = Box::pin(async move { this.answer(id, context, caller, operation).await });
         if let std::task::Poll::Ready(answer) =
             answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {
-            return self.finish(&asking, answer, reply);
+            return self.finish(&context, answer, reply);
         }
         let (this, began) = (self.clone(), now());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 answer = &mut answer => {
-                    this.finish(&asking, answer, reply);
+                    this.finish(&context, answer, reply);
                     tracing::trace!(caller.thread, "waited {:?}", now() - began);
                     return this.waits.record(now() - began);
                 }
@@ -93,12 +93,12 @@ impl FileSystem {
         });
     }
 
-    fn finish(&self, asking: &Asking, answer: Result<Answer>, reply: Reply) {
+    fn finish(&self, context: &RequestContext, answer: Result<Answer>, reply: Reply) {
         match answer {
-            Ok(answer) => self.send(asking, answer, reply),
+            Ok(answer) => self.send(context, answer, reply),
             Err(Failure(errno)) => {
                 if errno == Errno::STALE {
-                    self.second_tries.expect(asking.thread);
+                    self.second_tries.expect(context.thread);
                 }
                 reply.error(errno)
             }
@@ -108,12 +108,12 @@ impl FileSystem {
     async fn answer(
         &self,
         request: RequestId,
-        asking: Asking,
+        context: RequestContext,
         caller: Caller,
         operation: Operation,
     ) -> Result<Answer> {
         use Operation::*;
-        let Asking { node, id, .. } = asking;
+        let RequestContext { node, id, .. } = context;
         let owner = |id| if id == 0 && self.squash_root { NOBODY } else { id };
         let new = |mode, rdev| NewInode {
             kind: convert::kind(mode),
@@ -124,14 +124,14 @@ impl FileSystem {
             ..NewInode::default()
         };
         if matches!(operation, Lookup { .. } | GetAttr { .. })
-            && let Some(met) = self.second_tries.prepare(&asking).await
+            && let Some(reparent) = self.second_tries.prepare(&context).await
         {
-            self.settle(&asking, met).await;
+            self.finish_reparent(&context, reparent).await;
         }
-        let _change = self.begin_change(&asking, &operation)?;
-        let _real = self.clear_real_directories(&asking, &operation).await;
+        let _change = self.begin_change(&context, &operation)?;
+        let _real = self.clear_real_directories(&context, &operation).await;
         match operation {
-            Lookup { name: it } => self.lookup(&asking, name(it)?).await,
+            Lookup { name: it } => self.lookup(&context, name(it)?).await,
             Make { name: it, mode, umask, rdev } => {
                 self.make(id, name(it)?, new(mode, rdev), umask).await
             }
@@ -150,13 +150,13 @@ impl FileSystem {
             }
             OpenDir => Ok(Answer::Directory),
             ReadDir { handle, cookie, size, with_entries } => {
-                self.read_dir(&asking, &*self.directories.get(handle)?, cookie, size, with_entries)
+                self.read_dir(&context, &*self.directories.get(handle)?, cookie, size, with_entries)
                     .await
             }
             ReleaseDir { handle } => done(self.directories.remove(handle)),
             FsyncDir => done(self.client.sync_file(id).await),
 
-            GetAttr { handle } => self.getattr(&asking, handle).await,
+            GetAttr { handle } => self.getattr(&context, handle).await,
             SetAttr(change) => self.setattr(id, change).await,
             ReadLink => Ok(Answer::Data(self.client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => self.get_xattr(id, &name, size).await,

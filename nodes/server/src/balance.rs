@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_balancer::{Balancer, Move, Report, Rules, summarise};
 use baton_net::admin::Orders;
-use baton_net::{Errand, ErrandError, clock};
+use baton_net::{AdminClient, AdminError, clock};
 use baton_protocol::{Id, NameHash};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -53,7 +53,7 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
                     }
                     let room = LISTINGS_MAX - listings.len();
                     for parent in balancer.listings_wanted(clock::tick(), &rules).into_iter().take(room) {
-                        listings.spawn(subdirectories(Errand::new(&node.dialer), parent));
+                        listings.spawn(subdirectories(AdminClient::new(&node.dialer), parent));
                     }
                 } else {
                     balancer = Balancer::default();
@@ -63,12 +63,15 @@ pub async fn run(node: Arc<Node>, mut news: mpsc::Receiver<News>) {
     }
 }
 
-async fn subdirectories(mut errand: Errand, parent: Id) -> Result<(Id, Vec<Id>), ErrandError> {
+async fn subdirectories(
+    mut admin_client: AdminClient,
+    parent: Id,
+) -> Result<(Id, Vec<Id>), AdminError> {
     let (mut children, mut next) = (Vec::new(), Some(NameHash::default()));
     for _ in 0..LISTED_PAGES {
         let Some(after) = next else { break };
         let names;
-        (names, next) = errand.read_dir(parent, after).await?;
+        (names, next) = admin_client.read_dir(parent, after).await?;
         children.extend(names.into_iter().map(|(_, entry)| entry.id).filter(Id::is_directory));
     }
     Ok((parent, children))

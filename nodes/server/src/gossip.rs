@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_balancer::{Move, Report};
+use baton_failover::{Heartbeat, Input};
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
-use baton_warden::{Heartbeat, Input};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::watch::News;
+use crate::failover::News;
 use crate::{Node, balance};
 
 const QUEUED_MAX: usize = 256;
@@ -34,7 +34,7 @@ impl Gossip {
     pub fn deliver(self, node: &Node) {
         match self {
             Gossip::Heartbeat { from, revision, heartbeat } => {
-                drop(node.warden.try_send(News::Heartbeat { from, revision, heartbeat }));
+                drop(node.monitor.try_send(News::Heartbeat { from, revision, heartbeat }));
             }
             Gossip::Load(report) => drop(node.balancer.try_send(balance::News::Load(report))),
             Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),
@@ -51,7 +51,7 @@ pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
             if let Err(Error::Io(error)) = converse(&node, server, &mut queue).await
                 && error.kind() == std::io::ErrorKind::ConnectionRefused
             {
-                let _ = node.warden.send(News::Input(Input::Refused(server))).await;
+                let _ = node.monitor.send(News::Input(Input::Refused(server))).await;
             }
             // After a long conversation the next dial is at once: it tells whether the peer died.
             sleep(REDIAL.saturating_sub(began.elapsed())).await;

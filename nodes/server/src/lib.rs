@@ -3,13 +3,14 @@
 //! | Thread | Work |
 //! |---|---|
 //! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
-//! | The warden's ([`watch`]) | Heartbeats and takeovers, which must not wait for a busy shard |
-//! | The caller's runtime ([`door`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
+//! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
+//! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
 
+mod acceptor;
 mod balance;
-mod carriage;
+mod block_proxy;
 pub mod credentials;
-mod door;
+mod failover;
 mod gossip;
 mod history;
 mod host;
@@ -18,7 +19,6 @@ mod room;
 mod roster;
 mod superblock;
 mod sweep;
-mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,14 +72,14 @@ struct Node {
     store: Arc<dyn Store>,
     /// Bytes that the store can still take for metadata, short of its reserve.
     room: AtomicU64,
-    carriages: Semaphore,
+    block_proxies: Semaphore,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
     shards: Mutex<BTreeMap<ShardId, Hosted>>,
     history: Mutex<History>,
     waits: history::Waits,
-    warden: mpsc::Sender<watch::News>,
+    monitor: mpsc::Sender<failover::News>,
     balancer: mpsc::Sender<balance::News>,
     /// To each other server.
     peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
@@ -104,7 +104,7 @@ impl Server {
         let roster = Roster::update(&*store, |roster| roster.enrol(&name, &address)).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
 
-        let (warden, news) = mpsc::channel(watch::NEWS_MAX);
+        let (monitor, news) = mpsc::channel(failover::NEWS_MAX);
         let (balancer, loads) = mpsc::channel(balance::NEWS_MAX);
         let node = Arc::new(Node {
             me: me.context("the roster has lost this server")?.clone(),
@@ -112,24 +112,24 @@ impl Server {
             started: clock::tick(),
             store,
             room: AtomicU64::new(u64::MAX),
-            carriages: Semaphore::new(carriage::CARRIAGES_MAX),
+            block_proxies: Semaphore::new(block_proxy::PROXIED_MAX),
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),
             history: Mutex::default(),
             waits: Default::default(),
-            warden,
+            monitor,
             balancer,
             peers: Mutex::default(),
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
         let (shared, main) = (node.clone(), tokio::runtime::Handle::current());
-        on_own_thread("warden".into(), move || watch::run(shared, main, news))?;
+        on_own_thread("failover".into(), move || failover::run(shared, main, news))?;
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(sweep::run(node.clone()));
         tokio::spawn(room::run(node.clone()));
-        tokio::spawn(door::run(node.clone(), gate, listener));
+        tokio::spawn(acceptor::run(node.clone(), gate, listener));
         Ok(Server(node))
     }
 
@@ -140,7 +140,7 @@ impl Server {
     /// Resigns its shards, so that the end of the process costs their writers no wait. That takes
     /// up to one read lease, and is given up if the store does not answer.
     pub async fn leave(&self) {
-        let _ = self.0.warden.send(watch::News::Input(baton_warden::Input::Leave)).await;
+        let _ = self.0.monitor.send(failover::News::Input(baton_failover::Input::Leave)).await;
         let deadline = clock::tick() + self.0.dialer.cluster().leases.read + LEAVING;
         while !self.0.shards.lock().is_empty() && clock::tick() < deadline {
             tokio::time::sleep(Duration::from_millis(2)).await;

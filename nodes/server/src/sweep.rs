@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
-use baton_net::{Dialer, Errand, ErrandError};
+use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
 use baton_shard::Suspects;
 use baton_store::{Listed, Store, StoreOp, StoreReply};
@@ -28,7 +28,7 @@ const SWEEP_GAP: Duration = Duration::from_secs(24 * 3600);
 /// Sorted together, so that the files of one directory are asked about while its page is loaded.
 const BATCH: usize = 100_000;
 const BLOCKS_PER_QUESTION: usize = 1024;
-const ERRANDS: usize = 8;
+const ADMIN_CLIENTS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Swept {
@@ -47,7 +47,7 @@ pub async fn sweep(
     store: &dyn Store,
     mut progress: impl FnMut(Swept),
 ) -> anyhow::Result<Swept> {
-    let mut errands: Vec<_> = (0..ERRANDS).map(|_| Errand::new(dialer)).collect();
+    let mut admin_clients: Vec<_> = (0..ADMIN_CLIENTS).map(|_| AdminClient::new(dialer)).collect();
     let mut batches = store.list("data/").chunks(BATCH);
     let mut total = Swept::default();
     while let Some(batch) = batches.next().await {
@@ -59,9 +59,9 @@ pub async fn sweep(
             }
         }
         let files = Vec::from_iter(files);
-        let shares = errands.iter_mut().zip(files.chunks(files.len() / ERRANDS + 1));
+        let shares = admin_clients.iter_mut().zip(files.chunks(files.len() / ADMIN_CLIENTS + 1));
         let shares: Vec<_> =
-            shares.map(|(errand, files)| sweep_files(errand, store, files)).collect();
+            shares.map(|(admin_client, files)| sweep_files(admin_client, store, files)).collect();
         for share in try_join_all(shares).await? {
             total.blocks_seen += share.blocks_seen;
             total.blocks_deleted += share.blocks_deleted;
@@ -95,7 +95,7 @@ async fn sweep_leftovers(store: &dyn Store, suspects: Suspects) -> anyhow::Resul
 }
 
 async fn sweep_files(
-    errand: &mut Errand,
+    admin_client: &mut AdminClient,
     store: &dyn Store,
     files: &[(Id, BTreeMap<BlockId, u64>)],
 ) -> anyhow::Result<Swept> {
@@ -103,10 +103,12 @@ async fn sweep_files(
     for (id, sizes) in files {
         for blocks in Vec::from_iter(sizes.keys().copied()).chunks(BLOCKS_PER_QUESTION) {
             swept.blocks_seen += blocks.len() as u64;
-            let garbage = match errand.ask(Op::FindGarbage { id: *id, blocks: blocks.into() }).await
+            let garbage = match admin_client
+                .ask(Op::FindGarbage { id: *id, blocks: blocks.into() })
+                .await
             {
                 Ok((Outcome::Garbage(garbage), _)) => garbage,
-                Err(ErrandError::Refused(Error::Corrupt)) => {
+                Err(AdminError::Refused(Error::Corrupt)) => {
                     swept.blocks_in_doubt += blocks.len() as u64;
                     continue;
                 }

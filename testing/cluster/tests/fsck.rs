@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use baton_net::{Dialer, Errand};
+use baton_net::{AdminClient, Dialer};
 use baton_protocol::codec::{encode, seal_bytes, unseal_bytes};
 use baton_protocol::{Entry, Ino, Inode};
 use baton_store::{Condition, Store, StoreOp, StoreReply};
@@ -116,15 +116,15 @@ async fn each_kind_of_planted_damage_is_named() {
     fs::create_dir_all(root.join("other/adrift/inside")).unwrap();
     syncfs(&root).unwrap();
 
-    let mut errand = Errand::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
+    let mut admin_client = AdminClient::new(&Dialer::connect(&cluster.addresses()).await.unwrap());
     let mut known = std::collections::BTreeMap::new();
     for path in
         files.into_iter().chain(["shot/astray", "other", "other/adrift", "other/adrift/inside"])
     {
-        let entry = errand.resolve(path).await.unwrap();
-        known.insert(path, (entry, errand.inode(entry.id).await.unwrap()));
+        let entry = admin_client.resolve(path).await.unwrap();
+        known.insert(path, (entry, admin_client.inode(entry.id).await.unwrap()));
     }
-    drop(errand);
+    drop(admin_client);
     let store = &*baton_store::open(cluster.dir().join("store").to_str().unwrap()).await.unwrap();
     let block_of = async |file: &str| {
         objects(store, &format!("data/{}.", known[file].0.id)).await.pop().unwrap()

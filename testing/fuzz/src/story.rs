@@ -78,7 +78,7 @@ impl Teller {
         let lock = Lock { kind, mode, owner: 1, pid: 1, first: 0, last: 9 };
         self.ask(Op::Lock { id, token, lock });
         self.ask(Op::TestLock { id, lock });
-        self.ask(Op::Keep { id, token });
+        self.ask(Op::RenewHold { id, token });
         self.ask(Op::Holders { id });
         self.ask(Op::Release { id, token, release: baton_protocol::Release::Hold });
         self.ask(Op::FindGarbage { id, blocks: vec![block] });

@@ -71,7 +71,7 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     let audit = async {
         moves_come_to_rest(cluster).await;
         // A transaction may still be under way for a client that is dead, and be waiting for the
-        // licence of another. The walk is not atomic, so it must see no change.
+        // delegation of another. The walk is not atomic, so it must see no change.
         sleep(3 * cluster.settings.leases.read).await;
         while cluster.running().iter().any(|it| it.status().transactions_in_flight > 0) {
             sleep(ms(100)).await;

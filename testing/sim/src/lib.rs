@@ -1,8 +1,8 @@
 //! A deterministic simulator for batonfs.
 //!
-//! The real shard and warden cores and the whole client library run on one thread, in virtual
-//! time, in a [`world`] where everything that can go wrong is drawn from one seed. What clients
-//! were told is kept as a [`history`], and [`check`]ed against the promises.
+//! The real shard and failover monitor cores and the whole client library run on one thread, in
+//! virtual time, in a [`world`] where everything that can go wrong is drawn from one seed. What
+//! clients were told is kept as a [`history`], and [`check`]ed against the promises.
 //!
 //! ```text
 //! cargo run --profile sim -p baton-sim -- --seeds 100000    # a campaign

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use baton_net::Errand;
+use baton_net::AdminClient;
 use baton_protocol::{Holder, Lock, LockKind, LockMode, Op, Outcome};
 use serde::Serialize;
 
@@ -50,14 +50,14 @@ struct Row {
 
 pub async fn run(Args { path, target, output }: Args) -> Result<()> {
     let (dialer, path) = target.connect_at(&path).await?;
-    let mut errand = Errand::new(&dialer);
-    let id = target::resolve(&mut errand, &path).await?.id;
-    let (Outcome::Holders(holders), _) = errand.ask(Op::Holders { id }).await? else {
+    let mut admin_client = AdminClient::new(&dialer);
+    let id = target::resolve(&mut admin_client, &path).await?.id;
+    let (Outcome::Holders(holders), _) = admin_client.ask(Op::Holders { id }).await? else {
         bail!("the server did not answer the question; run the same release everywhere");
     };
-    let (shard, _) = errand.locate(id).await?;
+    let (shard, _) = admin_client.locate(id).await?;
     let server = dialer.cluster().host_of(shard).map(|host| host.name.clone()).unwrap_or_default();
-    let others = holders.into_iter().filter(|holder| holder.name != Errand::NAME);
+    let others = holders.into_iter().filter(|holder| holder.name != AdminClient::NAME);
     let mut holders: Vec<_> = others.map(Row::from).collect();
     holders.sort_by_key(|row| (row.only_caches(), row.waited_ms.is_some(), row.name.clone()));
     let report = Report { path, server, verdict: verdict(&holders), holders };

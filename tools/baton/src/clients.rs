@@ -62,7 +62,7 @@ pub async fn list(dialer: &Dialer) -> Result<Vec<Client>> {
         client.slow_revocations += report.slow_revocations;
     }
     let mut clients: Vec<_> = by_session.into_values().collect();
-    clients.retain(|client| client.name != baton_net::Errand::NAME);
+    clients.retain(|client| client.name != baton_net::AdminClient::NAME);
     clients.sort_by_key(|client| Reverse((client.slow_revocations, client.requests)));
     Ok(clients)
 }

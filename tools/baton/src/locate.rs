@@ -1,7 +1,7 @@
 //! `baton where`.
 
 use anyhow::Context;
-use baton_net::Errand;
+use baton_net::AdminClient;
 use serde_json::json;
 
 use crate::output::Output;
@@ -21,9 +21,9 @@ pub struct Args {
 
 pub async fn run(Args { path, target, output }: Args) -> anyhow::Result<()> {
     let (dialer, path) = target.connect_at(&path).await?;
-    let mut errand = Errand::new(&dialer);
-    let id = target::resolve(&mut errand, &path).await?.id;
-    let (shard, subtree) = errand.locate(id).await?;
+    let mut admin_client = AdminClient::new(&dialer);
+    let id = target::resolve(&mut admin_client, &path).await?.id;
+    let (shard, subtree) = admin_client.locate(id).await?;
     dialer.refresh().await;
     let cluster = dialer.cluster();
     let server =

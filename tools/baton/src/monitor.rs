@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use baton_net::admin::{ServerStatus, Status};
 use baton_net::latency::Latencies;
-use baton_net::{Dialer, Errand, clock};
+use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::Id;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -231,10 +231,10 @@ impl Names {
     fn start(dialer: &Dialer) -> Names {
         let (wanted, mut wishes) = mpsc::channel(2 * ROWS);
         let names = Names { known: Arc::default(), wanted };
-        let (known, mut errand) = (names.known.clone(), Errand::new(dialer));
+        let (known, mut admin_client) = (names.known.clone(), AdminClient::new(dialer));
         tokio::spawn(async move {
             while let Some(dir) = wishes.recv().await {
-                if let Ok(path) = errand.path_of(dir).await {
+                if let Ok(path) = admin_client.path_of(dir).await {
                     known.lock().insert(dir, (path, Instant::now()));
                 }
             }

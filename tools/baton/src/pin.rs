@@ -1,5 +1,5 @@
 use anyhow::bail;
-use baton_net::Errand;
+use baton_net::AdminClient;
 use baton_net::admin::{Order, Pin};
 
 use crate::relocate::{self, Relocation};
@@ -24,13 +24,13 @@ pub struct UnpinArgs {
 }
 
 pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
-    let (dialer, to, mut errand, mut plan) = relocation.survey().await?;
+    let (dialer, to, mut admin_client, mut plan) = relocation.survey().await?;
     let orders = relocate::await_server(&dialer, &to).await?;
     let top = plan.dirs[0];
     plan.dirs.retain(|&dir| dir == top || orders.pins.iter().all(|pin| pin.dirs[0] != dir));
     let (path, dirs) = (plan.path.clone(), plan.dirs.clone());
     dialer.order(Order::Pin(Pin { path, dirs, to: to.shard })).await?;
-    plan.carry_out(&mut errand, &to).await?;
+    plan.carry_out(&mut admin_client, &to).await?;
     relocation.output.print(&plan, || plan.describe("is pinned to"));
     Ok(())
 }
@@ -39,7 +39,7 @@ pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> 
     let (dialer, path) = target.connect_at(&path).await?;
     let pins = dialer.status().await?.orders.pins;
     // It may have been renamed or removed since it was pinned, so either name will do.
-    let now = Errand::new(&dialer).resolve(&path).await.ok().map(|entry| entry.id);
+    let now = AdminClient::new(&dialer).resolve(&path).await.ok().map(|entry| entry.id);
     let by_id = pins.iter().find(|pin| Some(pin.dirs[0]) == now);
     let Some(pin) = by_id.or(pins.iter().find(|pin| pin.path == path)) else {
         bail!("{path} is not pinned; `baton status` lists the pins");

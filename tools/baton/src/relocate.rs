@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use baton_net::admin::{Orders, Reply, Request};
-use baton_net::{Dialer, Errand, ErrandError, Server};
+use baton_net::{AdminClient, AdminError, Dialer, Server};
 use baton_protocol::{Error, Id, Kind, NameHash, Op};
 use serde::Serialize;
 use tokio::time::sleep;
@@ -44,12 +44,12 @@ pub struct Relocation {
 }
 
 impl Relocation {
-    pub async fn survey(&self) -> anyhow::Result<(Dialer, Server, Errand, Plan)> {
+    pub async fn survey(&self) -> anyhow::Result<(Dialer, Server, AdminClient, Plan)> {
         let (dialer, path) = self.target.connect_at(&self.path).await?;
         let to = target::server_named(&dialer, &self.to)?;
-        let mut errand = Errand::new(&dialer);
-        let plan = Plan::survey(&mut errand, &path, &to).await?;
-        Ok((dialer, to, errand, plan))
+        let mut admin_client = AdminClient::new(&dialer);
+        let plan = Plan::survey(&mut admin_client, &path, &to).await?;
+        Ok((dialer, to, admin_client, plan))
     }
 }
 
@@ -67,7 +67,7 @@ pub struct Plan {
 }
 
 pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
-    let (dialer, to, mut errand, mut plan) = relocation.survey().await?;
+    let (dialer, to, mut admin_client, mut plan) = relocation.survey().await?;
     let orders = await_server(&dialer, &to).await?;
     ensure!(
         !orders.drained.contains(&to.shard),
@@ -86,7 +86,7 @@ pub async fn run(Args { relocation }: Args) -> anyhow::Result<()> {
         );
     }
     plan.dirs.retain(|dir| pin_against(dir).is_none());
-    plan.carry_out(&mut errand, &to).await?;
+    plan.carry_out(&mut admin_client, &to).await?;
     relocation.output.print(&plan, || plan.describe("is served by"));
     Ok(())
 }
@@ -111,8 +111,12 @@ pub async fn await_server(dialer: &Dialer, server: &Server) -> anyhow::Result<Or
 
 impl Plan {
     /// Walks breadth first, since what is published by a rename is seldom deep.
-    async fn survey(errand: &mut Errand, path: &str, to: &Server) -> anyhow::Result<Plan> {
-        let top = target::resolve(errand, path).await?;
+    async fn survey(
+        admin_client: &mut AdminClient,
+        path: &str,
+        to: &Server,
+    ) -> anyhow::Result<Plan> {
+        let top = target::resolve(admin_client, path).await?;
         ensure!(top.kind == Kind::Directory, "{path} is not a directory; name the one it is in");
         ensure!(top.id.is_subtree(), "{path} is too deep to move alone; name a directory above it");
         let (mut dirs, mut files, mut names_seen) = (vec![top.id], Vec::new(), 0);
@@ -121,8 +125,8 @@ impl Plan {
         let deadline = Instant::now() + WALK;
         while names_seen < NAMES_MAX && Instant::now() < deadline {
             let Some((dir, after)) = unread.pop_front() else { break };
-            let (names, next) = match errand.read_dir(dir, after).await {
-                Err(ErrandError::Refused(Error::NotFound | Error::Stale)) => continue,
+            let (names, next) = match admin_client.read_dir(dir, after).await {
+                Err(AdminError::Refused(Error::NotFound | Error::Stale)) => continue,
                 read => read?,
             };
             names_seen += names.len();
@@ -149,14 +153,18 @@ impl Plan {
         })
     }
 
-    pub async fn carry_out(&self, errand: &mut Errand, to: &Server) -> anyhow::Result<()> {
+    pub async fn carry_out(
+        &self,
+        admin_client: &mut AdminClient,
+        to: &Server,
+    ) -> anyhow::Result<()> {
         for (done, &dir) in self.dirs.iter().enumerate() {
             progress(&format!("moved {done} of {} directories", self.dirs.len()));
             let deadline = Instant::now() + PATIENCE;
-            while let Err(error) = errand.ask(Op::Move { dir, to: to.shard }).await {
+            while let Err(error) = admin_client.ask(Op::Move { dir, to: to.shard }).await {
                 match error {
-                    ErrandError::Refused(Error::NotFound | Error::Stale) if done > 0 => break,
-                    ErrandError::Refused(Error::MoveRefused) if Instant::now() < deadline => {}
+                    AdminError::Refused(Error::NotFound | Error::Stale) if done > 0 => break,
+                    AdminError::Refused(Error::MoveRefused) if Instant::now() < deadline => {}
                     _ => bail!("cannot move {}: {error}; see `baton status`", self.path),
                 }
                 sleep(RETRY).await;

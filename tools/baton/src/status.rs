@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use baton_net::admin::{MoveReport, ServerStatus, Status};
-use baton_net::{Cluster, Dialer, Errand, clock};
+use baton_net::{AdminClient, Cluster, Dialer, clock};
 use bytesize::ByteSize;
 
 use crate::output::{Output, table};
@@ -77,11 +77,11 @@ fn orders(cluster: &Cluster, status: &Status) -> String {
 }
 
 async fn moves(dialer: &Dialer, status: &Status) -> String {
-    let (mut errand, mut rows) = (Errand::new(dialer), Vec::new());
+    let (mut admin_client, mut rows) = (AdminClient::new(dialer), Vec::new());
     let deadline = tokio::time::Instant::now() + NAMING;
     for report in status.moves.iter().rev().take(MOVES_SHOWN) {
         let MoveReport { at, dir, from, to, pause_ms, reason, .. } = report.clone();
-        let path = tokio::time::timeout_at(deadline, errand.path_of(dir)).await;
+        let path = tokio::time::timeout_at(deadline, admin_client.path_of(dir)).await;
         let path = path.ok().and_then(Result::ok).unwrap_or(dir.to_string());
         let ago = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
         let ago = humantime::format_duration(ago).to_string();

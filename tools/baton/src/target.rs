@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use baton_net::security::{self, Credential};
-use baton_net::{Dialer, Errand, ErrandError, Server};
+use baton_net::{AdminClient, AdminError, Dialer, Server};
 use baton_protocol::{Entry, Error};
 
 use crate::local::{ADMIN, Local};
@@ -71,12 +71,12 @@ pub fn server_named(dialer: &Dialer, name: &str) -> anyhow::Result<Server> {
     })
 }
 
-pub async fn resolve(errand: &mut Errand, path: &str) -> anyhow::Result<Entry> {
-    errand.resolve(path).await.map_err(|error| match error {
-        ErrandError::Refused(error @ (Error::NotFound | Error::NotDirectory)) => anyhow!(
+pub async fn resolve(admin_client: &mut AdminClient, path: &str) -> anyhow::Result<Entry> {
+    admin_client.resolve(path).await.map_err(|error| match error {
+        AdminError::Refused(error @ (Error::NotFound | Error::NotDirectory)) => anyhow!(
             "{path}: {error}; give a path from the file system's root, such as /shows/a/shot010"
         ),
-        ErrandError::Refused(error) => anyhow!("{path}: {error}"),
-        ErrandError::Net(error) => anyhow!("cannot look up {path}: {error}; see `baton status`"),
+        AdminError::Refused(error) => anyhow!("{path}: {error}"),
+        AdminError::Net(error) => anyhow!("cannot look up {path}: {error}; see `baton status`"),
     })
 }

@@ -1,14 +1,14 @@
 //! Visits everything under a directory, many requests at a time, as the servers have it now.
 
 use anyhow::Result;
-use baton_net::{Dialer, Errand, ErrandError};
+use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::message::Fact;
 use baton_protocol::{Entry, Extent, FILE_SIZE_MAX, Id, Inode, Kind, Name, NameHash, Op};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 /// Requests in flight: enough to hide the store's latency, too few to crowd out the farm.
-pub const ERRANDS: usize = 16;
+pub const ADMIN_CLIENTS: usize = 16;
 const BATCH: usize = 32;
 
 /// One name that the walk came upon.
@@ -23,7 +23,7 @@ pub struct Named {
 
 pub trait Visitor {
     /// Many run at once. Returns whether to go inside, if it is a directory.
-    async fn visit(&self, errand: &mut Errand, named: &Named) -> Result<bool>;
+    async fn visit(&self, admin_client: &mut AdminClient, named: &Named) -> Result<bool>;
 
     fn unreadable(&self, dir: &Named, why: baton_protocol::Error);
 }
@@ -35,40 +35,46 @@ enum Job {
 
 /// Goes depth first, so that what waits is bounded by the tree's depth and not by its size.
 pub async fn walk(dialer: &Dialer, top: Named, visitor: &impl Visitor) -> Result<()> {
-    let mut idle: Vec<_> = (0..ERRANDS).map(|_| Errand::new(dialer)).collect();
+    let mut idle: Vec<_> = (0..ADMIN_CLIENTS).map(|_| AdminClient::new(dialer)).collect();
     let mut jobs = vec![Job::Look(vec![top])];
     let mut running = FuturesUnordered::new();
     loop {
         while !jobs.is_empty()
-            && let Some(mut errand) = idle.pop()
+            && let Some(mut admin_client) = idle.pop()
         {
             let job = jobs.pop().expect("not empty");
-            running.push(async move { (work(&mut errand, job, visitor).await, errand) });
+            running
+                .push(async move { (work(&mut admin_client, job, visitor).await, admin_client) });
         }
-        let Some((more, errand)) = running.next().await else { return Ok(()) };
+        let Some((more, admin_client)) = running.next().await else { return Ok(()) };
         jobs.extend(more?);
-        idle.push(errand);
+        idle.push(admin_client);
     }
 }
 
-async fn work(errand: &mut Errand, job: Job, visitor: &impl Visitor) -> Result<Vec<Job>> {
+async fn work(
+    admin_client: &mut AdminClient,
+    job: Job,
+    visitor: &impl Visitor,
+) -> Result<Vec<Job>> {
     let mut more = Vec::new();
     match job {
         Job::Look(batch) => {
             for named in batch {
-                if visitor.visit(errand, &named).await? && named.entry.kind == Kind::Directory {
+                if visitor.visit(admin_client, &named).await? && named.entry.kind == Kind::Directory
+                {
                     more.push(Job::List(named, NameHash::default()));
                 }
             }
         }
-        Job::List(dir, after) => match errand.read_dir(dir.entry.id, after).await {
+        Job::List(dir, after) => match admin_client.read_dir(dir.entry.id, after).await {
             Ok((names, next)) => {
                 let inside: Vec<_> =
                     names.iter().map(|(name, entry)| dir.child(name, *entry)).collect();
                 more.extend(next.map(|after| Job::List(dir, after)));
                 more.extend(inside.chunks(BATCH).map(|batch| Job::Look(batch.to_vec())));
             }
-            Err(ErrandError::Refused(why)) => visitor.unreadable(&dir, why),
+            Err(AdminError::Refused(why)) => visitor.unreadable(&dir, why),
             Err(error) => return Err(error.into()),
         },
     }
@@ -92,10 +98,13 @@ impl Named {
 }
 
 /// Asks for a file's layout piece by piece, which also brings it into its server's memory.
-pub async fn extents(errand: &mut Errand, id: Id) -> Result<(Inode, Vec<Extent>), ErrandError> {
+pub async fn extents(
+    admin_client: &mut AdminClient,
+    id: Id,
+) -> Result<(Inode, Vec<Extent>), AdminError> {
     let (mut offset, mut extents) = (0, Vec::<Extent>::new());
     loop {
-        let (_, facts) = errand
+        let (_, facts) = admin_client
             .ask(Op::Layout { id, offset, len: FILE_SIZE_MAX - offset, neighbours: false })
             .await?;
         let found = facts.into_iter().find_map(|fact| match fact {

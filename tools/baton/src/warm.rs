@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use baton_net::{Errand, ErrandError};
+use baton_net::{AdminClient, AdminError};
 use baton_protocol::{Error, Kind};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
@@ -49,7 +49,7 @@ struct Warming<'a> {
 }
 
 impl Visitor for Warming<'_> {
-    async fn visit(&self, errand: &mut Errand, named: &Named) -> Result<bool> {
+    async fn visit(&self, admin_client: &mut AdminClient, named: &Named) -> Result<bool> {
         self.progress.inc(1);
         if named.entry.kind == Kind::Directory {
             self.report.borrow_mut().directories += 1;
@@ -57,14 +57,14 @@ impl Visitor for Warming<'_> {
         if named.entry.kind != Kind::File {
             return Ok(true);
         }
-        match walk::extents(errand, named.entry.id).await {
+        match walk::extents(admin_client, named.entry.id).await {
             Ok((inode, _)) => {
                 self.report.borrow_mut().files += 1;
                 let local = |top: &Path| [top.as_os_str().as_bytes(), &named.path].concat();
                 let local = self.local.map(|top| OsStr::from_bytes(&local(top)).into());
                 self.to_read.borrow_mut().extend(local.map(|path| (path, inode.size)));
             }
-            Err(ErrandError::Refused(why)) => self.unreadable(named, why),
+            Err(AdminError::Refused(why)) => self.unreadable(named, why),
             Err(error) => return Err(error.into()),
         }
         Ok(true)
@@ -81,7 +81,7 @@ impl Visitor for Warming<'_> {
 pub async fn run(Args { path, target, output }: Args) -> Result<()> {
     let local = Some(Path::new(&path)).filter(|path| mounts::find(path).is_some());
     let (dialer, path) = target.connect_at(&path).await?;
-    let top = target::resolve(&mut Errand::new(&dialer), &path).await?;
+    let top = target::resolve(&mut AdminClient::new(&dialer), &path).await?;
     let began = Instant::now();
     let warming = Warming {
         local,
@@ -126,7 +126,7 @@ async fn read_all(files: Vec<(PathBuf, u64)>) -> Result<u64> {
         })
         .await?
     });
-    let sizes = reads.buffer_unordered(walk::ERRANDS);
+    let sizes = reads.buffer_unordered(walk::ADMIN_CLIENTS);
     let total = sizes.try_fold(0, async |total, size| Ok(total + size)).await;
     progress.finish_and_clear();
     total

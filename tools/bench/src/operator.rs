@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_net::{Dialer, Errand, Server};
+use baton_net::{AdminClient, Dialer, Server};
 use baton_protocol::Op;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -82,9 +82,9 @@ impl Operator {
         let System::Baton(dialer) = &self.system else {
             return Ok(self.sent.lock().expect("no panic").get(path).copied().unwrap_or_default());
         };
-        let mut errand = Errand::new(dialer);
-        let dir = errand.resolve(&format!("{}/{path}", self.directory)).await?.id;
-        let (shard, _) = errand.locate(dir).await?;
+        let mut admin_client = AdminClient::new(dialer);
+        let dir = admin_client.resolve(&format!("{}/{path}", self.directory)).await?.id;
+        let (shard, _) = admin_client.locate(dir).await?;
         let place = dialer.cluster().servers.iter().position(|server| server.shard == shard);
         place.context("a shard belongs to no server")
     }
@@ -106,9 +106,9 @@ impl Operator {
                 self.sent.lock().expect("no panic").insert(path.into(), place);
             }
             System::Baton(dialer) => {
-                let mut errand = Errand::new(dialer);
-                let (dir, to) = (errand.resolve(&whole).await?.id, self.server(place)?.shard);
-                let moved = errand.ask(Op::Move { dir, to }).await;
+                let mut admin_client = AdminClient::new(dialer);
+                let (dir, to) = (admin_client.resolve(&whole).await?.id, self.server(place)?.shard);
+                let moved = admin_client.ask(Op::Move { dir, to }).await;
                 moved.with_context(|| format!("cannot move {whole}"))?;
             }
         }

@@ -136,7 +136,7 @@ impl Cache {
     }
 
     /// Records that the upper cache has this. Returns false if no revocation would follow.
-    pub fn watch(&mut self, told: &Stale) -> bool {
+    pub fn guard(&mut self, told: &Stale) -> bool {
         let Some(home) = self.homes.get_mut(&told.cap().home()) else { return false };
         match told {
             Stale::Name(_, name) => home.name(name, true).is_some(),
@@ -183,7 +183,7 @@ impl Cache {
         home.is_some_and(|home| home.sponsor == Sponsor::Link(link) && home.inode(id).is_some())
     }
 
-    /// Enters a file that we have created under a licence, before the shard has heard of it.
+    /// Enters a file that we have created under a delegation, before the shard has heard of it.
     pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
         let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
         home.learn_name(name, Some(entry));

@@ -69,8 +69,8 @@ pub(super) enum Waiter {
         offset: u64,
     },
     /// Only waits until the batch is no longer on its way.
-    Settle(Ticket),
-    Prod {
+    Caller(Ticket),
+    FlushRequest {
         link: LinkId,
         nonce: u64,
     },

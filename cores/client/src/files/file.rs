@@ -7,7 +7,7 @@ use baton_protocol::{
 };
 
 use super::buffer::{Batch, Buffer, Waiter};
-use super::hold::{Hold, Watch};
+use super::hold::{Hold, OpenFileGuard};
 use super::locks::Locks;
 use super::{Answered, Write};
 use crate::requests::Purpose;
@@ -41,7 +41,7 @@ pub(super) struct File {
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     pub hold: Option<Hold>,
-    pub watch: Watch,
+    pub guard: OpenFileGuard,
     pub locks: Locks,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
     last_lock: Option<(Ticket, Vec<Lock>)>,
@@ -49,9 +49,9 @@ pub(super) struct File {
     /// Until then, its being closed is no reason to upload the buffer.
     rests_until: Tick,
     pub batches: VecDeque<Batch>,
-    /// Births on their way to the shard: a file's own, or those in a directory.
-    pub unborn: usize,
-    pub after_births: Vec<Waiter>,
+    /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
+    pub unregistered: usize,
+    pub after_async_creates: Vec<Waiter>,
     /// Writes that had returned have just been dropped.
     pub loss: Option<Error>,
     /// So has the right to make more, or a lock. That concerns this file's users, and no `syncfs`.
@@ -74,14 +74,14 @@ impl File {
             jobs: VecDeque::new(),
             change: None,
             hold: None,
-            watch: Watch::new(now),
+            guard: OpenFileGuard::new(now),
             locks: Locks::default(),
             last_lock: None,
             buffer: Buffer::default(),
             rests_until: Tick(0),
             batches: VecDeque::new(),
-            unborn: 0,
-            after_births: Vec::new(),
+            unregistered: 0,
+            after_async_creates: Vec::new(),
             loss: None,
             has_lost_rights: false,
         }
@@ -129,7 +129,7 @@ impl File {
     pub fn begin(&mut self, change: Change) {
         assert!(self.change.is_none(), "a second change in flight could overtake the first");
         self.change = Some(change);
-        self.watch.overtaken = true;
+        self.guard.overtaken = true;
     }
 
     /// Does all that can be done now. Returns whether a write waits for others to make `room`.
@@ -142,7 +142,7 @@ impl File {
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }
-        if self.change.is_none() && self.unborn == 0 {
+        if self.change.is_none() && self.unregistered == 0 {
             if !self.batches.is_empty() {
                 self.commit(session, release);
             } else if let Some(release) = release {

@@ -24,7 +24,7 @@ impl File {
     }
 
     pub fn has_unflushed(&self) -> bool {
-        self.has_buffered() || self.unborn > 0
+        self.has_buffered() || self.unregistered > 0
     }
 
     pub fn has_buffered(&self) -> bool {
@@ -110,9 +110,9 @@ impl File {
             return Progress::Done;
         } else if !granted || self.hold.as_ref().is_some_and(wants_buffer) {
             self.acquire(session, Some(end));
-        } else if may_buffer && !std::mem::replace(&mut self.watch.regained, true) {
+        } else if may_buffer && !std::mem::replace(&mut self.guard.regained, true) {
             self.refresh(session);
-        } else if !(may_buffer && self.watch.refreshing) {
+        } else if !(may_buffer && self.guard.refreshing) {
             self.write_through(session);
             return Progress::Done;
         }
@@ -122,7 +122,7 @@ impl File {
     /// The write at the head of the queue has been taken.
     fn wrote(&mut self, session: &Session) {
         self.jobs.pop_front();
-        self.watch.regained = false;
+        self.guard.regained = false;
         self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
     }
 
@@ -171,7 +171,7 @@ impl File {
 
     /// Not before the file is born: a block whose hold the shard does not know is garbage.
     pub fn seal(&mut self, session: &mut Session) {
-        if !self.buffer.is_empty() && self.unborn == 0 {
+        if !self.buffer.is_empty() && self.unregistered == 0 {
             let buffer = std::mem::take(&mut self.buffer);
             let batch = self.upload(session, buffer);
             self.batches.push_back(batch);
@@ -191,10 +191,10 @@ impl File {
     }
 
     /// Tells `waiter` when all that has been written so far is committed or lost.
-    pub fn settle(&mut self, session: &mut Session, waiter: Waiter) {
+    pub fn flush_and_wait(&mut self, session: &mut Session, waiter: Waiter) {
         self.seal(session);
         match self.batches.back_mut() {
-            _ if self.unborn > 0 => self.after_births.push(waiter),
+            _ if self.unregistered > 0 => self.after_async_creates.push(waiter),
             Some(last) => last.waiters.push(waiter),
             None => self.tell(session, waiter, Ok(0)),
         }
@@ -324,10 +324,10 @@ impl File {
             Waiter::Write { ticket, offset } => {
                 session.turn.done(ticket, landed.map(|base| Answer::at(base + offset)));
             }
-            Waiter::Settle(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
+            Waiter::Caller(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
             Waiter::Request(request) => session.held_back.push_back(*request),
-            Waiter::Prod { link, nonce } => {
-                session.turn.send(link, ToShard::Prodded { id: self.id, nonce });
+            Waiter::FlushRequest { link, nonce } => {
+                session.turn.send(link, ToShard::FlushDone { id: self.id, nonce });
             }
         }
     }

@@ -29,12 +29,12 @@ pub(super) struct Hold {
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
     pub blocks: u64,
-    /// How many of the licence's inode numbers are used.
-    pub births: u64,
+    /// How many of the delegation's inode numbers are used.
+    pub async_creates: u64,
 }
 
 /// Makes sure that an open file outlives its last name.
-pub(super) struct Watch {
+pub(super) struct OpenFileGuard {
     /// When a capability last covered the file.
     covered: Tick,
     /// Since then, we have asked for another.
@@ -43,7 +43,7 @@ pub(super) struct Watch {
     lapsed: bool,
     /// A hold was refused, so there is no use in asking again.
     hopeless: bool,
-    /// A `Keep` or `GetAttr` is in flight.
+    /// A `RenewHold` or `GetAttr` is in flight.
     pub refreshing: bool,
     /// A change has been in flight since that was sent, so its answer may be out of date.
     pub overtaken: bool,
@@ -51,9 +51,9 @@ pub(super) struct Watch {
     pub regained: bool,
 }
 
-impl Watch {
-    pub fn new(now: Tick) -> Watch {
-        Watch {
+impl OpenFileGuard {
+    pub fn new(now: Tick) -> OpenFileGuard {
+        OpenFileGuard {
             covered: now,
             asked: false,
             lapsed: false,
@@ -100,7 +100,7 @@ impl File {
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
-            births: 0,
+            async_creates: 0,
             blocks: self.hold.as_ref().map_or(0, |hold| hold.blocks),
         });
         session.turn.wake_by(asked + leases.write / 4);
@@ -108,12 +108,12 @@ impl File {
 
     pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
         match self.jobs.front() {
-            // Whatever is left of an earlier licence is no use without more numbers.
+            // Whatever is left of an earlier delegation is no use without more numbers.
             _ if self.id.is_directory() && to_write => self.recall(session),
             _ if !self.batches.is_empty() => self.drop_batches(session, 0, error),
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
             Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
-            _ => self.watch.hopeless = true,
+            _ => self.guard.hopeless = true,
         }
     }
 
@@ -128,7 +128,7 @@ impl File {
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
         let hold = self.hold.as_ref()?;
-        if self.id.is_directory() && self.is_licensed() && !hold.recalled {
+        if self.id.is_directory() && self.is_delegated() && !hold.recalled {
             None
         } else if self.jobs.is_empty() && self.handles == 0 {
             Some(Release::Hold)
@@ -149,7 +149,7 @@ impl File {
         hold.recalled = false;
         match release {
             Release::Buffer => {
-                hold.grant = hold.grant.map(|old| Grant { buffer: false, licence: None, ..old });
+                hold.grant = hold.grant.map(|old| Grant { buffer: false, delegation: None, ..old });
             }
             Release::Write => hold.grant = None,
             Release::Hold => (self.hold, self.locks) = (None, Locks::default()),
@@ -169,14 +169,14 @@ impl File {
 
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
-        if self.unborn > 0 || std::mem::replace(&mut self.watch.refreshing, true) {
+        if self.unregistered > 0 || std::mem::replace(&mut self.guard.refreshing, true) {
             return;
         }
-        self.watch.overtaken = self.change.is_some();
+        self.guard.overtaken = self.change.is_some();
         let op = match &mut self.hold {
             Some(hold) => {
                 hold.renewed = session.turn.now;
-                Op::Keep { id: self.id, token: hold.token }
+                Op::RenewHold { id: self.id, token: hold.token }
             }
             None => Op::GetAttr { id: self.id, whole: false },
         };
@@ -184,20 +184,20 @@ impl File {
     }
 
     pub fn refreshed(&mut self, session: &mut Session, token: Option<Token>, answer: Answered) {
-        self.watch.refreshing = false;
+        self.guard.refreshing = false;
         let Some(hold) = self.hold.as_mut().filter(|hold| Some(hold.token) == token) else {
             return;
         };
         match answer.map(|answer| answer.outcome) {
             // A change in flight may have been made before the expiry. Its own answer will tell.
             Err(Error::Refused(Refusal::Expired | Refusal::Stale))
-                if self.change.is_none() && self.unborn == 0 =>
+                if self.change.is_none() && self.unregistered == 0 =>
             {
                 self.expire(session);
             }
             Ok(Outcome::Held { grant, .. }) => {
                 hold.confirmed = hold.renewed;
-                hold.grant = if self.watch.overtaken { hold.grant } else { grant };
+                hold.grant = if self.guard.overtaken { hold.grant } else { grant };
             }
             _ => {}
         }
@@ -218,34 +218,34 @@ impl File {
             }
         }
         if self.handles > 0 {
-            self.watch_over(session);
+            self.guard_open_file(session);
         }
         session.turn.wake_by(session.turn.now + leases.read / 4);
     }
 
-    fn watch_over(&mut self, session: &mut Session) {
+    fn guard_open_file(&mut self, session: &mut Session) {
         let Session { turn, links, cache, config, .. } = session;
         let usable = cache.inode(turn, links, self.id).map(|(it, until)| (it.attr.nlink, until));
         let lapsed = usable.is_none() && cache.has_inode(self.id);
-        if lapsed && !self.watch.lapsed && config.has_upper_cache {
+        if lapsed && !self.guard.lapsed && config.has_upper_cache {
             // Mapped pages have no timeout of their own.
             cache.stale.push(Stale::Inode(self.id));
         }
-        self.watch.lapsed = lapsed;
+        self.guard.lapsed = lapsed;
         if let Some((nlink, until)) = usable {
             turn.wake_by(until);
             if nlink > 0 {
-                (self.watch.covered, self.watch.asked) = (turn.now, false);
+                (self.guard.covered, self.guard.asked) = (turn.now, false);
                 return;
             }
         }
-        if self.hold.is_some() || self.watch.hopeless || !self.is_quiet() {
+        if self.hold.is_some() || self.guard.hopeless || !self.is_quiet() {
             return;
         }
         // A new capability is cheaper than a hold, which is logged, so try for one first.
-        if !std::mem::replace(&mut self.watch.asked, true) {
+        if !std::mem::replace(&mut self.guard.asked, true) {
             self.refresh(session);
-        } else if turn.reached(self.watch.covered + config.leases.read / 2) {
+        } else if turn.reached(self.guard.covered + config.leases.read / 2) {
             self.acquire(session, None);
         }
     }

@@ -3,7 +3,7 @@
 //! Each [`File`] takes its jobs in order and has one change in flight. Opening costs nothing: a
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
-mod births;
+mod async_creates;
 mod buffer;
 mod file;
 mod flush;
@@ -150,10 +150,12 @@ impl Core {
     }
 
     /// Done once every write to the file that has returned is committed or lost.
-    pub fn settle(&mut self, ticket: Ticket, id: Id) {
+    pub fn flush_and_wait(&mut self, ticket: Ticket, id: Id) {
         if self.is_dirty(id) {
-            let waiter = Waiter::Settle(ticket);
-            self.files.update(&mut self.session, id, |file, session| file.settle(session, waiter));
+            let waiter = Waiter::Caller(ticket);
+            self.files.update(&mut self.session, id, |file, session| {
+                file.flush_and_wait(session, waiter)
+            });
         } else {
             self.session.turn.done(ticket, Ok(Answer::at(0)));
         }
@@ -264,16 +266,16 @@ impl Files {
         self.update(session, id, |file, session| file.refreshed(session, op.token(), answer));
     }
 
-    pub fn prodded(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
+    pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.recalled(session, id);
         }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
-            let waiter = Waiter::Prod { link, nonce };
-            self.update(session, id, |file, session| file.settle(session, waiter));
+            let waiter = Waiter::FlushRequest { link, nonce };
+            self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
         } else {
-            session.turn.send(link, ToShard::Prodded { id, nonce });
+            session.turn.send(link, ToShard::FlushDone { id, nonce });
         }
     }
 

@@ -13,7 +13,7 @@ use baton_protocol::{
 pub const A: ShardId = ShardId(0);
 pub const B: ShardId = ShardId(1);
 pub const LEASE: Duration = Duration::from_secs(2);
-pub const BUFFERING: Grant = Grant { size: 1 << 30, buffer: true, licence: None };
+pub const BUFFERING: Grant = Grant { size: 1 << 30, buffer: true, delegation: None };
 
 pub fn shot() -> Id {
     Id::ROOT.subdirectory(1, Ino(2))

@@ -13,8 +13,8 @@ fn flush(request: &Request) -> &Flush {
     flush
 }
 
-fn settle(story: &mut Story) -> baton_client_core::Ticket {
-    story.begin(|core, ticket| core.settle(ticket, frame().id))
+fn flush_and_wait(story: &mut Story) -> baton_client_core::Ticket {
+    story.begin(|core, ticket| core.flush_and_wait(ticket, frame().id))
 }
 
 #[test]
@@ -33,7 +33,8 @@ fn a_log_is_buffered_and_then_flushed_and_released_in_one_request() {
 
 #[test]
 fn a_closed_image_rests_for_a_moment_unless_somebody_wants_it() {
-    let wants = [ToClient::Prod { id: frame().id, nonce: 5 }, ToClient::Recall { id: frame().id }];
+    let wants =
+        [ToClient::FlushRequest { id: frame().id, nonce: 5 }, ToClient::Recall { id: frame().id }];
     for want in wants.map(Some).into_iter().chain([None]) {
         let mut story = Story::new();
         let (handle, _) = story.start_writing(BUFFERING);
@@ -65,21 +66,21 @@ fn a_buffer_is_flushed_within_a_second_and_still_read_from_the_cache() {
 }
 
 #[test]
-fn a_prod_is_answered_after_the_flush_and_the_writer_goes_on_buffering() {
+fn a_flush_request_is_answered_after_the_flush_and_the_writer_goes_on_buffering() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
-    story.hear(A, ToClient::Prod { id: frame().id, nonce: 5 });
-    let prodded = story.request(A);
+    story.hear(A, ToClient::FlushRequest { id: frame().id, nonce: 5 });
+    let flush_requested = story.request(A);
     let later = story.append(handle, "two");
     assert_eq!((story.outcome(later), story.said()), (Some(Ok(3)), vec![]));
 
-    story.commit(&prodded, 0, 3, 1);
-    assert_eq!(story.said(), [(A, ToShard::Prodded { id: frame().id, nonce: 5 })]);
+    story.commit(&flush_requested, 0, 3, 1);
+    assert_eq!(story.said(), [(A, ToShard::FlushDone { id: frame().id, nonce: 5 })]);
 }
 
 /// Readers wait only for a writer that their shard hears from.
 #[test]
-fn a_flush_that_waits_at_the_wrong_shard_goes_to_the_one_that_prods() {
+fn a_flush_that_waits_at_the_wrong_shard_goes_to_the_one_that_asks_for_it() {
     let mut story = Story::new();
     story.start_writing(BUFFERING);
     story.wait(1000);
@@ -87,7 +88,7 @@ fn a_flush_that_waits_at_the_wrong_shard_goes_to_the_one_that_prods() {
     story.hear(A, ToClient::Redirect { seq, subtree: shot(), shard: B });
     assert_eq!(story.request(B).seq, seq);
 
-    story.hear(A, ToClient::Prod { id: frame().id, nonce: 5 });
+    story.hear(A, ToClient::FlushRequest { id: frame().id, nonce: 5 });
     assert_eq!(story.request(A).seq, seq);
 }
 
@@ -110,13 +111,13 @@ fn after_a_recall_an_append_lands_where_the_shard_puts_it() {
 #[test]
 fn an_append_past_the_grant_asks_for_more_and_goes_again() {
     let mut story = Story::new();
-    story.start_writing(Grant { size: 10, buffer: false, licence: None });
+    story.start_writing(Grant { size: 10, buffer: false, delegation: None });
     let refused = story.request(A);
     story.refuse(&refused, Refusal::PastGrant);
     let more = story.request(A);
     assert!(matches!(more.op, Op::Acquire { write_to: Some(11..), token: Some(_), .. }));
 
-    let grant = Some(Grant { size: 1000, buffer: false, licence: None });
+    let grant = Some(Grant { size: 1000, buffer: false, delegation: None });
     story.reply(A, &more, Outcome::Held { token: Token(1), grant }, Vec::new());
     assert_eq!(story.request(A).op, refused.op);
 }
@@ -205,7 +206,7 @@ fn a_writer_frozen_past_its_lease_learns_of_the_loss_and_the_client_carries_on()
 fn a_full_store_fails_one_sync_and_leaves_no_gap() {
     let mut story = Story::with(|config| config.inline_bytes = 0);
     let (handle, _) = story.start_writing(BUFFERING);
-    let sync = settle(&mut story);
+    let sync = flush_and_wait(&mut story);
     story.append(handle, "two");
     let block = story.uploads[0];
     story.act(|core| core.uploaded(frame().id, block, Err(Error::StoreFull)));
@@ -220,7 +221,7 @@ fn a_full_store_fails_one_sync_and_leaves_no_gap() {
 fn a_hold_that_expires_with_nothing_unsynced_fails_its_handle_and_no_syncfs() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
-    story.begin(|core, ticket| core.settle(ticket, frame().id));
+    story.begin(|core, ticket| core.flush_and_wait(ticket, frame().id));
     let flush = story.request(A);
     story.commit(&flush, 0, 3, 1);
     story.freeze(30_000);

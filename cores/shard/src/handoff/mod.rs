@@ -1,14 +1,14 @@
 //! Moving a subtree to another shard.
 //!
 //! 1. **Prepare.** The exporter offers, and the importer accepts if it is healthy. Nothing is
-//!    frozen, and the move can simply be dropped. What is dirty goes ahead in [`instalments`].
+//!    frozen, and the move can simply be dropped. What is dirty goes ahead in [`precopy`].
 //! 2. **Export.** In one step the exporter stops serving the region and logs that. This is the
 //!    commit point: from here on the move only rolls forward, and it never waits for a client.
 //! 3. **Import.** The exporter, or its successor, sends the bundle until the importer has logged it.
 
-mod instalments;
 mod ownership;
-mod strays;
+mod precopy;
+mod unnotified;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,22 +17,22 @@ use std::time::Duration;
 use baton_protocol::message::Request;
 use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
 
-use self::instalments::Series;
-pub use self::instalments::{Deposit, Paid};
 use self::ownership::Hints;
 pub use self::ownership::{Ownership, Subtrees};
-use self::strays::Strays;
+use self::precopy::Series;
+pub use self::precopy::{PrecopyBuffer, PrecopyCursor};
+use self::unnotified::UnnotifiedWriters;
 use crate::peer::Message;
-use crate::readers::Roll;
+use crate::readers::ExportedCaps;
 use crate::requests::Admitted;
 use crate::resignation::Resignation;
-use crate::state::{Consignment, Edit, Served, Stamp};
+use crate::state::{Edit, ExportedState, Lsn, ServiceTime};
 use crate::waiting::{Halt, Wait};
 use crate::{Event, Shard};
 
 /// How many read leases an operator's move may wait for an importer that is not ready.
 const MOVE_PATIENCE: u32 = 8;
-/// A bundle that counts on a deposit is sent this often before it is sent whole.
+/// A bundle that counts on a precopy buffer is sent this often before it is sent whole.
 const SHORT_BUNDLES: u32 = 2;
 
 struct Offer {
@@ -45,17 +45,17 @@ struct Offer {
 /// The part of an undelivered export that is not logged.
 struct Delivery {
     /// The export record, and when it was made; `None` if a predecessor made it.
-    exported: Option<(Stamp, Tick)>,
+    exported: Option<(Lsn, Tick)>,
     /// With when it was taken.
-    roll: Option<(Arc<Roll>, Tick)>,
-    /// The consignment, less what the importer has on deposit.
-    short: Option<(Paid, Arc<Consignment>)>,
+    exported_caps: Option<(Arc<ExportedCaps>, Tick)>,
+    /// The exported state, less what the importer has in its precopy buffer.
+    short: Option<(PrecopyCursor, Arc<ExportedState>)>,
     sent: u32,
     resend_at: Tick,
 }
 
 impl Delivery {
-    fn short(&self) -> Option<&(Paid, Arc<Consignment>)> {
+    fn short(&self) -> Option<&(PrecopyCursor, Arc<ExportedState>)> {
         self.short.as_ref().filter(|_| self.sent <= SHORT_BUNDLES)
     }
 }
@@ -72,11 +72,11 @@ pub struct Handoff {
     /// Subtrees that were accepted, and until when their early requests are parked.
     expected: BTreeMap<ShardId, (Id, Tick)>,
     /// Bundles to acknowledge once the log is durable this far.
-    receipts: BTreeMap<ShardId, Stamp>,
-    /// The same for instalments.
-    deposited: BTreeMap<ShardId, (Paid, Stamp)>,
+    receipts: BTreeMap<ShardId, Lsn>,
+    /// The same for chunks.
+    precopy_acks: BTreeMap<ShardId, (PrecopyCursor, Lsn)>,
     /// At most the imports of two read leases.
-    strays: Vec<Strays>,
+    unnotified: Vec<UnnotifiedWriters>,
 }
 
 impl Shard {
@@ -115,7 +115,7 @@ impl Shard {
         let others: Vec<_> =
             self.handoff.peers.iter().filter(|it| **it != self.config.id).collect();
         let turn = seq.0.wrapping_add(age.into()).checked_rem(others.len() as u64)?;
-        Some((id.nursery(), *others[turn as usize]))
+        Some((id.alloc_dir(), *others[turn as usize]))
     }
 
     pub(crate) fn map(&self) -> Vec<(Id, ShardId)> {
@@ -172,11 +172,12 @@ impl Shard {
             }
             Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.io),
             _ if !self.is_serving() => {}
-            Message::Letter { to, letter, hops } => self.deliver(to, letter, hops),
+            Message::Txn { to, txn_message, hops } => self.deliver(to, txn_message, hops),
             Message::Offer { dir } => {
-                let deposits: usize = self.state.deposits.values().map(|it| it.dirty.bytes()).sum();
+                let precopy_buffers: usize =
+                    self.state.precopy_buffers.values().map(|it| it.dirty.bytes()).sum();
                 let has_room = self.resignation == Resignation::None
-                    && self.state.own.dirty.bytes() + deposits
+                    && self.state.own.dirty.bytes() + precopy_buffers
                         < self.config.limits.dirty_bytes / 4 * 3;
                 if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
                     self.handoff.expected.insert(from, (dir, now + lease / 2));
@@ -195,11 +196,11 @@ impl Shard {
                 self.handoff.expected.retain(|of, (expected, _)| (*of, *expected) != (from, dir));
                 self.waiting.wake(Wait::Move);
             }
-            Message::Instalment { dir, paid, dirty } => self.deposit(from, dir, paid, dirty),
-            Message::Deposited(paid) => self.instalment_logged(from, paid),
-            Message::Bundle { number, consignment, counts_on, roll, age } => {
+            Message::PrecopyChunk { dir, cursor, dirty } => self.precopy(from, dir, cursor, dirty),
+            Message::PrecopyAck(cursor) => self.chunk_logged(from, cursor),
+            Message::Bundle { number, exported, counts_on, exported_caps, age } => {
                 let id = MoveId { exporter: from, number };
-                self.import(id, (consignment, counts_on), (roll, age));
+                self.import(id, (exported, counts_on), (exported_caps, age));
             }
             Message::Imported { number, owns } => {
                 self.hear_of_subtrees(from, owns);
@@ -227,7 +228,7 @@ impl Shard {
     pub(crate) fn announce(&mut self) {
         if self.now.tick >= self.handoff.announce_at {
             self.handoff.announce_at = self.now.tick + self.config.leases.read / 2;
-            let (subtrees, served_for) = (self.subtrees(), self.served.since(Served::START));
+            let (subtrees, served_for) = (self.subtrees(), self.served.since(ServiceTime::START));
             for peer in self.handoff.peers.iter().filter(|peer| **peer != self.config.id) {
                 self.io.tell(*peer, Message::Owns { subtrees: subtrees.clone(), served_for });
             }
@@ -246,7 +247,7 @@ impl Shard {
             } else if !is_accepted {
                 self.io.tell(to, Message::Offer { dir });
             } else if waited > lease / 8 * 3
-                || self.pay_ahead(to, &self.state.ownership.region(dir))
+                || self.precopy_next_chunk(to, &self.state.ownership.region(dir))
             {
                 let series = self.handoff.offers.remove(&to).and_then(|offer| offer.series);
                 self.export(dir, to, series);
@@ -266,7 +267,8 @@ impl Shard {
         let exported = Some((self.log.latest, self.now.tick));
         let (_, whole) = &self.state.outbox[&to];
         let short = series.and_then(|series| series.shorten(whole));
-        let delivery = Delivery { exported, roll: None, short, sent: 0, resend_at: Tick(0) };
+        let delivery =
+            Delivery { exported, exported_caps: None, short, sent: 0, resend_at: Tick(0) };
         self.handoff.deliveries.insert(to, delivery);
         self.io.counters.exports += 1;
         // Whatever was waiting in the region goes on waiting at the importer.
@@ -276,10 +278,10 @@ impl Shard {
     /// Sends the bundles and receipts that the log has caught up with, or that are due again.
     pub(crate) fn advance_deliveries(&mut self) {
         let (now, durable) = (self.now.tick, self.log.durable);
-        for (&to, (number, consignment)) in &self.state.outbox {
+        for (&to, (number, exported)) in &self.state.outbox {
             let delivery = self.handoff.deliveries.entry(to).or_insert(Delivery {
                 exported: None,
-                roll: None,
+                exported_caps: None,
                 short: None,
                 sent: 0,
                 // The region's readers died with the predecessor, so they must lapse first.
@@ -288,30 +290,31 @@ impl Shard {
             if now < delivery.resend_at || delivery.exported.is_some_and(|it| it.0 > durable) {
                 continue;
             }
-            let region = &consignment.region;
-            if delivery.exported.is_some() && delivery.roll.is_none() {
+            let region = &exported.region;
+            if delivery.exported.is_some() && delivery.exported_caps.is_none() {
                 let id = MoveId { exporter: self.config.id, number: *number };
-                let writers = consignment.cargo.holds.keys().map(|(_, session)| *session);
+                let writers = exported.subtree.holds.keys().map(|(_, session)| *session);
                 let clocks = (now, self.served);
-                let roll = self.readers.export((id, region, to), writers, clocks, &mut self.io);
-                delivery.roll = Some((Arc::new(roll), now));
+                let exported_caps =
+                    self.readers.export((id, region, to), writers, clocks, &mut self.io);
+                delivery.exported_caps = Some((Arc::new(exported_caps), now));
                 self.io.report(Event::Exported { dir: region.root, to });
             }
             delivery.resend_at = now + self.config.leases.read / 16 * (1 << delivery.sent.min(3));
             delivery.sent += 1;
-            let (roll, age) = match &delivery.roll {
-                Some((roll, taken)) => (Some(roll.clone()), now - *taken),
-                None => (None, self.served.since(Served::START)),
+            let (exported_caps, age) = match &delivery.exported_caps {
+                Some((exported_caps, taken)) => (Some(exported_caps.clone()), now - *taken),
+                None => (None, self.served.since(ServiceTime::START)),
             };
-            let (counts_on, consignment) = match delivery.short() {
-                Some((paid, short)) => (Some(*paid), short),
-                None => (None, consignment),
+            let (counts_on, exported) = match delivery.short() {
+                Some((cursor, short)) => (Some(*cursor), short),
+                None => (None, exported),
             };
-            let (number, consignment) = (*number, consignment.clone());
-            self.io.tell(to, Message::Bundle { number, consignment, counts_on, roll, age });
+            let (number, exported) = (*number, exported.clone());
+            self.io.tell(to, Message::Bundle { number, exported, counts_on, exported_caps, age });
         }
-        self.acknowledge_instalments();
-        let due = self.handoff.receipts.extract_if(.., |_, stamp| *stamp <= durable);
+        self.acknowledge_chunks();
+        let due = self.handoff.receipts.extract_if(.., |_, lsn| *lsn <= durable);
         for (exporter, _) in due.collect::<Vec<_>>() {
             let (number, owns) = (self.state.imported[&exporter], self.subtrees());
             self.io.tell(exporter, Message::Imported { number, owns });
@@ -321,36 +324,38 @@ impl Shard {
     fn import(
         &mut self,
         id: MoveId,
-        (consignment, counts_on): (Arc<Consignment>, Option<Paid>),
-        (roll, age): (Option<Arc<Roll>>, Duration),
+        (exported, counts_on): (Arc<ExportedState>, Option<PrecopyCursor>),
+        (exported_caps, age): (Option<Arc<ExportedCaps>>, Duration),
     ) {
         let from = id.exporter;
         if self.state.imported.get(&from).is_none_or(|last| *last < id.number) {
-            let deposit = self.state.deposits.get(&from);
-            if counts_on.is_some_and(|paid| deposit.is_none_or(|it| !it.paid.includes(paid))) {
+            let precopy = self.state.precopy_buffers.get(&from);
+            if counts_on.is_some_and(|cursor| precopy.is_none_or(|it| !it.cursor.includes(cursor)))
+            {
                 return;
             }
-            let region = consignment.region.clone();
-            let mut consignment = consignment;
-            if roll.is_none() {
+            let region = exported.region.clone();
+            let mut exported = exported;
+            if exported_caps.is_none() {
                 // Its clocks come from a replay, which knows of no renewal.
-                let Consignment { served, cargo, .. } = Arc::make_mut(&mut consignment);
-                cargo.clocks().for_each(|clock| *clock = *served);
+                let ExportedState { served, subtree, .. } = Arc::make_mut(&mut exported);
+                subtree.clocks().for_each(|clock| *clock = *served);
                 // But a writer with something buffered has been sent here all the while that both
                 // shards served, so readers need not give it a whole lease more to turn up.
-                let waited = age.min(self.served.since(Served::START)).min(self.config.leases.read);
+                let waited =
+                    age.min(self.served.since(ServiceTime::START)).min(self.config.leases.read);
                 let heard = served.earlier_by(waited);
-                cargo.holds.values_mut().for_each(|hold| hold.heard = heard);
+                subtree.holds.values_mut().for_each(|hold| hold.heard = heard);
             }
-            self.log_edit(Edit::Import { id, consignment, with_deposit: counts_on.is_some() });
-            if let Some(roll) = roll {
-                let roll = (Arc::unwrap_or_clone(roll), shorten_for_drift(age));
+            self.log_edit(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
+            if let Some(exported_caps) = exported_caps {
+                let exported_caps = (Arc::unwrap_or_clone(exported_caps), shorten_for_drift(age));
                 let clocks = (self.now.tick, self.served);
-                self.readers.adopt((id, &region), roll, clocks, &mut self.io);
-                self.expect_strays(from, &region);
+                self.readers.adopt((id, &region), exported_caps, clocks, &mut self.io);
+                self.expect_unnotified(from, &region);
             }
             self.handoff.expected.remove(&from);
-            self.deliver_early_letters();
+            self.deliver_early_txn_messages();
             self.io.counters.imports += 1;
             self.io.report(Event::Imported { dir: region.root, from });
             self.waiting.wake(Wait::Move);
@@ -360,13 +365,13 @@ impl Shard {
     }
 
     fn delivered(&mut self, to: ShardId, number: u64) {
-        let Some((_, consignment)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
+        let Some((_, exported)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
             return;
         };
-        self.evictions.departed(&consignment.cargo, self.now.tick);
+        self.evictions.departed(&exported.subtree, self.now.tick);
         let delivery = self.handoff.deliveries.remove(&to);
-        let bundled = delivery.as_ref().and_then(Delivery::short).map_or(consignment, |it| &it.1);
-        let (dir, bytes) = (bundled.region.root, bundled.cargo.bytes() as u64);
+        let bundled = delivery.as_ref().and_then(Delivery::short).map_or(exported, |it| &it.1);
+        let (dir, bytes) = (bundled.region.root, bundled.subtree.bytes() as u64);
         let exported = delivery.and_then(|it| it.exported);
         let pause = self.now.tick - exported.map_or(self.started, |(_, at)| at);
         self.io.report(Event::Moved { dir, to, pause, bytes });

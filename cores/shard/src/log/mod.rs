@@ -26,7 +26,7 @@ pub use self::checkpoint::{Trimmed, spent_checkpoints};
 pub use self::recovery::{Recovered, Recovery};
 use crate::audit::{Stored, are_counts};
 use crate::io::{Answer, Io, Purpose};
-use crate::state::{Edit, Stamp, State};
+use crate::state::{Edit, Lsn, State};
 use crate::{Config, Stop};
 
 /// The most appends in flight. It is part of the format, as a fence skips this many positions.
@@ -68,7 +68,8 @@ pub struct Record {
 
 impl Stored for Record {
     fn is_sound(&self) -> bool {
-        let is_unsound = |edit: &Edit| matches!(edit, Edit::Import { consignment, .. } if !consignment.is_sound());
+        let is_unsound =
+            |edit: &Edit| matches!(edit, Edit::Import { exported, .. } if !exported.is_sound());
         are_counts([self.term, self.inos_drawn]) && !self.edits.iter().any(is_unsound)
     }
 }
@@ -80,7 +81,7 @@ fn record_key(shard: ShardId, position: u64) -> String {
 struct Append {
     started: Tick,
     dated: Tick,
-    through: Stamp,
+    through: Lsn,
     epoch: u64,
     is_won: bool,
 }
@@ -90,8 +91,8 @@ pub struct Log {
     pub term: u64,
     /// The first record that is not known to be there.
     pub position: u64,
-    pub latest: Stamp,
-    pub durable: Stamp,
+    pub latest: Lsn,
+    pub durable: Lsn,
     /// Only this may be written into pages: a higher one might never reach the log.
     pub durable_epoch: u64,
     pub promised_until: Tick,
@@ -112,7 +113,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn push(&mut self, edit: Edit) -> Stamp {
+    pub fn push(&mut self, edit: Edit) -> Lsn {
         self.open_bytes += match &edit {
             Edit::Put { value: Some(value), .. } => 32 + value.len(),
             _ => 64,

@@ -20,7 +20,7 @@ use super::checkpoint::{Checkpoints, checkpoint_key};
 use super::{Log, LogIo, PIPELINE, Record, claim_lease, record_key};
 use crate::audit::{Stored, open};
 use crate::io::{Answer, Io, Purpose};
-use crate::state::{Edit, Served, Stamp, State};
+use crate::state::{Edit, Lsn, ServiceTime, State};
 use crate::{Claim, Config, Stop};
 
 const READ_AHEAD: u64 = 64;
@@ -270,7 +270,7 @@ impl Recovery {
             self.resigned |= matches!(edit, Edit::Resign);
             match edit {
                 Edit::Silences(silences) => self.silences = silences,
-                edit => self.state.apply(edit, Stamp::default(), Served::START),
+                edit => self.state.apply(edit, Lsn::default(), ServiceTime::START),
             }
         }
         self.position += 1;
@@ -278,10 +278,11 @@ impl Recovery {
 
     fn finish(&mut self, now: Tick, started: Tick, config: &Config) -> Recovered {
         let mut state = std::mem::take(&mut self.state);
-        state.own.clocks().for_each(|clock| *clock = Served::START);
+        state.own.clocks().for_each(|clock| *clock = ServiceTime::START);
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
             if let Some(hold) = state.own.holds.get_mut(key) {
-                hold.heard = Served(Served::START.0.saturating_sub(silence.as_nanos() as u64));
+                hold.heard =
+                    ServiceTime(ServiceTime::START.0.saturating_sub(silence.as_nanos() as u64));
             }
         }
         let fences = std::mem::take(&mut self.fences);

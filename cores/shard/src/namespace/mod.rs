@@ -24,7 +24,7 @@ use crate::waiting::Halt;
 const SYMLINK_MAX: usize = 4095;
 
 #[derive(Default, Serialize, Deserialize)]
-struct Nursery {
+struct DirAllocator {
     subdirectories: u64,
     /// Directories past the depth cap bear their files here, even after this one is removed.
     has_deep_directories: bool,
@@ -53,15 +53,15 @@ impl Draft<'_> {
     }
 
     fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
-        let home = dir.nursery();
-        let mut nursery: Nursery = self.get(home, Key::Nursery)?.unwrap_or_default();
-        if !are_counts([nursery.subdirectories]) {
+        let home = dir.alloc_dir();
+        let mut alloc_dir: DirAllocator = self.get(home, Key::DirAllocator)?.unwrap_or_default();
+        if !are_counts([alloc_dir.subdirectories]) {
             return Err(Error::Corrupt.into());
         }
-        nursery.subdirectories += 1;
-        let id = dir.subdirectory(nursery.subdirectories, ino);
-        nursery.has_deep_directories |= !id.is_subtree();
-        self.put(home, Key::Nursery, Some(&nursery));
+        alloc_dir.subdirectories += 1;
+        let id = dir.subdirectory(alloc_dir.subdirectories, ino);
+        alloc_dir.has_deep_directories |= !id.is_subtree();
+        self.put(home, Key::DirAllocator, Some(&alloc_dir));
         Ok(id)
     }
 
@@ -89,8 +89,11 @@ impl Draft<'_> {
     /// Removes an orphan. A large file takes several turns, and is out of reach after the first.
     pub fn reap(&mut self, id: Id) -> Result<bool, Halt> {
         let is_gone = if id.is_directory() {
-            if self.get::<Nursery>(id, Key::Nursery)?.is_some_and(|it| !it.has_deep_directories) {
-                self.remove(id, Key::Nursery);
+            if self
+                .get::<DirAllocator>(id, Key::DirAllocator)?
+                .is_some_and(|it| !it.has_deep_directories)
+            {
+                self.remove(id, Key::DirAllocator);
             }
             true
         } else {

@@ -36,7 +36,7 @@ impl Draft<'_> {
         };
         let is_denied = match op {
             Op::Create { new, .. } => denies(new)?,
-            Op::Register(birth) => denies(&birth.new)?,
+            Op::Register(create) => denies(&create.new)?,
             Op::SetAttr { change, .. } => forbids(change)?,
             Op::Flush(Flush { attrs: Some(change), .. }) => forbids(change)?,
             Op::Acquire { write_to: Some(_), .. }

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Key;
-use crate::state::{Served, Stamp, ids_in};
+use crate::state::{Lsn, ServiceTime, ids_in};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     #[serde(skip)]
-    pub stamp: Stamp,
+    pub lsn: Lsn,
     pub value: Option<Bytes>,
 }
 
@@ -29,9 +29,9 @@ pub struct DirtyHome {
     #[serde(skip)]
     pub bytes: usize,
     #[serde(skip)]
-    pub latest: Stamp,
+    pub latest: Lsn,
     #[serde(skip)]
-    pub since: Served,
+    pub since: ServiceTime,
     /// A large directory is written a few leaves at a time. The next turn starts here.
     #[serde(skip)]
     pub resume: Key,
@@ -61,12 +61,12 @@ impl Dirty {
         ids_in(&self.homes, region).iter().map(|home| self.homes[home].bytes).sum()
     }
 
-    /// Copies the keys of one home of `source` that have changed after that stamp, or else all.
-    pub fn copy_changes(&mut self, source: &Dirty, home: Id, after: Option<Stamp>) {
+    /// Copies the keys of one home of `source` that have changed after that LSN, or else all.
+    pub fn copy_changes(&mut self, source: &Dirty, home: Id, after: Option<Lsn>) {
         let Some(dirty) = source.homes.get(&home).filter(|it| Some(it.latest) > after) else {
             return;
         };
-        let changed = dirty.entries.iter().filter(|(_, entry)| Some(entry.stamp) > after);
+        let changed = dirty.entries.iter().filter(|(_, entry)| Some(entry.lsn) > after);
         let entries: BTreeMap<_, _> = changed.map(|(key, entry)| (*key, entry.clone())).collect();
         let bytes = entries.values().map(Entry::cost).sum();
         if !entries.is_empty() {
@@ -77,8 +77,8 @@ impl Dirty {
 
     pub fn overlay(&mut self, newer: &Dirty) {
         for (home, dirty) in &newer.homes {
-            for (key, Entry { stamp, value }) in &dirty.entries {
-                self.put(*home, *key, value.clone(), *stamp, dirty.since);
+            for (key, Entry { lsn, value }) in &dirty.entries {
+                self.put(*home, *key, value.clone(), *lsn, dirty.since);
             }
         }
     }
@@ -92,21 +92,21 @@ impl Dirty {
         entries.into_iter().flatten().map(|(key, entry)| (*key, entry.value.as_deref()))
     }
 
-    pub fn put(&mut self, home: Id, key: Key, value: Option<Bytes>, stamp: Stamp, now: Served) {
+    pub fn put(&mut self, home: Id, key: Key, value: Option<Bytes>, lsn: Lsn, now: ServiceTime) {
         let fresh = || DirtyHome { since: now, ..DirtyHome::default() };
         let dirty = self.homes.entry(home).or_insert_with(fresh);
-        let entry = Entry { stamp, value };
+        let entry = Entry { lsn, value };
         let added = entry.cost();
         let removed = dirty.entries.insert(key, entry).map_or(0, |old| old.cost());
-        dirty.latest = stamp;
+        dirty.latest = lsn;
         dirty.bytes = dirty.bytes + added - removed;
         self.bytes = self.bytes + added - removed;
     }
 
-    /// These keys are now in the home's pages, as they were at stamp `as_of`.
-    pub fn written(&mut self, home: Id, keys: Range<Key>, as_of: Stamp, now: Served) {
+    /// These keys are now in the home's pages, as they were at LSN `as_of`.
+    pub fn written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn, now: ServiceTime) {
         let Some(dirty) = self.homes.get_mut(&home) else { return };
-        let clean = dirty.entries.extract_if(keys.clone(), |_, entry| entry.stamp <= as_of);
+        let clean = dirty.entries.extract_if(keys.clone(), |_, entry| entry.lsn <= as_of);
         let freed: usize = clean.map(|(_, entry)| entry.cost()).sum();
         dirty.bytes -= freed;
         self.bytes -= freed;
@@ -127,11 +127,11 @@ impl Dirty {
         Dirty { homes, bytes }
     }
 
-    pub fn absorb(&mut self, arriving: Dirty, stamp: Stamp, now: Served) {
+    pub fn absorb(&mut self, arriving: Dirty, lsn: Lsn, now: ServiceTime) {
         self.bytes += arriving.bytes;
         for (home, mut dirty) in arriving.homes {
-            dirty.entries.values_mut().for_each(|entry| entry.stamp = stamp);
-            self.homes.insert(home, DirtyHome { latest: stamp, since: now, ..dirty });
+            dirty.entries.values_mut().for_each(|entry| entry.lsn = lsn);
+            self.homes.insert(home, DirtyHome { latest: lsn, since: now, ..dirty });
         }
     }
 }

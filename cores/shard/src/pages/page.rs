@@ -13,7 +13,7 @@ pub enum Key {
     #[default]
     Directory,
     /// What it needs to give ids to its subdirectories.
-    Nursery,
+    DirAllocator,
     Name(NameHash),
     /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.
     /// The first extent that overlaps an offset is then simply the next key.
@@ -38,7 +38,7 @@ impl Key {
     fn pack(self) -> u128 {
         match self {
             Key::Directory => 0,
-            Key::Nursery => 1,
+            Key::DirAllocator => 1,
             Key::Name(hash) => 1 << 64 | u128::from(hash.0),
             Key::File { serial, end } => {
                 u128::from(serial.saturating_add(2)) << 64 | u128::from(end)
@@ -49,7 +49,7 @@ impl Key {
     fn unpack(packed: u128) -> Key {
         match ((packed >> 64) as u64, packed as u64) {
             (0, 0) => Key::Directory,
-            (0, _) => Key::Nursery,
+            (0, _) => Key::DirAllocator,
             (1, hash) => Key::Name(NameHash(hash)),
             (serial, end) => Key::File { serial: serial - 2, end },
         }

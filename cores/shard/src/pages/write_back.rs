@@ -15,9 +15,9 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, Region};
 
 use super::{Head, Key, LeafId, Page, PageId, merge};
-use crate::chores::Chore;
 use crate::io::{Answer, Purpose};
-use crate::state::Stamp;
+use crate::maintenance::MaintenanceJob;
+use crate::state::Lsn;
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard, Stop};
 
@@ -29,7 +29,7 @@ struct Job {
     head: Head,
     replaces: Option<Version>,
     keys: Range<Key>,
-    as_of: Stamp,
+    as_of: Lsn,
     new: Vec<(LeafId, Page)>,
     unwritten: usize,
     old: Vec<LeafId>,
@@ -61,7 +61,7 @@ impl Shard {
         let as_of = self.log.durable;
         let Some(dirty) = self.state.own.dirty.homes.get(&home) else { return Ok(()) };
         let durable = |keys: Range<Key>| {
-            let entries = dirty.entries.range(keys).filter(move |(_, entry)| entry.stamp <= as_of);
+            let entries = dirty.entries.range(keys).filter(move |(_, entry)| entry.lsn <= as_of);
             entries.map(|(key, entry)| (*key, entry.value.as_deref()))
         };
         let first_from = |key: Key| durable(key..Key::END).next().map(|(key, _)| key);
@@ -166,7 +166,7 @@ impl Shard {
             && let Answer::Won(version) = answer
         {
             self.cache.set_head(home, job.head, Some(version));
-            self.waiting.ready.push_back(Work::Chore(Chore::WriteBack(home)));
+            self.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
         }
     }
 

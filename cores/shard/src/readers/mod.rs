@@ -4,9 +4,9 @@
 //! A reader is one session, whatever its link. When a link breaks, nobody can tell what it
 //! delivered, so the reader keeps its capabilities and its lease, and is asked again on its next.
 
+mod cap_table;
+mod exported_caps;
 mod revocation;
-mod roll;
-mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,11 +16,11 @@ use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::cap_table::CapTable;
+pub use self::exported_caps::ExportedCaps;
 use self::revocation::{Contention, Revocation};
-pub use self::roll::Roll;
-use self::watch::Watch;
 use crate::io::Io;
-use crate::state::{Served, Stamp};
+use crate::state::{Lsn, ServiceTime};
 use crate::{ClientStatus, Effect, LinkId};
 
 /// Messages kept for an adopted reader that has not linked yet.
@@ -42,7 +42,7 @@ pub struct Reader {
     pub session: SessionId,
     pub name: String,
     pub rights: Rights,
-    pub heard: Served,
+    pub heard: ServiceTime,
     pub requests: u64,
     /// Its requests that are waiting, or whose replies are.
     pub in_flight: Vec<Seq>,
@@ -55,7 +55,7 @@ pub struct Reader {
     /// A renewal that came when the shard could promise nothing.
     owed: Option<u64>,
     /// Replies that wait for the log.
-    held: Vec<(Stamp, Reply)>,
+    held: Vec<(Lsn, Reply)>,
     slow_revocations: u64,
 }
 
@@ -65,9 +65,9 @@ pub struct Readers {
     all: FxHashMap<ReaderId, Reader>,
     by_link: FxHashMap<LinkId, ReaderId>,
     by_session: FxHashMap<SessionId, ReaderId>,
-    held: BTreeSet<(Stamp, ReaderId)>,
-    watches: BTreeMap<Id, Watch>,
-    /// Where the search for watches that nobody needs goes on.
+    held: BTreeSet<(Lsn, ReaderId)>,
+    cap_tables: BTreeMap<Id, CapTable>,
+    /// Where the search for capability tables that nobody needs goes on.
     swept: Id,
     capabilities: usize,
     revocations: BTreeMap<Cap, Revocation>,
@@ -109,7 +109,7 @@ impl Reader {
     }
 
     /// Answers a request, one way or another.
-    pub fn settle(&mut self, seq: Seq) {
+    pub fn complete_request(&mut self, seq: Seq) {
         self.in_flight.retain(|waiting| *waiting != seq);
     }
 
@@ -122,7 +122,7 @@ impl Reader {
     }
 
     fn reply(&mut self, mut reply: Reply, now: Tick, promised_until: Tick, io: &mut Io) {
-        self.settle(reply.seq);
+        self.complete_request(reply.seq);
         if self.is_linked() {
             reply.lease = self.renew(now, promised_until);
             self.send(ToClient::Reply(reply), io);
@@ -161,7 +161,7 @@ impl Readers {
             by_link: FxHashMap::default(),
             by_session: FxHashMap::default(),
             held: BTreeSet::new(),
-            watches: BTreeMap::new(),
+            cap_tables: BTreeMap::new(),
             swept: Id::ROOT,
             capabilities: 0,
             revocations: BTreeMap::new(),
@@ -212,7 +212,7 @@ impl Readers {
             session,
             name: String::new(),
             rights: Rights { write: false, root: false, admin: false },
-            heard: Served::default(),
+            heard: ServiceTime::default(),
             requests: 0,
             in_flight: Vec::new(),
             is_visiting: false,
@@ -285,7 +285,7 @@ impl Readers {
     }
 
     /// Sends the reply at the next [`Readers::release`] that finds the log durable up to `after`.
-    pub fn hold(&mut self, id: ReaderId, reply: Reply, after: Stamp) {
+    pub fn hold(&mut self, id: ReaderId, reply: Reply, after: Lsn) {
         if let Some(reader) = self.all.get_mut(&id) {
             reader.held.push((after, reply));
             self.held.insert((after, id));
@@ -298,7 +298,7 @@ impl Readers {
         }
     }
 
-    pub fn release(&mut self, durable: Stamp, now: Tick, until: Tick, io: &mut Io) {
+    pub fn release(&mut self, durable: Lsn, now: Tick, until: Tick, io: &mut Io) {
         while let Some(&(after, id)) = self.held.first()
             && after <= durable
         {
@@ -312,7 +312,7 @@ impl Readers {
     }
 
     /// Forgets readers that can no longer be caching anything, nor be owed a wait for their buffers.
-    pub fn forget_departed(&mut self, now: Tick, served: Served) {
+    pub fn forget_departed(&mut self, now: Tick, served: ServiceTime) {
         let patience = self.lease * AWAITED_LEASES;
         self.all.retain(|_, reader| {
             let has_departed = match reader.link {
@@ -351,7 +351,7 @@ mod tests {
         let (mut readers, mut io) = (Readers::new(lease), Io::default());
         let mut dial = |readers: &mut Readers, link| {
             let greeting = ToClient::Renewed { nonce: 0, lease: Duration::ZERO };
-            readers.link(LinkId(link), session, greeting, &mut io).heard = Served::START;
+            readers.link(LinkId(link), session, greeting, &mut io).heard = ServiceTime::START;
         };
         let promised = Tick(0) + lease * 10;
         dial(&mut readers, 0);
@@ -360,7 +360,7 @@ mod tests {
         // The store dies, so the served clock stands still.
         (1..=100).for_each(|link| dial(&mut readers, link));
         readers.unlink(LinkId(100));
-        readers.forget_departed(promised + lease, Served::START);
+        readers.forget_departed(promised + lease, ServiceTime::START);
         assert_eq!(readers.all.len(), 1, "it may still buffer");
         assert_eq!(readers.of(session).unwrap().lease_until, promised);
     }

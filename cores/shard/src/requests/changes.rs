@@ -2,14 +2,14 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request};
-use baton_protocol::{Error, Flush, Ino, Kind, Licence, Op, Outcome, Source, Token};
+use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, Token};
 
 use super::{Admitted, Answer};
 use crate::Shard;
-use crate::chores::SESSION_MEMORY;
 use crate::completions::{Completion, Progress};
 use crate::draft::Change;
 use crate::holds::Hold;
+use crate::maintenance::SESSION_MEMORY;
 use crate::namespace::{Step, Written, plan};
 use crate::readers::ReaderId;
 use crate::state::Edit;
@@ -77,10 +77,10 @@ impl Shard {
         match *op {
             Op::SetAttr { id, ref change } => {
                 let buffer = self.state.own.buffering(id);
-                let is_licensed = buffer.is_some_and(|(_, hold)| hold.licence().is_some());
+                let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
                 let a_write_could_undo_it =
                     change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
-                if a_write_could_undo_it || is_licensed {
+                if a_write_could_undo_it || is_delegated {
                     self.recall_buffer(id, session)?;
                 }
             }
@@ -96,7 +96,7 @@ impl Shard {
             }
             _ => {}
         }
-        let licence = self.next_licence(admitted.rights.root);
+        let delegation = self.next_delegation(admitted.rights.root);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
@@ -110,15 +110,15 @@ impl Shard {
                 if write && new.kind == Kind::File {
                     hold.allow(0, true);
                 } else if write && entry.id.is_subtree() {
-                    hold.allow_births(licence);
+                    hold.allow_async_creates(delegation);
                 }
                 if hold.grant.is_some() {
                     draft.set_hold(entry.id, session, Some(hold.clone()));
                 }
                 outcome = Outcome::Created { entry, grant: hold.grant };
             }
-            Op::Register(ref birth) => {
-                let (entry, grant) = draft.register(birth, session, new_token)?;
+            Op::Register(ref create) => {
+                let (entry, grant) = draft.register(create, session, new_token)?;
                 outcome = Outcome::Created { entry, grant };
             }
             Op::SetAttr { id, ref change } => {
@@ -129,7 +129,9 @@ impl Shard {
                     token.map_or(Ok(Hold::new(new_token)), |it| draft.hold(id, session, it))?;
                 let token = hold.token;
                 let grant = match write_to {
-                    Some(_) if id.is_directory() => draft.license((id, session), hold, licence)?,
+                    Some(_) if id.is_directory() => {
+                        draft.delegate((id, session), hold, delegation)?
+                    }
                     _ => draft.acquire((id, session), hold, write_to)?,
                 };
                 outcome = Outcome::Held { token, grant };
@@ -142,7 +144,7 @@ impl Shard {
                 let granted = hold.grant.ok_or(Error::PastGrant)?.size;
                 let (mut inode, offset, wear) = draft.flush(flush, session, granted)?;
                 if let Some(change) = &flush.attrs {
-                    if hold.licence().is_none() || !change.may_ride_in_a_flush() {
+                    if hold.delegation().is_none() || !change.may_ride_in_a_flush() {
                         return Err(Error::Invalid.into());
                     }
                     draft.set_attr(id, change)?;
@@ -189,7 +191,7 @@ impl Shard {
         };
         // The count needs no edit of its own, because every log record carries it.
         if id.is_directory() && grant.is_some() {
-            self.state.inos_drawn += 1 + Licence::INOS;
+            self.state.inos_drawn += 1 + Delegation::INOS;
         } else if let Op::Create { .. } = op {
             self.state.inos_drawn += 1;
         }
@@ -210,8 +212,8 @@ impl Shard {
                 }
                 (vec![(*dir, name)], vec![*dir, entry.id])
             }
-            (Op::Register(birth), Outcome::Created { entry, .. }) => {
-                (vec![(birth.dir, &birth.name)], vec![birth.dir, entry.id])
+            (Op::Register(create), Outcome::Created { entry, .. }) => {
+                (vec![(create.dir, &create.name)], vec![create.dir, entry.id])
             }
             (Op::Link { dir, name, entry }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
             (Op::Unlink { dir, name, .. }, _) => (vec![(*dir, name)], vec![*dir]),

@@ -12,7 +12,7 @@ use crate::completions::Call;
 use crate::draft::Draft;
 use crate::facts::Facts;
 use crate::readers::ReaderId;
-use crate::state::Stamp;
+use crate::state::Lsn;
 use crate::waiting::{Halt, Wait};
 use crate::{LinkId, Shard};
 
@@ -53,7 +53,7 @@ impl Admitted {
 pub struct Answer {
     outcome: Result<Outcome, Error>,
     facts: Vec<Fact>,
-    after: Stamp,
+    after: Lsn,
 }
 
 impl Shard {
@@ -81,8 +81,8 @@ impl Shard {
         if self.load.len() < HOMES_COUNTED || self.load.contains_key(&target.home()) {
             *self.load.entry(target.home()).or_default() += 1;
         }
-        self.nudges.arrivals += 1;
-        let (arrived, since) = (self.nudges.arrivals, self.now.tick);
+        self.callbacks.arrivals += 1;
+        let (arrived, since) = (self.callbacks.arrivals, self.now.tick);
         Some(Box::new(Admitted { reader: id, link, session, rights, request, arrived, since }))
     }
 
@@ -98,7 +98,7 @@ impl Shard {
         if !self.state.ownership.owns(op.target()) {
             let (subtree, shard) = self.direct(admitted).ok_or(Wait::Move)?;
             let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
-            reader.settle(seq);
+            reader.complete_request(seq);
             reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.io);
             self.io.counters.redirects += 1;
             return Ok(());

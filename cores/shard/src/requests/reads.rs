@@ -57,7 +57,7 @@ impl Shard {
             }
             // A buffering writer is asking for its capability back, and most changes are made the
             // moment that it has given it up. While one waits for others, it writes through.
-            Op::Keep { id, token }
+            Op::RenewHold { id, token }
                 if self.draft().hold(id, session, token)?.buffers()
                     && self.readers.is_revoking(Cap::Inode(id)) =>
             {
@@ -98,7 +98,7 @@ impl Shard {
                 }
             }
             Op::ReadDir { dir, after } => outcome = read_dir(&mut facts, ownership, dir, after)?,
-            Op::Keep { id, token } => {
+            Op::RenewHold { id, token } => {
                 outcome =
                     Outcome::Held { token, grant: facts.view.hold(id, session, token)?.grant };
                 facts.view.saw(latest);

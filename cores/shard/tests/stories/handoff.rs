@@ -232,7 +232,7 @@ fn what_is_dirty_goes_ahead_of_the_bundle() {
             _ => None,
         })
     };
-    let (short, whole) = (bundle(None).unwrap(), bundle(Some("instalment")).unwrap());
+    let (short, whole) = (bundle(None).unwrap(), bundle(Some("precopy")).unwrap());
     assert!(short < whole / 2, "bundles of {short} and {whole} bytes");
 }
 
@@ -240,14 +240,14 @@ fn what_is_dirty_goes_ahead_of_the_bundle() {
 fn a_change_made_after_its_key_was_sent_ahead_is_not_undone() {
     let (mut stage, shot, frames) = dirty_shot();
     stage.pass(Limits::default().dirty_age - Duration::from_millis(300));
-    // The importer gets two instalments, and the exporter is kept waiting after that.
+    // The importer gets two chunks, and the exporter is kept waiting after that.
     stage.paused = vec![B];
     stage.hand_over(shot, A, B);
     for running in [B, A, B, A, B] {
         stage.paused = vec![A + B - running];
         stage.pass(Duration::from_millis(10));
     }
-    stage.losing = Some("instalment");
+    stage.losing = Some("precopy");
     stage.paused.clear();
     stage.call_once(A, chmod(frames[0], 0o600));
 
@@ -256,12 +256,12 @@ fn a_change_made_after_its_key_was_sent_ahead_is_not_undone() {
 }
 
 #[test]
-fn a_move_rolls_forward_when_the_importer_loses_its_deposit() {
+fn a_move_rolls_forward_when_the_importer_loses_its_precopy() {
     let (mut stage, shot, frames) = dirty_shot();
     stage.losing = Some("bundle");
     stage.hand_over(shot, A, B);
     stage.pass(Duration::from_millis(50));
-    assert!(stage.overheard.contains_key("deposited") && stage.overheard.contains_key("bundle"));
+    assert!(stage.overheard.contains_key("precopy-ack") && stage.overheard.contains_key("bundle"));
 
     stage.paused = vec![B];
     let importer = stage.start(ShardId(1));

@@ -88,14 +88,14 @@ fn a_reader_waits_for_a_buffering_writer_to_flush() {
 
     let read = stage.ask(READER, A, Op::GetAttr { id, whole: false });
     assert_eq!(stage.reply(READER, A, &read), None);
-    let prod = |message: &ToClient| match message {
-        ToClient::Prod { nonce, .. } => Some(*nonce),
+    let flush_request = |message: &ToClient| match message {
+        ToClient::FlushRequest { nonce, .. } => Some(*nonce),
         _ => None,
     };
-    let nonce = stage.take(WRITER, A, prod).unwrap();
+    let nonce = stage.take(WRITER, A, flush_request).unwrap();
     let line = flush(id, token, vec![Extent::inline(0, "frame 1\n".into())]);
     stage.call(WRITER, A, Op::Flush(line));
-    stage.send(WRITER, A, ToShard::Prodded { id, nonce });
+    stage.send(WRITER, A, ToShard::FlushDone { id, nonce });
 
     let (inode, granted) = inode_in(&stage.reply(READER, A, &read).unwrap());
     assert_eq!((inode.size, granted), (8, false));
@@ -131,7 +131,7 @@ fn nobody_caches_a_file_whose_writer_a_successor_would_still_let_buffer() {
 
     stage.paused = vec![A];
     let successor = stage.start(ShardId(0));
-    let keep = stage.ask(WRITER, successor, Op::Keep { id, token });
+    let keep = stage.ask(WRITER, successor, Op::RenewHold { id, token });
     let may_buffer = stage.reply(WRITER, successor, &keep).is_some_and(|reply| inode_in(&reply).1);
     assert!(!(may_cache && may_buffer), "the reader would miss what is written from now on");
 }
@@ -149,7 +149,7 @@ fn a_writer_is_not_kept_waiting_by_a_change_that_waits_for_somebody_else() {
     }
     assert_eq!(stage.reply(Client(3), A, &unlink), None);
 
-    let keep = stage.ask(WRITER, A, Op::Keep { id: entry.id, token });
+    let keep = stage.ask(WRITER, A, Op::RenewHold { id: entry.id, token });
     assert_eq!(stage.reply(WRITER, A, &keep).map(|reply| inode_in(&reply).1), Some(false));
 }
 

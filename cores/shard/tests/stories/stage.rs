@@ -71,24 +71,24 @@ impl Stage {
         });
         shard.set_peers(vec![ShardId(0), ShardId(1)]);
         self.starts.push((id, shard));
-        self.settle();
+        self.complete_request();
         self.starts.len() - 1
     }
 
     pub fn tell(&mut self, to: usize, input: Input) {
         self.queue.push_back((to, input));
-        self.settle();
+        self.complete_request();
     }
 
     pub fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_millis() / 10 {
             self.now.tick = self.now.tick + Duration::from_millis(10);
             self.now.wall.0 += 10_000_000;
-            self.settle();
+            self.complete_request();
         }
     }
 
-    fn settle(&mut self) {
+    fn complete_request(&mut self) {
         loop {
             let running: Vec<_> =
                 (0..self.starts.len()).filter(|at| !self.paused.contains(at)).collect();
@@ -183,7 +183,7 @@ impl Stage {
             self.queue.push_back((to, Input::Linked { link, session, name, rights }));
         }
         self.queue.push_back((to, Input::Client { link, message }));
-        self.settle();
+        self.complete_request();
     }
 
     /// Sends a request without waiting, and returns it so that it can be sent again.
@@ -261,7 +261,7 @@ impl Stage {
 
     pub fn hand_over(&mut self, dir: Id, from: usize, to: usize) {
         self.queue.push_back((from, Input::Move { dir, to: self.starts[to].0 }));
-        self.settle();
+        self.complete_request();
     }
 
     pub fn inode(&mut self, at: usize, id: Id) -> Result<Inode, Error> {

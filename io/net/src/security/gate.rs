@@ -130,7 +130,7 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
     match hello.purpose {
         Purpose::Peer { .. } | Purpose::Heartbeats if role != Role::Server => needs("a server's"),
         Purpose::Admin if !rights.admin => needs("an admin's"),
-        Purpose::Carriage(it) if it.read.is_none() && !rights.write => needs("a writer's"),
+        Purpose::BlockProxy(it) if it.read.is_none() && !rights.write => needs("a writer's"),
         _ if let Some(session) = hello.purpose.session()
             && hello.secret.map(|secret| secret.session()) != Some(session) =>
         {
@@ -140,7 +140,7 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Link { .. }
         | Purpose::Peer { .. }
         | Purpose::Heartbeats
-        | Purpose::Carriage(_)
+        | Purpose::BlockProxy(_)
         | Purpose::Admin => Ok(rights),
     }
 }

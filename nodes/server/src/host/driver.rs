@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use baton_failover::Run;
 use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Op, Seq, ShardId, Tick};
 use baton_shard::{Config, Effect, Event, Input, LinkId, PeerMessage, Shard, Stop};
-use baton_warden::Run;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -27,9 +27,9 @@ use tokio::time::{Instant, Sleep};
 
 use super::link::{Inbox, Waiting, flush_all};
 use super::meter::{Meter, Reading};
-use super::wishes::Wishes;
+use super::pending_moves::PendingMoves;
 use super::{Command, peer};
-use crate::watch::News;
+use crate::failover::News;
 use crate::{Node, history, objects};
 
 /// The messages that a link may hand over in one visit.
@@ -54,7 +54,7 @@ pub struct Driver {
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
     commands: mpsc::Sender<Command>,
-    wishes: Wishes,
+    pending_moves: PendingMoves,
     /// By number. The core bounds these too.
     evictions: FxHashMap<u64, oneshot::Sender<Option<Duration>>>,
     meter: Meter,
@@ -93,7 +93,7 @@ impl Driver {
             shards_known: 0,
             stores: FuturesUnordered::new(),
             commands,
-            wishes: Wishes::default(),
+            pending_moves: PendingMoves::default(),
             evictions: FxHashMap::default(),
             meter: Meter::new(clock::tick()),
             reading,
@@ -119,8 +119,8 @@ impl Driver {
             true => tracing::error!(%shard, "stopped: {stop}"),
             false => tracing::info!(%shard, "stopped: {stop}"),
         }
-        let input = baton_warden::Input::Stopped { shard, damaged };
-        let _ = self.node.warden.send(News::Shard { shard, nonce, input }).await;
+        let input = baton_failover::Input::Stopped { shard, damaged };
+        let _ = self.node.monitor.send(News::Shard { shard, nonce, input }).await;
     }
 
     /// Pending once nothing is left to do.
@@ -199,7 +199,7 @@ impl Driver {
                 tokio::spawn(peer::listen(connection, from, self.commands.clone()));
             }
             Command::Input(input) => self.step(input),
-            Command::Move(wish) => self.wishes.add(clock::tick(), wish),
+            Command::Move(wish) => self.pending_moves.add(clock::tick(), wish),
             Command::Evict(session, reply) => {
                 let number = fastrand::u64(..);
                 self.evictions.insert(number, reply);
@@ -224,7 +224,8 @@ impl Driver {
         let (link, now) = (inbox.id, clock::now());
         for message in std::iter::from_fn(|| inbox.pop()).take(SHARE) {
             if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = &message {
-                self.wishes.explain(*dir, format!("asked for by {}", self.links[&link].name));
+                self.pending_moves
+                    .explain(*dir, format!("asked for by {}", self.links[&link].name));
             } else if let ToShard::Request(request) = &message
                 && let Some(link) = self.links.get_mut(&link)
             {
@@ -291,7 +292,7 @@ impl Driver {
                         // Its subtrees have changed, and the next wish may be possible.
                         self.next_report = Tick(0);
                     }
-                    let reason = self.wishes.note(&event);
+                    let reason = self.pending_moves.note(&event);
                     history::record(&self.node, self.id, event, reason);
                 }
                 Effect::Stop(stop) => return Err(stop),
@@ -323,14 +324,14 @@ impl Driver {
         let run =
             Run { term: status.term, serving: status.serving, stalled_for: status.stalled_for };
         let (shard, nonce) = (self.id, self.nonce);
-        let input = baton_warden::Input::Running { shard, run };
-        let _ = self.node.warden.try_send(News::Shard { shard, nonce, input });
+        let input = baton_failover::Input::Running { shard, run };
+        let _ = self.node.monitor.try_send(News::Shard { shard, nonce, input });
         self.reading.send_modify(|reading| {
             reading.status = status;
             self.meter.measure(now, &mut self.shard, reading);
         });
 
-        self.wishes.open(now).into_iter().for_each(|wish| self.step(wish));
+        self.pending_moves.open(now).into_iter().for_each(|wish| self.step(wish));
 
         let cluster = self.node.dialer.cluster();
         if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {

@@ -4,7 +4,7 @@ mod driver;
 mod link;
 mod meter;
 mod peer;
-mod wishes;
+mod pending_moves;
 
 use std::sync::Arc;
 use std::time::Duration;

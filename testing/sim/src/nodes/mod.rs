@@ -1,4 +1,4 @@
-//! batonfs itself, wired into the world: real shards, real wardens and real clients.
+//! batonfs itself, wired into the world: real shards, real failover monitors and real clients.
 
 mod actor;
 mod host;

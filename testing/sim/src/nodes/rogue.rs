@@ -81,7 +81,9 @@ impl Rogue {
                     return None;
                 }
                 ToClient::Revoke { number, .. } => drop((link.send)(ToShard::Revoked { number })),
-                ToClient::Prod { id, nonce } => drop((link.send)(ToShard::Prodded { id, nonce })),
+                ToClient::FlushRequest { id, nonce } => {
+                    _ = (link.send)(ToShard::FlushDone { id, nonce })
+                }
                 _ => {}
             }
         }

@@ -1,12 +1,12 @@
-//! A server: the real warden, and the shards that it decides to run.
+//! A server: the real failover monitor, and the shards that it decides to run.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
 use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
 use baton_protocol::{ShardId, Sighting, codec};
 use baton_shard::Claim;
-use baton_warden::{Config, Effect, Host, Input, NoAnswer, Pulse, Run, Warden};
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{AbortHandle, abortable};
@@ -68,7 +68,8 @@ impl Driver {
 
     async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let (pid, leases) = (self.me.pid, self.cluster.settings.leases);
-        let mut warden = Warden::new(Config { me: self.id(), nonce: world().dice.any(), leases });
+        let mut monitor =
+            FailoverMonitor::new(Config { me: self.id(), nonce: world().dice.any(), leases });
         let (mut effects, mut next, mut wake) = (Vec::new(), None, pid.now().tick);
         loop {
             let tick = pid.now().tick;
@@ -78,7 +79,7 @@ impl Driver {
                 if let Input::Stopped { shard, .. } = input {
                     self.shards.remove(&shard);
                 }
-                warden.step(tick, input, &mut effects);
+                monitor.step(tick, input, &mut effects);
             }
             for (&shard, (running, _)) in self.shards.iter().filter(|_| tick >= wake) {
                 let status = running.status();
@@ -87,9 +88,9 @@ impl Driver {
                     serving: status.serving,
                     stalled_for: status.stalled_for,
                 };
-                warden.step(tick, Input::Running { shard, run }, &mut effects);
+                monitor.step(tick, Input::Running { shard, run }, &mut effects);
             }
-            wake = warden.poll(tick, &mut effects);
+            wake = monitor.poll(tick, &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             next = within(pid.when(wake).saturating_sub(now()), inputs.next()).await.flatten();
         }
@@ -125,17 +126,23 @@ impl Driver {
                     Input::Claim { shard, claim }
                 })
             }
-            Effect::WritePulse(pulse) => {
-                let key = Pulse::key(from);
-                let put =
-                    StoreOp::Put { body: codec::seal(&key, &pulse), key, when: Condition::Always };
+            Effect::WriteStoreHeartbeat(store_heartbeat) => {
+                let key = StoreHeartbeat::key(from);
+                let put = StoreOp::Put {
+                    body: codec::seal(&key, &store_heartbeat),
+                    key,
+                    when: Condition::Always,
+                };
                 self.ask_store(put, |result| {
-                    Input::PulseWritten(result.map(drop).map_err(|_| NoAnswer))
+                    Input::StoreHeartbeatWritten(result.map(drop).map_err(|_| NoAnswer))
                 });
             }
-            Effect::ReadPulse(server) => {
-                self.ask_store(StoreOp::Get { key: Pulse::key(server) }, move |result| {
-                    Input::PulseRead { server, pulse: unsealed(&Pulse::key(server), result) }
+            Effect::ReadStoreHeartbeat(server) => {
+                self.ask_store(StoreOp::Get { key: StoreHeartbeat::key(server) }, move |result| {
+                    Input::StoreHeartbeatRead {
+                        server,
+                        store_heartbeat: unsealed(&StoreHeartbeat::key(server), result),
+                    }
                 })
             }
             Effect::Start { shard, succeeds, sighting, reason } => {

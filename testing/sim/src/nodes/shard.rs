@@ -132,8 +132,8 @@ impl Running {
             }
             Effect::Close(link) => drop(self.links.borrow_mut().remove(&link)),
             Effect::Peer { to, message } => {
-                if message.kind() == "instalment" {
-                    world().trace.count("move: instalments sent ahead");
+                if message.kind() == "precopy" {
+                    world().trace.count("move: chunks sent ahead");
                 }
                 let verdict = world().rules.judge(Traffic::Peer { from: shard, to });
                 for host in cluster.hosts(to) {

@@ -92,7 +92,7 @@ fn either_side_of_a_move_fails_at_every_step() {
 }
 
 #[test]
-fn either_side_of_a_move_in_instalments_fails_at_every_step() {
+fn either_side_of_a_move_with_precopy_fails_at_every_step() {
     at_every_step(ahead_of_time(), &[Some(A), Some(B)], async |stage, blow| {
         stage.litter().await;
         let changing = async {
@@ -102,7 +102,7 @@ fn either_side_of_a_move_in_instalments_fails_at_every_step() {
         };
         let moving = stage.operator.client.move_dir(stage.shot, B);
         blow.during(&stage, &[A, B], futures::future::join(moving, changing)).await;
-        assert!(blow.fell.get() || world().trace.counted("move: instalments sent ahead") > 1);
+        assert!(blow.fell.get() || world().trace.counted("move: chunks sent ahead") > 1);
     });
 }
 

@@ -247,7 +247,7 @@ fn what_has_been_sent_ahead_is_not_written_back() {
         stage.litter().await;
         let receipt = Gate::default();
         let _slow = Rule::hold(&receipt, |traffic| {
-            let has_begun = world().trace.counted("move: instalments sent ahead") > 0;
+            let has_begun = world().trace.counted("move: chunks sent ahead") > 0;
             has_begun && matches!(traffic, Traffic::Peer { from: B, to: A })
         });
         futures::join!(stage.move_to(B), async {

@@ -5,7 +5,7 @@
 mod checkers;
 mod crashes;
 mod defences;
-mod licences;
+mod delegations;
 mod pages;
 mod scale;
 mod seeds;

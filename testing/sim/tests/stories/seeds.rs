@@ -16,7 +16,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "lease: holds expired",
         "lease: readers waited out",
         "move: dropped before the export",
-        "move: instalments sent ahead",
+        "move: chunks sent ahead",
         "rogue: flushes past the grant refused",
         "shard: deposed",
         "shard: files compacted",

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use baton_net::{Dialer, Errand, Link};
+use baton_net::{AdminClient, Dialer, Link};
 use baton_protocol::message::{Request, ToClient, ToShard};
 use baton_protocol::{Id, Op, Seq};
 use tokio::time::timeout;
@@ -26,7 +26,7 @@ pub async fn check(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
         let silent = || format!("nobody serves the shard of {}; see `baton status`", server.name);
         let session = dialer.new_session();
         let mut link =
-            dialer.dial(server.shard, session, Errand::NAME).await.with_context(silent)?;
+            dialer.dial(server.shard, session, AdminClient::NAME).await.with_context(silent)?;
         if let ToClient::Map(map) =
             timeout(PATIENCE, link.1.recv()).await.with_context(silent)??
         {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use baton_net::{Dialer, Errand, ErrandError};
+use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Entry, Id, Ino, Inode};
 use futures::{StreamExt, TryStreamExt};
@@ -12,19 +12,19 @@ use futures::{StreamExt, TryStreamExt};
 use super::tree::Tree;
 use super::{Fault, Problem};
 use crate::output;
-use crate::walk::{ERRANDS, Named, walk};
+use crate::walk::{ADMIN_CLIENTS, Named, walk};
 
 /// Goes on from where the walk of `tree` ended.
 pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
     let mut unmet = read_all(tree).await?;
     // Directories first, since what is in one that the walk missed does have a name.
     unmet.sort_by_key(|(id, _)| (!id.is_directory(), *id));
-    let mut errand = Errand::new(dialer);
+    let mut admin_client = AdminClient::new(dialer);
     for (mut id, _) in unmet.into_iter().filter(|(_, ino)| !tree.has_met(*ino)) {
-        let Some(mut inode) = linked(&mut errand, id).await? else { continue };
+        let Some(mut inode) = linked(&mut admin_client, id).await? else { continue };
         let mut climbed = BTreeSet::from([id]);
         while let Some(parent) = inode.parent.filter(|parent| climbed.insert(*parent))
-            && let Some(above) = linked(&mut errand, parent).await?
+            && let Some(above) = linked(&mut admin_client, parent).await?
             && !tree.has_met(above.ino)
         {
             (id, inode) = (parent, above);
@@ -42,10 +42,10 @@ pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
 }
 
 /// Pages lag behind the log, so only its server knows whether an inode should still have a name.
-async fn linked(errand: &mut Errand, id: Id) -> Result<Option<Inode>> {
-    match errand.inode(id).await {
+async fn linked(admin_client: &mut AdminClient, id: Id) -> Result<Option<Inode>> {
+    match admin_client.inode(id).await {
         Ok(inode) => Ok(Some(inode).filter(|inode| inode.nlink > 0)),
-        Err(ErrandError::Refused(_)) => Ok(None),
+        Err(AdminError::Refused(_)) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }
@@ -57,7 +57,7 @@ async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
     let fetch = async |listed: baton_store::Listed| {
         Ok((store.execute(StoreOp::Get { key: listed.key.clone() }).await?, listed.key))
     };
-    let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ERRANDS));
+    let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ADMIN_CLIENTS));
     let mut unmet = Vec::new();
     while let Some((reply, key)) = objects.try_next().await? {
         let StoreReply::Found { body, .. } = reply else { continue };

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use anyhow::Result;
-use baton_net::{Errand, ErrandError};
+use baton_net::{AdminClient, AdminError};
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{
     BlockId, Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block,
@@ -40,7 +40,7 @@ pub struct Links {
 }
 
 impl Visitor for Tree<'_> {
-    async fn visit(&self, errand: &mut Errand, named: &Named) -> Result<bool> {
+    async fn visit(&self, admin_client: &mut AdminClient, named: &Named) -> Result<bool> {
         self.progress.inc(1);
         let Entry { id, ino, kind } = named.entry;
         if let Some(place) = self.suspects.borrow_mut().get_mut(&ino) {
@@ -51,12 +51,12 @@ impl Visitor for Tree<'_> {
             return Ok(false);
         }
         let asked = match kind {
-            Kind::File => walk::extents(errand, id).await,
-            _ => errand.inode(id).await.map(|inode| (inode, Vec::new())),
+            Kind::File => walk::extents(admin_client, id).await,
+            _ => admin_client.inode(id).await.map(|inode| (inode, Vec::new())),
         };
         let (inode, extents) = match asked {
             Ok(answer) => answer,
-            Err(ErrandError::Refused(why)) => {
+            Err(AdminError::Refused(why)) => {
                 self.unreadable(named, why);
                 return Ok(false);
             }

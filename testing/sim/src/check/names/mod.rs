@@ -226,7 +226,7 @@ fn steps(
                 dir.file(Ino(serial))
             };
             let fits = |id: &&Id| {
-                id.is_directory() == *directory && id.birthplace() == Some(dir.nursery())
+                id.is_directory() == *directory && id.birthplace() == Some(dir.alloc_dir())
             };
             let guesses = foundlings.iter().filter(fits).filter(|_| call.end == NEVER).copied();
             let ids = guesses.chain([found.unwrap_or(unseen)]);

@@ -28,7 +28,7 @@ enum Kind {
     Ambush,
     KillAllServers,
     CutPeers,
-    /// A shard hears no other, while the wardens notice nothing.
+    /// A shard hears no other, while the failover monitors notice nothing.
     DeafenShard,
     CutServerFromStore,
     IsolateServer,
@@ -118,7 +118,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         in_force: RefCell::default(),
         overheard: overheard.clone(),
     });
-    let _refusals = count_refused_births();
+    let _refusals = count_refused_async_creates();
     let _listening = Rule::watch(move |traffic| {
         if let Traffic::Up { client, message: message @ ToShard::Request(request), .. } = traffic
             && request.op.is_change()
@@ -138,7 +138,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     nemesis.cluster.clear_tripwires();
 }
 
-fn count_refused_births() -> Rule {
+fn count_refused_async_creates() -> Rule {
     let mut births = BTreeSet::new();
     Rule::watch(move |traffic| match traffic {
         Traffic::Up { client, message: ToShard::Request(request), .. } => {

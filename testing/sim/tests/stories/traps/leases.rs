@@ -241,7 +241,7 @@ fn a_writer_that_has_slept_through_its_lease_buffers_nothing() {
         let _unheard = Rule::lose(sent_by(
             &writer,
             None,
-            |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Keep { .. })),
+            |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::RenewHold { .. })),
         ));
         let shot = stage.shot;
         let writing = writer.spawn(async move |writer| {

@@ -8,7 +8,7 @@ use baton_sim::world::{Gate, Room, Rule, ms, now, secs, sleep, within};
 
 use crate::stage::*;
 
-fn is_birth(message: &ToShard) -> bool {
+fn is_async_create(message: &ToShard) -> bool {
     matches!(message, ToShard::Request(request) if matches!(request.op, Op::Register(_)))
 }
 
@@ -51,7 +51,7 @@ fn a_rival_s_create_waits_for_the_buffered_one_and_loses() {
     tell(async |stage| {
         let ((tar, dir), rival, gate) =
             (unpacker(&stage).await, stage.cluster.client(), Gate::default());
-        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_birth));
+        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
         tar.create_open(dir, &name("lock")).await.unwrap();
         let racing =
             rival.spawn(async move |rival| rival.create(dir, &name("lock"), Kind::File).await);
@@ -108,7 +108,7 @@ fn a_client_cut_off_past_its_lease_loses_its_unsynced_creates_and_is_told() {
 fn the_collector_cannot_take_the_block_of_a_file_that_is_not_yet_registered() {
     tell(async |stage| {
         let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
-        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_birth));
+        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
         let file = create(&tar.client, dir, "texture").await.unwrap();
         let id = file.id();
         drop(file);
@@ -126,7 +126,7 @@ fn the_collector_cannot_take_the_block_of_a_file_that_is_not_yet_registered() {
 }
 
 #[test]
-fn no_licence_is_given_in_a_directory_whose_names_another_client_caches() {
+fn no_delegation_is_given_in_a_directory_whose_names_another_client_caches() {
     tell(async |stage| {
         let (founder, other) = (stage.cluster.client(), stage.bystander().await);
         let unused = founder.create(stage.shot, &name("unused"), Kind::Directory).await.unwrap().id;
@@ -134,7 +134,7 @@ fn no_licence_is_given_in_a_directory_whose_names_another_client_caches() {
         sleep(2 * READ_LEASE).await;
 
         let (tar, _) = unpacker(&stage).await;
-        let births = Tally::of(sent_by(&tar, None, is_birth));
+        let births = Tally::of(sent_by(&tar, None, is_async_create));
         other.lookup(stage.shot, &name("file")).await.unwrap();
         for dir in [stage.shot, unused] {
             assert_eq!(births.get(), 0);

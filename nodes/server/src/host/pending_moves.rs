@@ -12,14 +12,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const KEPT: usize = 256;
 
 #[derive(Default)]
-pub struct Wishes {
+pub struct PendingMoves {
     /// The balancer's, and until when. The core takes one at a time for each importer.
     open: VecDeque<(Move, Tick)>,
     /// The latest first.
     reasons: VecDeque<(Id, String)>,
 }
 
-impl Wishes {
+impl PendingMoves {
     pub fn add(&mut self, now: Tick, wish: Move) {
         self.explain(wish.dir, wish.reason.to_string());
         self.open.push_back((wish, now + PATIENCE));

@@ -1,4 +1,4 @@
-//! All that a driver, real or simulated, knows of a warden.
+//! All that a driver, real or simulated, knows of a failover monitor.
 //!
 //! A server is known by the id of its own shard, so one type names both.
 
@@ -46,7 +46,7 @@ pub struct Heartbeat {
     pub(crate) is_new: bool,
     /// Those that it hears and that hear it, and itself.
     pub(crate) camp: BTreeSet<ShardId>,
-    /// For how long it has tried in vain to write its pulse.
+    /// For how long it has tried in vain to write its store heartbeat.
     pub(crate) store_outage: Duration,
     pub(crate) runs: BTreeMap<ShardId, Run>,
     /// Shards whose hosts it asks to resign.
@@ -58,13 +58,13 @@ pub struct Heartbeat {
 /// What a server keeps rewriting in the store whenever anything seems amiss. While it changes, that
 /// server is alive and can work, whether or not it can be heard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct StoreHeartbeat {
     pub(crate) nonce: u64,
     pub(crate) count: u64,
     pub(crate) camp: BTreeSet<ShardId>,
 }
 
-impl Pulse {
+impl StoreHeartbeat {
     pub fn key(server: ShardId) -> String {
         format!("pulse/{server}")
     }
@@ -101,10 +101,10 @@ pub enum Input {
         shard: ShardId,
         claim: Result<Option<Host>, NoAnswer>,
     },
-    PulseWritten(Result<(), NoAnswer>),
-    PulseRead {
+    StoreHeartbeatWritten(Result<(), NoAnswer>),
+    StoreHeartbeatRead {
         server: ShardId,
-        pulse: Result<Option<Pulse>, NoAnswer>,
+        store_heartbeat: Result<Option<StoreHeartbeat>, NoAnswer>,
     },
 }
 
@@ -115,10 +115,11 @@ pub enum Effect {
     Broadcast(Heartbeat),
     /// Answered by [`Input::Claim`].
     ReadClaim(ShardId),
-    /// Unconditionally, under this server's [`Pulse::key`]. Answered by [`Input::PulseWritten`].
-    WritePulse(Pulse),
-    /// Answered by [`Input::PulseRead`].
-    ReadPulse(ShardId),
+    /// Unconditionally, under this server's [`StoreHeartbeat::key`]. Answered by
+    /// [`Input::StoreHeartbeatWritten`].
+    WriteStoreHeartbeat(StoreHeartbeat),
+    /// Answered by [`Input::StoreHeartbeatRead`].
+    ReadStoreHeartbeat(ShardId),
     /// Run the shard here, unless its claim has passed the term `succeeds`.
     Start { shard: ShardId, succeeds: u64, sighting: Option<Sighting>, reason: Reason },
     /// Tell the shard that another server may be about to take it. Repeated while that is so.

@@ -13,7 +13,7 @@ pub const CARRIED_MAX: usize = WINDOW as usize + (64 << 10);
 
 /// It names a block and not a key, so that no metadata can be asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Carriage {
+pub struct BlockProxy {
     pub file: Id,
     pub block: BlockId,
     /// Offset and length. `None` for a write, whose body follows once the server has room for it.
@@ -21,7 +21,7 @@ pub struct Carriage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Carried {
+pub enum Proxied {
     Found(Bytes),
     Missing,
     Written,
@@ -29,14 +29,14 @@ pub enum Carried {
     Failed(String),
 }
 
-impl From<StoreResult> for Carried {
-    fn from(result: StoreResult) -> Carried {
+impl From<StoreResult> for Proxied {
+    fn from(result: StoreResult) -> Proxied {
         match result {
-            Ok(StoreReply::Found { body, .. }) => Carried::Found(body),
-            Ok(StoreReply::Missing | StoreReply::Deleted) => Carried::Missing,
-            Ok(StoreReply::Written(_)) => Carried::Written,
-            Err(StoreError::Full) => Carried::Full,
-            Err(error) => Carried::Failed(error.to_string()),
+            Ok(StoreReply::Found { body, .. }) => Proxied::Found(body),
+            Ok(StoreReply::Missing | StoreReply::Deleted) => Proxied::Missing,
+            Ok(StoreReply::Written(_)) => Proxied::Written,
+            Err(StoreError::Full) => Proxied::Full,
+            Err(error) => Proxied::Failed(error.to_string()),
         }
     }
 }
@@ -50,18 +50,18 @@ impl Dialer {
             StoreOp::Get { .. } | StoreOp::Delete { .. } => return Err(Error::Junk),
         };
         let (file, block) = BlockId::from_key(key).ok_or(Error::Junk)?;
-        let connection = self.call(server, Purpose::Carriage(Carriage { file, block, read }));
+        let connection = self.call(server, Purpose::BlockProxy(BlockProxy { file, block, read }));
         let mut connection = connection.await?.limit(CARRIED_MAX);
         if let Some(body) = body {
             connection.send(body).await?;
         }
         let version = Version(String::new());
         Ok(match connection.recv().await? {
-            Carried::Found(body) => Ok(StoreReply::Found { body, version }),
-            Carried::Missing => Ok(StoreReply::Missing),
-            Carried::Written => Ok(StoreReply::Written(version)),
-            Carried::Full => Err(StoreError::Full),
-            Carried::Failed(why) => return Err(Error::Refused(why)),
+            Proxied::Found(body) => Ok(StoreReply::Found { body, version }),
+            Proxied::Missing => Ok(StoreReply::Missing),
+            Proxied::Written => Ok(StoreReply::Written(version)),
+            Proxied::Full => Err(StoreError::Full),
+            Proxied::Failed(why) => return Err(Error::Refused(why)),
         })
     }
 }

@@ -14,9 +14,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::failover::News;
 use crate::host::{Command, Hosted};
-use crate::watch::News;
-use crate::{Node, Roster, carriage};
+use crate::{Node, Roster, block_proxy};
 
 /// Connections that have yet to say what they want. More wait in the kernel's queue.
 const GREETINGS_MAX: usize = 4096;
@@ -88,9 +88,9 @@ async fn serve(
         }
         Purpose::Heartbeats => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
-            node.warden.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
+            node.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
-        Purpose::Carriage(it) => carriage::serve(node, connection, it).await,
+        Purpose::BlockProxy(it) => block_proxy::serve(node, connection, it).await,
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;

@@ -1,7 +1,9 @@
-//! Holds that may buffer attributes and, in a directory, creates. See [`Licence`].
+//! Holds that may buffer attributes and, in a directory, creates. See [`Delegation`].
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Birth, Entry, Error, Grant, Id, Ino, Inode, Kind, Licence, SessionId, Token};
+use baton_protocol::{
+    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Token,
+};
 
 use crate::Shard;
 use crate::draft::Draft;
@@ -10,29 +12,29 @@ use crate::pages::Key;
 use crate::waiting::{Halt, Wait};
 
 impl Hold {
-    pub fn licence(&self) -> Option<Licence> {
-        self.grant?.licence
+    pub fn delegation(&self) -> Option<Delegation> {
+        self.grant?.delegation
     }
 
-    pub fn allow_births(&mut self, licence: Licence) {
-        self.grant = Some(Grant { size: 0, buffer: true, licence: Some(licence) });
+    pub fn allow_async_creates(&mut self, delegation: Delegation) {
+        self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
     }
 }
 
 impl Draft<'_> {
-    /// Nobody else caches a name in the directory, and any other licence has been recalled.
-    pub fn license(
+    /// Nobody else caches a name in the directory, and any other delegation has been recalled.
+    pub fn delegate(
         &mut self,
         (dir, session): (Id, SessionId),
         mut hold: Hold,
-        licence: Licence,
+        delegation: Delegation,
     ) -> Result<Option<Grant>, Halt> {
-        // A transaction that has won its intent here would not stop to recall the licence.
+        // A transaction that has won its intent here would not stop to recall the delegation.
         if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
             return Err(Error::Raced.into());
         }
         self.end(Cap::Inode(dir));
-        hold.allow_births(licence);
+        hold.allow_async_creates(delegation);
         self.set_hold(dir, session, Some(hold.clone()));
         Ok(hold.grant)
     }
@@ -40,14 +42,14 @@ impl Draft<'_> {
     /// The file's hold, if it asks for one, is called `token`.
     pub fn register(
         &mut self,
-        birth: &Birth,
+        create: &AsyncCreate,
         session: SessionId,
         token: Token,
     ) -> Result<(Entry, Option<Grant>), Halt> {
-        let Birth { dir, ref name, ref new, ino, at, write, .. } = *birth;
-        let licence = self.hold(dir, session, birth.token)?.licence();
-        let licence =
-            licence.filter(|it| dir.is_directory() && it.has(ino)).ok_or(Error::Invalid)?;
+        let AsyncCreate { dir, ref name, ref new, ino, at, write, .. } = *create;
+        let delegation = self.hold(dir, session, create.token)?.delegation();
+        let delegation =
+            delegation.filter(|it| dir.is_directory() && it.has(ino)).ok_or(Error::Invalid)?;
         let is_plain = new.kind == Kind::File || new.kind == Kind::Symlink && !write;
         if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
             return Err(Error::Invalid.into());
@@ -58,7 +60,7 @@ impl Draft<'_> {
         let mut hold = Hold::new(token);
         if write {
             hold.allow(0, true);
-            hold.grant.iter_mut().for_each(|grant| grant.licence = Some(licence));
+            hold.grant.iter_mut().for_each(|grant| grant.delegation = Some(delegation));
             self.set_hold(entry.id, session, Some(hold.clone()));
         }
         Ok((entry, hold.grant))
@@ -67,8 +69,8 @@ impl Draft<'_> {
 
 impl Shard {
     /// Its numbers follow the one that a create in the same request would draw.
-    pub(crate) fn next_licence(&self, root: bool) -> Licence {
-        Licence { first_ino: Ino::drawn(self.config.id, self.state.inos_drawn + 2), root }
+    pub(crate) fn next_delegation(&self, root: bool) -> Delegation {
+        Delegation { first_ino: Ino::drawn(self.config.id, self.state.inos_drawn + 2), root }
     }
 
     /// `Ok` once no other session may have buffered a change to a directory that `ends` touch.

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use baton_protocol::{ShardId, Tick};
 
-use crate::{Effect, NoAnswer, Pulse};
+use crate::{Effect, NoAnswer, StoreHeartbeat};
 
-const PULSE: Duration = Duration::from_millis(300);
+const STORE_HEARTBEAT_EVERY: Duration = Duration::from_millis(300);
 /// A server is without the store once it has written nothing for this long, while this one wrote
-/// [`PROOF`] pulses. Counting writes as well as time keeps a slow store from looking like a cut.
+/// [`PROOF`] store heartbeats. Counting writes as well as time keeps a slow store from looking like
+/// a cut.
 pub const OUTAGE: Duration = Duration::from_secs(1);
 const PROOF: usize = 3;
 /// A store recovers for some before others, so after a stall of its own a server blames nobody
@@ -18,7 +19,7 @@ const PROOF: usize = 3;
 const LENIENCE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Pulses {
+pub struct StoreHeartbeats {
     count: u64,
     due: Tick,
     writing: Option<Tick>,
@@ -27,29 +28,34 @@ pub struct Pulses {
     /// When the last few successful writes began.
     written: VecDeque<Tick>,
     lenient_until: Tick,
-    watched: BTreeMap<ShardId, Watch>,
+    watched: BTreeMap<ShardId, Observation>,
 }
 
 #[derive(Default)]
-struct Watch {
+struct Observation {
     due: Tick,
     reading: Option<Tick>,
     /// What was last read, and when it was first seen.
-    seen: Option<(Option<Pulse>, Tick)>,
+    seen: Option<(Option<StoreHeartbeat>, Tick)>,
     /// It has changed while watched, so it tells of the present.
     beating: bool,
     /// It has not changed although it had every chance to.
     still: bool,
 }
 
-impl Pulses {
+impl StoreHeartbeats {
     pub fn write(&mut self, now: Tick, nonce: u64, camp: &BTreeSet<ShardId>) -> Option<Effect> {
         if self.writing.is_some() || now < self.due {
             return None;
         }
-        (self.writing, self.due, self.count) = (Some(now), now + PULSE, self.count + 1);
+        (self.writing, self.due, self.count) =
+            (Some(now), now + STORE_HEARTBEAT_EVERY, self.count + 1);
         self.trying_since.get_or_insert(now);
-        Some(Effect::WritePulse(Pulse { nonce, count: self.count, camp: camp.clone() }))
+        Some(Effect::WriteStoreHeartbeat(StoreHeartbeat {
+            nonce,
+            count: self.count,
+            camp: camp.clone(),
+        }))
     }
 
     pub fn written(&mut self, now: Tick, result: Result<(), NoAnswer>) {
@@ -77,29 +83,36 @@ impl Pulses {
             && self.outage(now) < OUTAGE / 2
     }
 
-    /// Keeps reading the pulses of `servers`, and forgets all others.
+    /// Keeps reading the store heartbeats of `servers`, and forgets all others.
     pub fn watch(&mut self, now: Tick, servers: &[ShardId], out: &mut Vec<Effect>) {
         self.watched.retain(|server, _| servers.contains(server));
         for &server in servers {
             let watch = self.watched.entry(server).or_default();
             if watch.reading.is_none() && now >= watch.due {
-                (watch.reading, watch.due) = (Some(now), now + PULSE / 2);
-                out.push(Effect::ReadPulse(server));
+                (watch.reading, watch.due) = (Some(now), now + STORE_HEARTBEAT_EVERY / 2);
+                out.push(Effect::ReadStoreHeartbeat(server));
             }
         }
     }
 
-    pub fn read(&mut self, now: Tick, server: ShardId, pulse: Result<Option<Pulse>, NoAnswer>) {
+    pub fn read(
+        &mut self,
+        now: Tick,
+        server: ShardId,
+        store_heartbeat: Result<Option<StoreHeartbeat>, NoAnswer>,
+    ) {
         let Some(watch) = self.watched.get_mut(&server) else { return };
-        let (Some(began), Ok(pulse)) = (watch.reading.take(), pulse) else { return };
+        let (Some(began), Ok(store_heartbeat)) = (watch.reading.take(), store_heartbeat) else {
+            return;
+        };
         match &watch.seen {
-            Some((seen, since)) if *seen == pulse => {
+            Some((seen, since)) if *seen == store_heartbeat => {
                 let proven = self.written.len() == PROOF && self.written[0] >= *since;
                 watch.still |= proven && began - *since >= OUTAGE && began >= self.lenient_until;
             }
             earlier => {
                 watch.beating = earlier.is_some();
-                (watch.seen, watch.still) = (Some((pulse, now)), false);
+                (watch.seen, watch.still) = (Some((store_heartbeat, now)), false);
             }
         }
     }
@@ -110,7 +123,9 @@ impl Pulses {
         let strength = |camp: &BTreeSet<ShardId>| (camp.len(), Reverse(camp.first().copied()));
         self.watched.values().all(|watch| match &watch.seen {
             _ if watch.still => true,
-            Some((Some(pulse), _)) if watch.beating => strength(camp) > strength(&pulse.camp),
+            Some((Some(store_heartbeat), _)) if watch.beating => {
+                strength(camp) > strength(&store_heartbeat.camp)
+            }
             _ => false,
         })
     }

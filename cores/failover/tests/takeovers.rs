@@ -1,15 +1,15 @@
-//! Wardens on a pretend network and store, with shards that only claim and stall.
+//! Failover monitors on a pretend network and store, with shards that only claim and stall.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, Run, StoreHeartbeat};
 use baton_protocol::{Leases, ShardId, Tick};
-use baton_warden::{Config, Effect, Host, Input, Pulse, Run, Warden};
 
 const STEP: Duration = Duration::from_millis(10);
 
 struct Server {
-    warden: Warden,
+    monitor: FailoverMonitor,
     paused: bool,
     inbox: Vec<Input>,
     runs: BTreeMap<ShardId, u64>,
@@ -26,7 +26,7 @@ struct Farm {
     servers: BTreeMap<u16, Server>,
     cut: BTreeSet<(u16, u16)>,
     claims: BTreeMap<ShardId, Host>,
-    pulses: BTreeMap<ShardId, Pulse>,
+    store_heartbeats: BTreeMap<ShardId, StoreHeartbeat>,
     takeovers: u32,
     resignations: u32,
 }
@@ -44,10 +44,10 @@ impl Farm {
     fn start(&mut self, id: u16) {
         let config = Config { me: ShardId(id), nonce: self.now.0, leases: Leases::default() };
         let inbox = vec![Input::Servers((0..self.size).map(ShardId).collect())];
-        let (warden, runs, waiting) = (Warden::new(config), BTreeMap::new(), Vec::new());
+        let (monitor, runs, waiting) = (FailoverMonitor::new(config), BTreeMap::new(), Vec::new());
         self.servers.insert(
             id,
-            Server { warden, paused: false, inbox, runs, stalled: None, waiting, warned: Tick(0) },
+            Server { monitor, paused: false, inbox, runs, stalled: None, waiting, warned: Tick(0) },
         );
     }
 
@@ -100,9 +100,9 @@ impl Farm {
             if let Input::Stopped { shard, .. } = input {
                 server.runs.remove(&shard);
             }
-            server.warden.step(now, input, &mut effects);
+            server.monitor.step(now, input, &mut effects);
         }
-        server.warden.poll(now, &mut effects);
+        server.monitor.poll(now, &mut effects);
         effects.into_iter().for_each(|effect| self.carry_out(id, effect));
     }
 
@@ -129,13 +129,13 @@ impl Farm {
             Effect::ReadClaim(shard) => server
                 .inbox
                 .push(Input::Claim { shard, claim: Ok(self.claims.get(&shard).copied()) }),
-            Effect::WritePulse(pulse) => {
-                self.pulses.insert(ShardId(id), pulse);
-                server.inbox.push(Input::PulseWritten(Ok(())));
+            Effect::WriteStoreHeartbeat(store_heartbeat) => {
+                self.store_heartbeats.insert(ShardId(id), store_heartbeat);
+                server.inbox.push(Input::StoreHeartbeatWritten(Ok(())));
             }
-            Effect::ReadPulse(of) => {
-                let pulse = Ok(self.pulses.get(&of).cloned());
-                server.inbox.push(Input::PulseRead { server: of, pulse });
+            Effect::ReadStoreHeartbeat(of) => {
+                let store_heartbeat = Ok(self.store_heartbeats.get(&of).cloned());
+                server.inbox.push(Input::StoreHeartbeatRead { server: of, store_heartbeat });
             }
             Effect::Start { shard, succeeds, .. } => {
                 let term = self.claims.get(&shard).map_or(0, |host| host.term);
@@ -238,11 +238,11 @@ fn a_minority_deposes_nobody_when_the_network_splits_and_heals_one_link_at_a_tim
 }
 
 #[test]
-fn pulses_cost_nothing_while_all_is_well_and_old_ones_mislead_no_minority() {
+fn store_heartbeats_cost_nothing_while_all_is_well_and_old_ones_mislead_no_minority() {
     let mut farm = Farm::of(5);
-    let at_the_start = farm.pulses.clone();
+    let at_the_start = farm.store_heartbeats.clone();
     farm.run(60.0);
-    assert_eq!(farm.pulses, at_the_start);
+    assert_eq!(farm.store_heartbeats, at_the_start);
     farm.separate(&[0, 1], &[2, 3, 4]);
     farm.run(30.0);
     assert_eq!((farm.hosts(), farm.takeovers), (vec![2, 3, 2, 3, 4], 2));

@@ -9,19 +9,19 @@ use std::time::Duration;
 use baton_protocol::{Id, Region, SessionId, ShardId};
 
 use crate::Shard;
-use crate::state::Served;
+use crate::state::ServiceTime;
 
 /// Longer than any takeover. An exporter that is unheard for longer is merely cut off from us.
 const PATIENCE_LEASES: u32 = 2;
 
-pub struct Strays {
+pub struct UnnotifiedWriters {
     exporter: ShardId,
-    since: Served,
+    since: ServiceTime,
     writers: BTreeSet<SessionId>,
 }
 
 impl Shard {
-    pub(crate) fn expect_strays(&mut self, exporter: ShardId, region: &Region) {
+    pub(crate) fn expect_unnotified(&mut self, exporter: ShardId, region: &Region) {
         let holds = self.state.own.holds.range((region.root, SessionId(0))..);
         let mut writers = BTreeSet::new();
         for ((id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
@@ -32,43 +32,52 @@ impl Shard {
             }
         }
         if !writers.is_empty() {
-            self.handoff.strays.push(Strays { exporter, since: self.served, writers });
+            self.handoff.unnotified.push(UnnotifiedWriters {
+                exporter,
+                since: self.served,
+                writers,
+            });
         }
     }
 
     /// A replay does not tell which writers came with which move, or when.
-    pub(crate) fn expect_any_strays(&mut self) {
+    pub(crate) fn expect_any_unnotified(&mut self) {
         let all = Region { root: Id::ROOT, holes: Vec::new() };
         for exporter in self.state.imported.keys().copied().collect::<Vec<_>>() {
-            self.expect_strays(exporter, &all);
+            self.expect_unnotified(exporter, &all);
         }
     }
 
-    pub(crate) fn may_be_astray(&self, writer: SessionId) -> bool {
-        self.handoff.strays.iter().any(|strays| strays.writers.contains(&writer))
+    pub(crate) fn may_be_unnotified(&self, writer: SessionId) -> bool {
+        self.handoff.unnotified.iter().any(|unnotified| unnotified.writers.contains(&writer))
     }
 
     /// If that is a successor, it has been sending its writers here only for as long as it has served.
     pub(crate) fn exporter_is_alive(&mut self, exporter: ShardId, served_for: Duration) {
         let (served, lease) = (self.served, self.config.leases.read);
         let began = served.earlier_by(served_for);
-        let are_told =
-            |it: &mut Strays| it.exporter == exporter && served.since(it.since) >= lease / 4;
-        for strays in self.handoff.strays.extract_if(.., are_told).filter(|it| it.since < began) {
+        let are_told = |it: &mut UnnotifiedWriters| {
+            it.exporter == exporter && served.since(it.since) >= lease / 4
+        };
+        for unnotified in
+            self.handoff.unnotified.extract_if(.., are_told).filter(|it| it.since < began)
+        {
             let holds = self.state.own.holds.iter_mut();
-            let theirs = holds.filter(|((_, of), _)| strays.writers.contains(of));
+            let theirs = holds.filter(|((_, of), _)| unnotified.writers.contains(of));
             theirs.for_each(|(_, hold)| hold.renew(began));
         }
     }
 
-    pub(crate) fn forget_strays(&mut self) {
-        let (mut all, patience) =
-            (std::mem::take(&mut self.handoff.strays), self.config.leases.read * PATIENCE_LEASES);
-        all.retain_mut(|strays| {
-            strays.writers.retain(|writer| !self.is_linked(*writer));
-            !strays.writers.is_empty() && self.served.since(strays.since) < patience
+    pub(crate) fn forget_unnotified(&mut self) {
+        let (mut all, patience) = (
+            std::mem::take(&mut self.handoff.unnotified),
+            self.config.leases.read * PATIENCE_LEASES,
+        );
+        all.retain_mut(|unnotified| {
+            unnotified.writers.retain(|writer| !self.is_linked(*writer));
+            !unnotified.writers.is_empty() && self.served.since(unnotified.since) < patience
         });
-        self.handoff.strays = all;
+        self.handoff.unnotified = all;
     }
 
     fn is_linked(&self, session: SessionId) -> bool {

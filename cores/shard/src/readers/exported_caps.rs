@@ -9,10 +9,10 @@ use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::watch::{Holders, Watch};
+use super::cap_table::{CapTable, Holders};
 use super::{ReaderId, Readers};
 use crate::io::Io;
-use crate::state::{Served, ids_in};
+use crate::state::{ServiceTime, ids_in};
 
 /// A home with more separate capabilities than this is recalled rather than carried.
 const SLOTS_CARRIED: usize = 20_000;
@@ -26,10 +26,10 @@ struct Listed {
 
 /// In it, a [`ReaderId`] is a position in `readers`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Roll {
+pub struct ExportedCaps {
     readers: Vec<Listed>,
     /// With how long ago a name changed.
-    watches: Vec<(Id, Watch, Option<Duration>)>,
+    cap_tables: Vec<(Id, CapTable, Option<Duration>)>,
     revocations: Vec<(Cap, Vec<(ReaderId, Duration)>)>,
 }
 
@@ -40,12 +40,12 @@ impl Readers {
         &mut self,
         (id, region, to): (MoveId, &Region, ShardId),
         writers: impl Iterator<Item = SessionId>,
-        (now, served): (Tick, Served),
+        (now, served): (Tick, ServiceTime),
         io: &mut Io,
-    ) -> Roll {
-        let homes = ids_in(&self.watches, region);
+    ) -> ExportedCaps {
+        let homes = ids_in(&self.cap_tables, region);
         for home in &homes {
-            if self.watches[home].slots.len() > SLOTS_CARRIED {
+            if self.cap_tables[home].slots.len() > SLOTS_CARRIED {
                 self.recall(*home, now, io);
             }
         }
@@ -73,36 +73,38 @@ impl Readers {
                 Some(ReaderId(readers.len() as u32 - 1))
             })
         };
-        let mut roll = Roll::default();
-        for (home, mut watch) in homes.iter().filter_map(|home| self.watches.remove_entry(home)) {
-            self.capabilities -= watch.capabilities;
-            for holders in watch.slots.values_mut() {
+        let mut exported_caps = ExportedCaps::default();
+        for (home, mut cap_table) in
+            homes.iter().filter_map(|home| self.cap_tables.remove_entry(home))
+        {
+            self.capabilities -= cap_table.capabilities;
+            for holders in cap_table.slots.values_mut() {
                 *holders = holders.iter().filter_map(|reader| place(*reader)).collect();
             }
-            let changed = watch.changed.map(|changed| now - changed);
-            roll.watches.push((home, watch, changed));
+            let changed = cap_table.changed.map(|changed| now - changed);
+            exported_caps.cap_tables.push((home, cap_table, changed));
         }
         for (cap, revocation) in revocations {
             let waiting = revocation.waiting.into_iter();
             let left = waiting.filter_map(|(reader, until)| Some((place(reader)?, until - now)));
-            roll.revocations.push((cap, left.collect()));
+            exported_caps.revocations.push((cap, left.collect()));
         }
         writers.filter_map(|it| self.by_session.get(&it)).for_each(|reader| _ = place(*reader));
-        Roll { readers, ..roll }
+        ExportedCaps { readers, ..exported_caps }
     }
 
-    /// The roll was taken at least `age` ago.
+    /// The capabilities were taken at least `age` ago.
     pub fn adopt(
         &mut self,
         (id, region): (MoveId, &Region),
-        (roll, age): (Roll, Duration),
-        (now, served): (Tick, Served),
+        (exported_caps, age): (ExportedCaps, Duration),
+        (now, served): (Tick, ServiceTime),
         io: &mut Io,
     ) {
         // The client has left the margin for drift. One added here would compound with each move.
         let deadline = |left: Duration| now + left.saturating_sub(age);
         let mut adopted = Vec::new();
-        for listed in roll.readers {
+        for listed in exported_caps.readers {
             let reader_id = self.enrol(listed.session);
             let reader = self.all.get_mut(&reader_id).expect("just found or added");
             if !is_off(Defence::LeasesMove) {
@@ -114,21 +116,23 @@ impl Readers {
             adopted.push(reader_id);
         }
         let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();
-        for (home, mut watch, changed) in roll.watches {
-            watch.slots.retain(|_, holders| {
+        for (home, mut cap_table, changed) in exported_caps.cap_tables {
+            cap_table.slots.retain(|_, holders| {
                 *holders = holders.iter().filter_map(ours).collect();
                 holders.sort_unstable();
                 !holders.is_empty()
             });
-            watch.capabilities = watch.slots.values().map(Holders::len).sum();
-            watch.changed = changed.map(|ago| Tick(now.0.saturating_sub(ago.as_nanos() as u64)));
-            watch.granted = now;
-            self.capabilities += watch.capabilities;
-            self.capabilities -= self.watches.insert(home, watch).map_or(0, |old| old.capabilities);
+            cap_table.capabilities = cap_table.slots.values().map(Holders::len).sum();
+            cap_table.changed =
+                changed.map(|ago| Tick(now.0.saturating_sub(ago.as_nanos() as u64)));
+            cap_table.granted = now;
+            self.capabilities += cap_table.capabilities;
+            self.capabilities -=
+                self.cap_tables.insert(home, cap_table).map_or(0, |old| old.capabilities);
         }
         // Their answers went to the exporter, so they are asked again, by the old deadline.
         for (cap, waiting) in
-            roll.revocations.into_iter().filter(|_| !is_off(Defence::RevocationsMove))
+            exported_caps.revocations.into_iter().filter(|_| !is_off(Defence::RevocationsMove))
         {
             let waiting =
                 waiting.iter().filter_map(|(it, left)| Some((ours(it)?, deadline(*left))));

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use crate::{NodeId, sys};
 
 #[derive(Clone)]
-pub struct Visitor {
+pub struct InodeProbe {
     mountpoint: PathBuf,
     device: (u32, u32),
 }
@@ -25,15 +25,15 @@ fn device(stat: Statx) -> (u32, u32) {
     (stat.stx_dev_major, stat.stx_dev_minor)
 }
 
-impl Visitor {
+impl InodeProbe {
     /// `None` without the privilege. Sends no request.
-    pub(crate) fn new(mountpoint: &Path) -> Option<Visitor> {
+    pub(crate) fn new(mountpoint: &Path) -> Option<InodeProbe> {
         let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
         if matches!(sys::open_node(&anywhere, 0), Err(Errno::PERM | Errno::NOSYS)) {
             return None;
         }
         let stat = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-        Some(Visitor { mountpoint: std::path::absolute(mountpoint).ok()?, device: device(stat) })
+        Some(InodeProbe { mountpoint: std::path::absolute(mountpoint).ok()?, device: device(stat) })
     }
 
     /// Fails if the mount has left its mount point.

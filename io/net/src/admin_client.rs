@@ -21,14 +21,14 @@ const SYMLINKS_MAX: usize = 40;
 const DEPTH_MAX: usize = 2048;
 
 #[derive(Debug, thiserror::Error)]
-pub enum ErrandError {
+pub enum AdminError {
     #[error(transparent)]
     Refused(#[from] baton_protocol::Error),
     #[error(transparent)]
     Net(#[from] Error),
 }
 
-pub struct Errand {
+pub struct AdminClient {
     dialer: Dialer,
     session: SessionId,
     seq: Seq,
@@ -36,12 +36,12 @@ pub struct Errand {
     links: BTreeMap<ShardId, (Sender<ToShard>, mpsc::Receiver<ToClient>)>,
 }
 
-impl Errand {
+impl AdminClient {
     /// What servers call it, so that it can be left out of lists of clients.
     pub const NAME: &str = "baton";
 
-    pub fn new(dialer: &Dialer) -> Errand {
-        Errand {
+    pub fn new(dialer: &Dialer) -> AdminClient {
+        AdminClient {
             dialer: dialer.clone(),
             session: dialer.new_session(),
             seq: Seq(0),
@@ -51,7 +51,7 @@ impl Errand {
     }
 
     /// Follows redirects and takeovers until the target's owner has answered.
-    pub async fn ask(&mut self, op: Op) -> Result<(Outcome, Vec<Fact>), ErrandError> {
+    pub async fn ask(&mut self, op: Op) -> Result<(Outcome, Vec<Fact>), AdminError> {
         assert!(!op.is_change(), "an errand may give up, which a change must never do");
         self.seq.0 += 1;
         let (seq, handled) = (self.seq, Vec::new());
@@ -62,7 +62,7 @@ impl Errand {
 
     /// `path` starts at the root of the file system. Relative symlinks are followed; an absolute
     /// one means nothing without knowing where the file system is mounted.
-    pub async fn resolve(&mut self, path: &str) -> Result<Entry, ErrandError> {
+    pub async fn resolve(&mut self, path: &str) -> Result<Entry, AdminError> {
         let mut steps = vec![Entry::ROOT];
         let words_of = |path: &[u8]| -> Vec<Vec<u8>> {
             let words = path.rsplit(|byte| *byte == b'/');
@@ -98,14 +98,14 @@ impl Errand {
     }
 
     /// The shard that serves `id`, and the root of the subtree that it is in.
-    pub async fn locate(&mut self, id: Id) -> Result<(ShardId, Id), ErrandError> {
+    pub async fn locate(&mut self, id: Id) -> Result<(ShardId, Id), AdminError> {
         match self.ask(Op::Locate { id }).await?.0 {
             Outcome::Owner { shard, subtree } => Ok((shard, subtree)),
             _ => Err(Error::Junk.into()),
         }
     }
 
-    pub async fn inode(&mut self, id: Id) -> Result<Inode, ErrandError> {
+    pub async fn inode(&mut self, id: Id) -> Result<Inode, AdminError> {
         let (_, facts) = self.ask(Op::GetAttr { id, whole: false }).await?;
         let inode = facts.into_iter().find_map(|fact| match fact {
             Fact::Inode { id: of, inode, .. } if of == id => Some(inode),
@@ -119,7 +119,7 @@ impl Errand {
         &mut self,
         dir: Id,
         after: NameHash,
-    ) -> Result<(Vec<(Name, Entry)>, Option<NameHash>), ErrandError> {
+    ) -> Result<(Vec<(Name, Entry)>, Option<NameHash>), AdminError> {
         let (outcome, facts) = self.ask(Op::ReadDir { dir, after }).await?;
         if let Outcome::Names { names, more } = outcome {
             let next = names.last().filter(|_| more).map(|(name, _)| name.hashed());
@@ -133,7 +133,7 @@ impl Errand {
     }
 
     /// What a directory is called now. It reads each ancestor, so remember the answer.
-    pub async fn path_of(&mut self, mut dir: Id) -> Result<String, ErrandError> {
+    pub async fn path_of(&mut self, mut dir: Id) -> Result<String, AdminError> {
         let mut path = String::new();
         for _ in 0..DEPTH_MAX {
             let Some(parent) = self.inode(dir).await?.parent else {
@@ -161,7 +161,7 @@ impl Errand {
             let owner = owner.unwrap_or_default();
             if !self.links.contains_key(&owner) {
                 let (sender, receiver) =
-                    match self.dialer.dial(owner, self.session, Errand::NAME).await {
+                    match self.dialer.dial(owner, self.session, AdminClient::NAME).await {
                         Err(error) if !error.is_final() => continue,
                         link => link?,
                     };
@@ -195,7 +195,7 @@ impl Errand {
     }
 }
 
-impl Drop for Errand {
+impl Drop for AdminClient {
     fn drop(&mut self) {
         self.dialer.end_session(self.session);
         for (sender, _) in self.links.values() {
@@ -204,7 +204,7 @@ impl Drop for Errand {
     }
 }
 
-/// Keeps the link drained, also while the errand is busy elsewhere.
+/// Keeps the link drained, also while the client is busy elsewhere.
 async fn listen(mut receiver: Receiver<ToClient>, answers: mpsc::Sender<ToClient>) {
     while let Ok(message) = receiver.recv().await {
         if let ToClient::Reply(_) | ToClient::Redirect { .. } = message {

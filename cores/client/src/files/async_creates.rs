@@ -1,14 +1,14 @@
-//! Buffered creates and attributes, under a [`Licence`](baton_protocol::Licence).
+//! Buffered creates and attributes, under a [`Delegation`](baton_protocol::Licence).
 //!
-//! A file is born here, in the cache, and its birth is registered with the shard at once but
-//! unawaited. Until the answer the file is **unborn** to everybody else, and nothing else that
+//! A file is born here, in the cache, and its creation is registered with the shard at once but
+//! unawaited. Until the answer the file is **unregistered** to everybody else, and nothing else that
 //! concerns it or its directory is sent: that keeps the client's order with no help from the shard.
 
 use std::sync::Arc;
 
 use baton_protocol::{
-    AttrChange, Birth, Entry, Error as Refusal, Grant, Id, Inode, Kind, Licence, Name, NewInode,
-    Op, Outcome, Release, Timestamp, Token, WINDOW,
+    AsyncCreate, AttrChange, Delegation, Entry, Error as Refusal, Grant, Id, Inode, Kind, Name,
+    NewInode, Op, Outcome, Release, Timestamp, Token, WINDOW,
 };
 
 use super::buffer::Waiter;
@@ -20,12 +20,12 @@ use crate::session::Session;
 use crate::{Access, Core, Error, Handle};
 
 /// Whoever looks in the directory waits for this many, at most.
-const UNBORN_MAX: usize = 64;
+const UNREGISTERED_MAX: usize = 64;
 /// No shard refuses a symlink or attributes this small.
 const EXTRAS_MAX: usize = 2048;
 
 impl Core {
-    /// Creates a file or symlink without waiting for anybody, if a licence allows that. With
+    /// Creates a file or symlink without waiting for anybody, if a delegation allows that. With
     /// `open`, it is also opened for writing.
     pub fn create_buffered(
         &mut self,
@@ -38,10 +38,10 @@ impl Core {
         if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
             return None;
         }
-        let Some((token, licence, born)) =
-            files.files.get(&dir).and_then(|it| it.next_birth(session))
+        let Some((token, delegation, born)) =
+            files.files.get(&dir).and_then(|it| it.next_async_create(session))
         else {
-            files.seek_licence(session, dir);
+            files.seek_delegation(session, dir);
             return None;
         };
         let Session { turn, links, cache, .. } = session;
@@ -49,27 +49,28 @@ impl Core {
         let extras = new.xattrs.iter().map(|(name, value)| 1 + name.len() + value.len());
         let is_plain = (new.kind == Kind::File || new.kind == Kind::Symlink && !open)
             && new.target.len() + extras.sum::<usize>() <= EXTRAS_MAX;
-        if !is_plain || parent.nlink == 0 || !licence.covers([parent.uid, new.uid]) {
+        if !is_plain || parent.nlink == 0 || !delegation.covers([parent.uid, new.uid]) {
             return None;
         }
 
-        let ino = licence.ino(born);
+        let ino = delegation.ino(born);
         let entry = Entry { id: dir.file(ino), ino, kind: new.kind };
         cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
-        let birth =
-            Birth { dir, token, name: name.clone(), new: new.clone(), ino, at, write: open };
-        let seq = session.ask_keeping(Op::Register(Box::new(birth)), Purpose::Birth(entry.id));
+        let create =
+            AsyncCreate { dir, token, name: name.clone(), new: new.clone(), ino, at, write: open };
+        let seq =
+            session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
         files.update(session, dir, |file, session| {
-            file.unborn += 1;
+            file.unregistered += 1;
             let hold = file.hold.as_mut().expect("it has a licence");
-            (hold.births, hold.last_write) = (born + 1, session.turn.now);
+            (hold.async_creates, hold.last_write) = (born + 1, session.turn.now);
         });
         let file = files.entry(session, entry.id);
-        file.unborn = 1;
+        file.unregistered = 1;
         if !open {
             return Some((entry, None));
         }
-        let grant = Grant { size: WINDOW, buffer: true, licence: Some(licence) };
+        let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
         let handle = files.reserve_handle();
         files.bind(session, handle, entry.id, Access::Write);
@@ -77,25 +78,25 @@ impl Core {
     }
 
     /// Whether the shard has refused a file that has only just been born. A lost lease does not
-    /// count, since it may have been lost after the birth.
+    /// count, since it may have been lost after the create.
     pub fn was_refused(&self, id: Id) -> bool {
         matches!(self.files.unreported.get(&id), Some(Error::Refused(_)))
     }
 
     /// Whether no other client can be caching names in the directory.
-    pub fn has_licence(&self, dir: Id) -> bool {
-        self.files.files.get(&dir).is_some_and(|it| it.is_licensed() && !it.is_recalled())
+    pub fn has_delegation(&self, dir: Id) -> bool {
+        self.files.files.get(&dir).is_some_and(|it| it.is_delegated() && !it.is_recalled())
     }
 
-    /// Makes the change ride in the next flush, if a licence allows that.
+    /// Makes the change ride in the next flush, if a delegation allows that.
     pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
         let Core { session, files } = self;
         let Some(file) = files.files.get(&id) else { return false };
         let Session { turn, links, cache, .. } = session;
         let Some((cached, _)) = cache.inode(turn, links, id) else { return false };
         let owners = [cached.attr.uid, change.uid.unwrap_or(cached.attr.uid)];
-        let licence = file.grant().and_then(|grant| grant.licence);
-        let may = licence.is_some_and(|licence| licence.covers(owners))
+        let delegation = file.grant().and_then(|grant| grant.delegation);
+        let may = delegation.is_some_and(|delegation| delegation.covers(owners))
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
             && file.jobs.is_empty();
@@ -111,11 +112,13 @@ impl Core {
 
 impl Files {
     /// Asks on the second create in a row, and ever more rarely while that is refused.
-    fn seek_licence(&mut self, session: &mut Session, dir: Id) {
+    fn seek_delegation(&mut self, session: &mut Session, dir: Id) {
         let run = 1 + self.creating_in.filter(|(last, _)| *last == dir).map_or(0, |(_, run)| run);
         self.creating_in = Some((dir, run));
-        let lacks = |file: &File| file.hold.as_ref().is_none_or(|it| it.births == Licence::INOS);
-        if run > 1 && run.is_power_of_two() || self.files.get(&dir).is_some_and(File::is_licensed) {
+        let lacks =
+            |file: &File| file.hold.as_ref().is_none_or(|it| it.async_creates == Delegation::INOS);
+        if run > 1 && run.is_power_of_two() || self.files.get(&dir).is_some_and(File::is_delegated)
+        {
             self.entry(session, dir);
             self.update(session, dir, |file, session| {
                 if lacks(file) && file.is_quiet() && file.jobs.is_empty() {
@@ -141,18 +144,18 @@ impl Files {
             }
             op => vec![op.target()],
         };
-        // It cannot meet a birth, since no unborn file has that name.
+        // It cannot meet an asynchronous create, since no unregistered file has that name.
         let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
         let is_in_the_way = |id: &Id| {
             self.files.get(id).is_some_and(|file| {
-                file.unborn > 0 && !is_apart || id.is_directory() && file.has_buffered()
+                file.unregistered > 0 && !is_apart || id.is_directory() && file.has_buffered()
             })
         };
         let Some(id) = concerned.into_iter().find(is_in_the_way) else {
             return Some((op, purpose));
         };
         let waiter = Waiter::Request(Box::new((op, purpose)));
-        self.update(session, id, |file, session| file.settle(session, waiter));
+        self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
         None
     }
 
@@ -189,30 +192,27 @@ impl Files {
 }
 
 impl File {
-    pub fn is_licensed(&self) -> bool {
-        self.grant().is_some_and(|grant| grant.licence.is_some())
+    pub fn is_delegated(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.delegation.is_some())
     }
 
-    /// The directory's hold and licence, and how many have been born under that.
-    fn next_birth(&self, session: &Session) -> Option<(Token, Licence, u64)> {
+    /// The directory's hold and delegation, and how many have been born under that.
+    fn next_async_create(&self, session: &Session) -> Option<(Token, Delegation, u64)> {
         let hold = self.hold.as_ref()?;
         let is_free = self.may_buffer(session)
             && !self.has_buffered()
             && self.jobs.is_empty()
-            && self.after_births.is_empty();
-        (is_free && self.unborn < UNBORN_MAX && hold.births < Licence::INOS).then_some((
-            hold.token,
-            hold.grant?.licence?,
-            hold.births,
-        ))
+            && self.after_async_creates.is_empty();
+        (is_free && self.unregistered < UNREGISTERED_MAX && hold.async_creates < Delegation::INOS)
+            .then_some((hold.token, hold.grant?.delegation?, hold.async_creates))
     }
 
     fn one_is_born(&mut self, session: &mut Session) {
-        self.unborn -= 1;
-        if self.unborn == 0 {
-            std::mem::take(&mut self.after_births)
+        self.unregistered -= 1;
+        if self.unregistered == 0 {
+            std::mem::take(&mut self.after_async_creates)
                 .into_iter()
-                .for_each(|it| self.settle(session, it));
+                .for_each(|it| self.flush_and_wait(session, it));
         }
     }
 

@@ -52,7 +52,7 @@ impl Slot {
 pub type Holders = SmallVec<[ReaderId; 4]>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Watch {
+pub struct CapTable {
     pub slots: FxHashMap<Slot, Holders>,
     /// What no holder of the listing has by that grant.
     holes: BTreeSet<Slot>,
@@ -67,7 +67,7 @@ pub struct Watch {
     pub granted: Tick,
 }
 
-impl Watch {
+impl CapTable {
     fn add(&mut self, slot: Slot, reader: ReaderId) -> usize {
         let holders = self.slots.entry(slot).or_default();
         let Err(at) = holders.binary_search(&reader) else { return 0 };
@@ -100,31 +100,32 @@ impl Watch {
 
 impl Readers {
     pub fn grant(&mut self, cap: Cap, reader: ReaderId, now: Tick) {
-        let watch = self.watches.entry(cap.home()).or_default();
-        watch.granted = now;
-        self.capabilities += watch.add(Slot::of(cap), reader);
+        let cap_table = self.cap_tables.entry(cap.home()).or_default();
+        cap_table.granted = now;
+        self.capabilities += cap_table.add(Slot::of(cap), reader);
     }
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
     pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ReaderId, now: Tick) {
-        let listers = self.watches.get(&dir).and_then(|watch| watch.slots.get(&Slot::LISTING));
+        let listers =
+            self.cap_tables.get(&dir).and_then(|cap_table| cap_table.slots.get(&Slot::LISTING));
         let is_first = listers.is_none_or(Holders::is_empty);
         self.grant(Cap::Home(dir), reader, now);
-        let watch = self.watches.get_mut(&dir).expect("just granted");
+        let cap_table = self.cap_tables.get_mut(&dir).expect("just granted");
         if is_first {
-            watch.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
+            cap_table.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
         }
-        watch.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
+        cap_table.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
     }
 
     /// No listing can hold a file that did not exist, so its first flush need revoke from none.
     pub fn file_born(&mut self, file: Id, creator: ReaderId) {
         let slot = Slot::of(Cap::Inode(file));
-        if let Some(watch) = self.watches.get_mut(&file.home())
-            && watch.listed(slot).iter().any(|reader| *reader != creator)
-            && watch.has_room_for_hole(slot)
+        if let Some(cap_table) = self.cap_tables.get_mut(&file.home())
+            && cap_table.listed(slot).iter().any(|reader| *reader != creator)
+            && cap_table.has_room_for_hole(slot)
         {
-            watch.holes.insert(slot);
+            cap_table.holes.insert(slot);
         }
     }
 
@@ -132,60 +133,61 @@ impl Readers {
     pub(super) fn strike(&mut self, cap: Cap, spared: Option<ReaderId>) -> [(Cap, Holders); 2] {
         let (home, slot) = (cap.home(), Slot::of(cap));
         let (mut of_cap, mut of_home) = (Holders::new(), Holders::new());
-        if let Some(watch) = self.watches.get_mut(&home) {
-            let before = watch.capabilities;
+        if let Some(cap_table) = self.cap_tables.get_mut(&home) {
+            let before = cap_table.capabilities;
             if slot == Slot::LISTING {
-                of_home = watch.slots.drain().flat_map(|(_, holders)| holders).collect();
-                watch.capabilities = 0;
+                of_home = cap_table.slots.drain().flat_map(|(_, holders)| holders).collect();
+                cap_table.capabilities = 0;
             } else {
-                of_cap = watch.take(slot);
+                of_cap = cap_table.take(slot);
             }
-            if watch.listed(slot).iter().any(|reader| Some(*reader) != spared) {
-                if watch.has_room_for_hole(slot) {
-                    of_cap.extend_from_slice(watch.listed(slot));
-                    watch.holes.insert(slot);
+            if cap_table.listed(slot).iter().any(|reader| Some(*reader) != spared) {
+                if cap_table.has_room_for_hole(slot) {
+                    of_cap.extend_from_slice(cap_table.listed(slot));
+                    cap_table.holes.insert(slot);
                 } else {
-                    of_home = watch.take(Slot::LISTING);
+                    of_home = cap_table.take(Slot::LISTING);
                 }
             }
             if let Some(spared) = spared {
                 for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::LISTING)] {
                     if holders.contains(&spared) {
                         holders.retain(|reader| *reader != spared);
-                        watch.add(slot, spared);
+                        cap_table.add(slot, spared);
                     }
                 }
             }
-            self.capabilities = self.capabilities + watch.capabilities - before;
+            self.capabilities = self.capabilities + cap_table.capabilities - before;
         }
         [(cap, of_cap), (Cap::Home(home), of_home)]
     }
 
     pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&super::Reader, Tick)> {
-        let (watch, slot) = (self.watches.get(&cap.home()), Slot::of(cap));
-        let single = watch.and_then(|watch| watch.slots.get(&slot)).into_iter().flatten();
-        let ids = single.chain(watch.map_or(&[][..], |watch| watch.listed(slot)));
+        let (cap_table, slot) = (self.cap_tables.get(&cap.home()), Slot::of(cap));
+        let single =
+            cap_table.and_then(|cap_table| cap_table.slots.get(&slot)).into_iter().flatten();
+        let ids = single.chain(cap_table.map_or(&[][..], |cap_table| cap_table.listed(slot)));
         ids.filter_map(|id| self.all.get(id)).map(|reader| (reader, reader.lease_until))
     }
 
     /// A name in the directory has changed, or will at some time up to `until`.
     pub(super) fn name_changing(&mut self, dir: Id, until: Tick) {
-        self.watches.entry(dir).or_default().changed = Some(until);
+        self.cap_tables.entry(dir).or_default().changed = Some(until);
     }
 
     pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
-        let watch = self.watches.entry(dir).or_default();
-        if !watch.changed_within(now, self.lease) {
-            (watch.changes, watch.changer, watch.changers_differ) = (0, session, false);
+        let cap_table = self.cap_tables.entry(dir).or_default();
+        if !cap_table.changed_within(now, self.lease) {
+            (cap_table.changes, cap_table.changer, cap_table.changers_differ) = (0, session, false);
         }
-        watch.changes = watch.changes.saturating_add(1);
-        watch.changers_differ |= watch.changer != session;
-        watch.changed = Some(now);
+        cap_table.changes = cap_table.changes.saturating_add(1);
+        cap_table.changers_differ |= cap_table.changer != session;
+        cap_table.changed = Some(now);
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.
     pub fn is_alone_in(&self, dir: Id, reader: ReaderId) -> bool {
-        let slots = self.watches.get(&dir).into_iter().flat_map(|watch| &watch.slots);
+        let slots = self.cap_tables.get(&dir).into_iter().flat_map(|cap_table| &cap_table.slots);
         let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
         let mut holders = names.flat_map(|(_, holders)| holders);
         holders.all(|holder| *holder == reader || !self.all.contains_key(holder))
@@ -194,40 +196,43 @@ impl Readers {
 
     /// Worth a listing.
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
-        self.watches.get(&dir).is_none_or(|watch| !watch.changed_within(now, self.lease / 2))
+        self.cap_tables
+            .get(&dir)
+            .is_none_or(|cap_table| !cap_table.changed_within(now, self.lease / 2))
     }
 
     /// Being filled by several clients: neither its times nor an absent name is worth granting.
     pub fn is_busy(&self, dir: Id, now: Tick) -> bool {
-        self.watches.get(&dir).is_some_and(|watch| {
-            let is_crowded = watch.changers_differ && watch.changes >= BUSY_CHANGES;
-            is_crowded && watch.changed_within(now, self.lease)
+        self.cap_tables.get(&dir).is_some_and(|cap_table| {
+            let is_crowded = cap_table.changers_differ && cap_table.changes >= BUSY_CHANGES;
+            is_crowded && cap_table.changed_within(now, self.lease)
         })
     }
 
-    /// Drops departed readers from a few watches, and returns the one that was granted longest ago.
+    /// Drops departed readers from a few capability tables, and returns the one that was granted
+    /// longest ago.
     pub fn sweep(&mut self, now: Tick) -> Option<Id> {
-        let mut turn = self.watches.range_mut(self.swept..);
+        let mut turn = self.cap_tables.range_mut(self.swept..);
         let (mut coldest, mut unused) = (None, Vec::new());
-        for (home, watch) in turn.by_ref().take(WATCHES_SWEPT) {
+        for (home, cap_table) in turn.by_ref().take(WATCHES_SWEPT) {
             // One that is in use is left to the recall, because visiting a large one takes time.
-            if now - watch.granted > self.lease && watch.capabilities <= 4096 {
-                watch.slots.retain(|_, holders| {
+            if now - cap_table.granted > self.lease && cap_table.capabilities <= 4096 {
+                cap_table.slots.retain(|_, holders| {
                     holders.retain(|reader| self.all.contains_key(reader));
                     !holders.is_empty()
                 });
-                self.capabilities -= watch.capabilities;
-                watch.capabilities = watch.slots.values().map(Holders::len).sum();
-                self.capabilities += watch.capabilities;
+                self.capabilities -= cap_table.capabilities;
+                cap_table.capabilities = cap_table.slots.values().map(Holders::len).sum();
+                self.capabilities += cap_table.capabilities;
             }
-            if watch.capabilities > 0 {
-                coldest = coldest.into_iter().chain([(watch.granted, *home)]).min();
-            } else if !watch.changed_within(now, self.lease) {
+            if cap_table.capabilities > 0 {
+                coldest = coldest.into_iter().chain([(cap_table.granted, *home)]).min();
+            } else if !cap_table.changed_within(now, self.lease) {
                 unused.push(*home);
             }
         }
         self.swept = turn.next().map_or(Id::ROOT, |(home, _)| *home);
-        unused.iter().for_each(|home| _ = self.watches.remove(home));
+        unused.iter().for_each(|home| _ = self.cap_tables.remove(home));
         coldest.map(|(_, home)| home)
     }
 }

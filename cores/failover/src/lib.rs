@@ -8,23 +8,23 @@
 //! | Killed | Its port refuses them | The least loaded of the majority |
 //! | Paused, or cut off from the majority | 0.8 s without a heartbeat | The same |
 //! | Cut off from the store | It says so, while their own writes succeed | The same |
-//! | Gone with most of the cluster | Its pulse in the store stands still | The largest camp left |
+//! | Gone with most of the cluster | Its store heartbeat in the store stands still | The largest camp left |
 //! | Nothing, but it stands in for a server that is back | That server asks it to resign | That server |
 //! | The store stalls for all | Their own writes stall too | Nobody |
 //!
 //! ```text
-//! let mut warden = Warden::new(config);
-//! warden.step(now, Input::Servers(roster), &mut effects);
+//! let mut monitor = FailoverMonitor::new(config);
+//! monitor.step(now, Input::Servers(roster), &mut effects);
 //! loop {
-//!     for input in whatever_has_arrived { warden.step(now, input, &mut effects) }
-//!     let wake = warden.poll(now, &mut effects);
+//!     for input in whatever_has_arrived { monitor.step(now, input, &mut effects) }
+//!     let wake = monitor.poll(now, &mut effects);
 //!     carry out the effects, then sleep until `wake` or the next input
 //! }
 //! ```
 
 mod interface;
 mod peers;
-mod pulses;
+mod store_heartbeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,7 +33,7 @@ use baton_protocol::{ShardId, Sighting, Tick};
 pub use interface::*;
 
 use crate::peers::Peers;
-use crate::pulses::{OUTAGE, Pulses};
+use crate::store_heartbeats::{OUTAGE, StoreHeartbeats};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_millis(800);
@@ -52,9 +52,9 @@ const SUCCESSOR_OUTAGE: Duration = Duration::from_secs(5);
 /// Someone must restore a damaged object, and trying sooner would only fill the log.
 const DAMAGED_RETRY: Duration = Duration::from_secs(10);
 
-pub struct Warden {
+pub struct FailoverMonitor {
     config: Config,
-    /// The time during which this warden has been running. It stands still while the process is
+    /// The time during which this monitor has been running. It stands still while the process is
     /// paused or starved, so that a server does not blame others for its own deafness.
     now: Tick,
     driver_now: Tick,
@@ -62,7 +62,7 @@ pub struct Warden {
     /// Something has happened that should not wait for the next round.
     hurried: bool,
     peers: Peers,
-    pulses: Pulses,
+    store_heartbeats: StoreHeartbeats,
     fit_since: Option<Tick>,
     shards: BTreeMap<ShardId, Ward>,
     runs: BTreeMap<ShardId, Run>,
@@ -86,16 +86,16 @@ struct Ward {
     not_before: Tick,
 }
 
-impl Warden {
-    pub fn new(config: Config) -> Warden {
-        Warden {
+impl FailoverMonitor {
+    pub fn new(config: Config) -> FailoverMonitor {
+        FailoverMonitor {
             config,
             now: Tick(0),
             driver_now: Tick(0),
             next_round: Tick(0),
             hurried: false,
             peers: Peers::new(config.me),
-            pulses: Pulses::default(),
+            store_heartbeats: StoreHeartbeats::default(),
             fit_since: None,
             shards: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -159,8 +159,10 @@ impl Warden {
                 }
             }
             Input::Claim { shard, claim } => self.consider(shard, claim, out),
-            Input::PulseWritten(result) => self.pulses.written(now, result),
-            Input::PulseRead { server, pulse } => self.pulses.read(now, server, pulse),
+            Input::StoreHeartbeatWritten(result) => self.store_heartbeats.written(now, result),
+            Input::StoreHeartbeatRead { server, store_heartbeat } => {
+                self.store_heartbeats.read(now, server, store_heartbeat)
+            }
         }
     }
 
@@ -171,7 +173,7 @@ impl Warden {
         if round {
             self.next_round = now + HEARTBEAT;
             if self.is_uneasy() {
-                out.extend(self.pulses.write(now, self.config.nonce, &self.camp()));
+                out.extend(self.store_heartbeats.write(now, self.config.nonce, &self.camp()));
             }
             out.push(Effect::Broadcast(self.heartbeat()));
             if self.peers.is_slipping(now) {
@@ -203,7 +205,8 @@ impl Warden {
         });
     }
 
-    /// Whether anybody may soon need this server's pulse, as evidence for or against a takeover.
+    /// Whether anybody may soon need this server's store_heartbeat, as evidence for or against a
+    /// takeover.
     fn is_uneasy(&self) -> bool {
         let is_ailing = |runs: &BTreeMap<ShardId, Run>, outage: Duration| {
             runs.is_empty()
@@ -211,7 +214,7 @@ impl Warden {
                 || runs.values().any(|run| !run.serving || run.stalled_for > HEARTBEAT)
         };
         self.peers.is_anyone_late(self.now)
-            || is_ailing(&self.runs, self.pulses.outage(self.now))
+            || is_ailing(&self.runs, self.store_heartbeats.outage(self.now))
             || self.peers.allies(self.now).any(|(_, ally)| is_ailing(&ally.runs, ally.store_outage))
     }
 
@@ -222,7 +225,7 @@ impl Warden {
             misses: self.peers.missed(self.now),
             is_new: self.now < Tick(0) + 2 * SILENCE,
             camp: self.camp(),
-            store_outage: self.pulses.outage(self.now),
+            store_outage: self.store_heartbeats.outage(self.now),
             runs: self.runs.clone(),
             wants: self.wants.clone(),
             is_leaving: self.is_leaving,
@@ -261,8 +264,8 @@ impl Warden {
         let now = self.now;
         let strangers =
             if self.peers.is_majority(now) { Vec::new() } else { self.peers.strangers(now) };
-        self.pulses.watch(now, &strangers, out);
-        let fit = self.prevails() && self.pulses.outage(now) < OUTAGE;
+        self.store_heartbeats.watch(now, &strangers, out);
+        let fit = self.prevails() && self.store_heartbeats.outage(now) < OUTAGE;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(now));
 
         self.resign_what_is_wanted(out);
@@ -326,7 +329,7 @@ impl Warden {
     }
 
     fn prevails(&self) -> bool {
-        self.peers.is_majority(self.now) || self.pulses.prevails(&self.camp())
+        self.peers.is_majority(self.now) || self.store_heartbeats.prevails(&self.camp())
     }
 
     /// Why this server should run a shard that it does not.
@@ -371,13 +374,13 @@ impl Warden {
         })
     }
 
-    /// Both the shard and its host's pulse must be stuck: one slow object is not an outage.
+    /// Both the shard and its host's store_heartbeat must be stuck: one slow object is not an outage.
     fn lacks_store(&self, ward: &Ward, host: &Heartbeat, run: &Run) -> bool {
         let outage = host.store_outage.max(run.stalled_for);
         outage >= if ward.has_served { OUTAGE } else { SUCCESSOR_OUTAGE }
             && host.store_outage >= OUTAGE / 2
             && (run.stalled_for >= OUTAGE / 4 || !run.serving)
-            && self.pulses.has_worked_for(self.now, outage)
+            && self.store_heartbeats.has_worked_for(self.now, outage)
     }
 
     /// The idlest server takes one fostered shard at a time from a host with two more than itself.
@@ -400,7 +403,7 @@ impl Warden {
         let allies = self.peers.allies(self.now);
         let allies =
             allies.map(|(id, it)| (id, load(it.runs.len(), it.store_outage, it.is_leaving)));
-        let mine = load(self.runs.len(), self.pulses.outage(self.now), self.is_leaving);
+        let mine = load(self.runs.len(), self.store_heartbeats.outage(self.now), self.is_leaving);
         allies.chain([(self.config.me, mine)]).collect()
     }
 }

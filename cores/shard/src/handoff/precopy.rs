@@ -1,10 +1,11 @@
 //! Sending a region's dirty keys ahead of its move, so that the pause does not grow with them.
 //!
-//! While it goes on serving, the exporter sends them an instalment at a time, and the importer logs
-//! each into a *deposit*. The bundle then carries only what has changed since. A deposit is never
-//! needed: the exporter's log has everything, and a bundle that stays unanswered is sent whole.
+//! While it goes on serving, the exporter sends them a chunk at a time, and the importer logs
+//! each into a *precopy buffer*. The bundle then carries only what has changed since. A precopy
+//! buffer is never needed: the exporter's log has everything, and a bundle that stays unanswered is
+//! sent whole.
 //!
-//! A key in the deposit is replaced only by a later copy. So the region is not written back
+//! A key in the precopy buffer is replaced only by a later copy. So the region is not written back
 //! meanwhile, or a key could change and be clean again without the importer hearing of it.
 
 use std::collections::BTreeMap;
@@ -17,57 +18,62 @@ use serde::{Deserialize, Serialize};
 use crate::Shard;
 use crate::pages::Dirty;
 use crate::peer::Message;
-use crate::state::{Consignment, Edit, Stamp, ids_in};
+use crate::state::{Edit, ExportedState, Lsn, ids_in};
 
-/// The first `count` instalments of one series. Later series of an exporter compare greater.
+/// The first `count` chunks of one series. Later series of an exporter compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Paid {
+pub struct PrecopyCursor {
     series: (u64, u64),
     count: u32,
 }
 
-impl Paid {
-    pub fn includes(self, other: Paid) -> bool {
+impl PrecopyCursor {
+    pub fn includes(self, other: PrecopyCursor) -> bool {
         self.series == other.series && self.count >= other.count
     }
 
-    fn next(self) -> Paid {
-        Paid { count: self.count.saturating_add(1), ..self }
+    fn next(self) -> PrecopyCursor {
+        PrecopyCursor { count: self.count.saturating_add(1), ..self }
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Deposit {
-    pub paid: Paid,
+pub struct PrecopyBuffer {
+    pub cursor: PrecopyCursor,
     pub dirty: Dirty,
 }
 
-impl Deposit {
-    pub fn add(&mut self, paid: Paid, instalment: &Dirty) {
-        if self.paid.series != paid.series {
+impl PrecopyBuffer {
+    pub fn add(&mut self, cursor: PrecopyCursor, chunk: &Dirty) {
+        if self.cursor.series != cursor.series {
             self.dirty = Dirty::default();
         }
-        self.paid = paid;
-        self.dirty.overlay(instalment);
+        self.cursor = cursor;
+        self.dirty.overlay(chunk);
     }
 }
 
 /// The exporter's record of what the importer has.
 pub struct Series {
-    paid: Paid,
-    /// How far each home's changes are in the deposit.
-    homes: BTreeMap<Id, Stamp>,
-    /// The homes in the instalment that is on its way, and when it was taken.
-    sending: Option<(Vec<Id>, Stamp)>,
+    cursor: PrecopyCursor,
+    /// How far each home's changes are in the precopy buffer.
+    homes: BTreeMap<Id, Lsn>,
+    /// The homes in the chunk that is on its way, and when it was taken.
+    sending: Option<(Vec<Id>, Lsn)>,
 }
 
 impl Series {
-    /// A consignment that is whole again once the deposit is added, if there is a deposit.
-    pub fn shorten(self, whole: &Consignment) -> Option<(Paid, Arc<Consignment>)> {
-        (self.paid.count > 0).then(|| {
-            let dirty = &whole.cargo.dirty;
-            let cargo = whole.cargo.with(self.owed(dirty, dirty.homes.keys().copied(), usize::MAX));
-            (self.paid, Arc::new(Consignment { region: whole.region.clone(), cargo, ..*whole }))
+    /// A exported state that is whole again once the precopy buffer is added, if there is a precopy
+    /// buffer.
+    pub fn shorten(self, whole: &ExportedState) -> Option<(PrecopyCursor, Arc<ExportedState>)> {
+        (self.cursor.count > 0).then(|| {
+            let dirty = &whole.subtree.dirty;
+            let subtree =
+                whole.subtree.with(self.owed(dirty, dirty.homes.keys().copied(), usize::MAX));
+            (
+                self.cursor,
+                Arc::new(ExportedState { region: whole.region.clone(), subtree, ..*whole }),
+            )
         })
     }
 
@@ -85,9 +91,9 @@ impl Series {
 }
 
 impl Shard {
-    /// Sends the next instalment, if it is time to. Returns whether the rest is light enough for
+    /// Sends the next chunk, if it is time to. Returns whether the rest is light enough for
     /// the bundle.
-    pub(super) fn pay_ahead(&mut self, to: ShardId, region: &Region) -> bool {
+    pub(super) fn precopy_next_chunk(&mut self, to: ShardId, region: &Region) -> bool {
         let (dirty, light) = (&self.state.own.dirty, self.config.limits.dirty_bytes / 32);
         let Some(offer) = self.handoff.offers.get_mut(&to) else { return false };
         if offer.series.is_none() && dirty.bytes_in(region) <= light {
@@ -95,8 +101,9 @@ impl Shard {
         }
         let series = offer.series.get_or_insert_with(|| {
             self.handoff.series_begun += 1;
-            let paid = Paid { series: (self.log.term, self.handoff.series_begun), count: 0 };
-            Series { paid, homes: BTreeMap::new(), sending: None }
+            let cursor =
+                PrecopyCursor { series: (self.log.term, self.handoff.series_begun), count: 0 };
+            Series { cursor, homes: BTreeMap::new(), sending: None }
         });
         if series.sending.is_some() {
             return false;
@@ -108,17 +115,17 @@ impl Shard {
             return true;
         }
         series.sending = Some((owed.homes.keys().copied().collect(), self.log.latest));
-        let (dir, paid) = (offer.dir, series.paid.next());
-        self.io.tell(to, Message::Instalment { dir, paid, dirty: Arc::new(owed) });
+        let (dir, cursor) = (offer.dir, series.cursor.next());
+        self.io.tell(to, Message::PrecopyChunk { dir, cursor, dirty: Arc::new(owed) });
         false
     }
 
-    pub(super) fn instalment_logged(&mut self, to: ShardId, paid: Paid) {
+    pub(super) fn chunk_logged(&mut self, to: ShardId, cursor: PrecopyCursor) {
         let series = self.handoff.offers.get_mut(&to).and_then(|offer| offer.series.as_mut());
-        if let Some(series) = series.filter(|series| series.paid.next() == paid)
+        if let Some(series) = series.filter(|series| series.cursor.next() == cursor)
             && let Some((homes, as_of)) = series.sending.take()
         {
-            series.paid = paid;
+            series.cursor = cursor;
             series.homes.extend(homes.into_iter().map(|home| (home, as_of)));
             self.advance_offers();
         }
@@ -137,32 +144,40 @@ impl Shard {
         }
     }
 
-    pub(super) fn deposit(&mut self, from: ShardId, dir: Id, paid: Paid, dirty: Arc<Dirty>) {
-        let has = self.state.deposits.get(&from).map_or(Paid::default(), |it| it.paid);
-        let is_next = paid == has.next() || paid.count == 1 && paid.series > has.series;
+    pub(super) fn precopy(
+        &mut self,
+        from: ShardId,
+        dir: Id,
+        cursor: PrecopyCursor,
+        dirty: Arc<Dirty>,
+    ) {
+        let has =
+            self.state.precopy_buffers.get(&from).map_or(PrecopyCursor::default(), |it| it.cursor);
+        let is_next = cursor == has.next() || cursor.count == 1 && cursor.series > has.series;
         let expected = self.handoff.expected.get_mut(&from).filter(|(it, _)| *it == dir);
         if let Some((_, until)) = expected.filter(|_| is_next) {
             *until = self.now.tick + self.config.leases.read / 2;
-            self.log_edit(Edit::Deposit { from, instalment: Some((paid, dirty)) });
-            self.handoff.deposited.insert(from, (paid, self.log.latest));
+            self.log_edit(Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) });
+            self.handoff.precopy_acks.insert(from, (cursor, self.log.latest));
         }
     }
 
     /// The answer waits for the log so that the import will not have to.
-    pub(super) fn acknowledge_instalments(&mut self) {
+    pub(super) fn acknowledge_chunks(&mut self) {
         let durable = self.log.durable;
-        for (exporter, (paid, _)) in self.handoff.deposited.extract_if(.., |_, it| it.1 <= durable)
+        for (exporter, (cursor, _)) in
+            self.handoff.precopy_acks.extract_if(.., |_, it| it.1 <= durable)
         {
-            self.io.tell(exporter, Message::Deposited(paid));
+            self.io.tell(exporter, Message::PrecopyAck(cursor));
         }
     }
 
-    pub(crate) fn discard_unclaimed_deposits(&mut self) {
+    pub(crate) fn discard_unclaimed_precopies(&mut self) {
         let is_expected =
             |from| self.handoff.expected.get(from).is_some_and(|(_, until)| self.now.tick < *until);
-        let unclaimed = self.state.deposits.keys().filter(|from| !is_expected(from));
+        let unclaimed = self.state.precopy_buffers.keys().filter(|from| !is_expected(from));
         for from in unclaimed.copied().collect::<Vec<_>>() {
-            self.log_edit(Edit::Deposit { from, instalment: None });
+            self.log_edit(Edit::PrecopyBuffer { from, chunk: None });
         }
     }
 }

@@ -1,14 +1,17 @@
-//! Drives the warden: heartbeats, pulses, and the starting and stopping of shards.
+//! Drives the failover monitor: heartbeats, store heartbeats, and the starting and stopping of
+//! shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_failover::{
+    Config, Effect, FailoverMonitor, Heartbeat, Host, Input, NoAnswer, StoreHeartbeat,
+};
 use baton_net::{Cluster, Connection, clock};
 use baton_protocol::ShardId;
 use baton_shard::Claim;
 use baton_store::Condition;
-use baton_warden::{Config, Effect, Heartbeat, Host, Input, NoAnswer, Pulse, Warden};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -45,10 +48,10 @@ pub enum News {
     Caller(Connection),
 }
 
-struct Watch {
+struct FailoverDriver {
     node: Arc<Node>,
     main: Handle,
-    warden: Warden,
+    monitor: FailoverMonitor,
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
     /// By shard, the rounds since it last reported. They stand still while the process is paused.
@@ -61,8 +64,12 @@ struct Watch {
 /// naps.
 pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) {
     let leases = node.dialer.cluster().leases;
-    let mut watch = Watch {
-        warden: Warden::new(Config { me: node.me.shard, nonce: fastrand::u64(..), leases }),
+    let mut watch = FailoverDriver {
+        monitor: FailoverMonitor::new(Config {
+            me: node.me.shard,
+            nonce: fastrand::u64(..),
+            leases,
+        }),
         camp: [node.me.shard].into(),
         node,
         main,
@@ -77,11 +84,11 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         watch.meet_new_servers();
         batch.drain(..).for_each(|news| watch.hear(news));
         let now = clock::tick();
-        let wake = watch.warden.poll(now, &mut watch.effects);
+        let wake = watch.monitor.poll(now, &mut watch.effects);
         let only_beats = watch.effects.iter().all(|effect| matches!(effect, Effect::Broadcast(_)));
         std::mem::take(&mut watch.effects).into_iter().for_each(|effect| watch.carry_out(effect));
         watch.publish_hosts();
-        if only_beats && watch.warden.is_calm() {
+        if only_beats && watch.monitor.is_calm() {
             // Lets the heartbeats go out first.
             tokio::task::yield_now().await;
             std::thread::sleep(NAP.min(wake - now));
@@ -91,9 +98,9 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
     }
 }
 
-impl Watch {
+impl FailoverDriver {
     fn step(&mut self, input: Input) {
-        self.warden.step(clock::tick(), input, &mut self.effects);
+        self.monitor.step(clock::tick(), input, &mut self.effects);
     }
 
     fn meet_new_servers(&mut self) {
@@ -148,15 +155,18 @@ impl Watch {
             Effect::ReadClaim(shard) => self.ask_store(async move {
                 Input::Claim { shard, claim: read_claim(&node, shard).await }
             }),
-            Effect::WritePulse(pulse) => self.ask_store(async move {
-                let key = Pulse::key(node.me.shard);
-                let written = objects::put(&*node.store, &key, &pulse, Condition::Always).await;
-                Input::PulseWritten(written.map_err(|_| NoAnswer))
+            Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
+                let key = StoreHeartbeat::key(node.me.shard);
+                let written =
+                    objects::put(&*node.store, &key, &store_heartbeat, Condition::Always).await;
+                Input::StoreHeartbeatWritten(written.map_err(|_| NoAnswer))
             }),
-            Effect::ReadPulse(server) => self.ask_store(async move {
-                let read = objects::get(&*node.store, &Pulse::key(server)).await;
-                let pulse = read.map(|found| found.map(|(pulse, _)| pulse)).map_err(|_| NoAnswer);
-                Input::PulseRead { server, pulse }
+            Effect::ReadStoreHeartbeat(server) => self.ask_store(async move {
+                let read = objects::get(&*node.store, &StoreHeartbeat::key(server)).await;
+                let store_heartbeat = read
+                    .map(|found| found.map(|(store_heartbeat, _)| store_heartbeat))
+                    .map_err(|_| NoAnswer);
+                Input::StoreHeartbeatRead { server, store_heartbeat }
             }),
             Effect::Start { shard, succeeds, sighting, reason } => {
                 info!(%shard, from = node.host_name(shard), %reason, "taking a shard");
@@ -188,13 +198,13 @@ impl Watch {
     }
 
     fn ask_store(&self, answer: impl Future<Output = Input> + Send + 'static) {
-        let warden = self.node.warden.clone();
-        self.main.spawn(async move { warden.send(News::Input(answer.await)).await.is_ok() });
+        let monitor = self.node.monitor.clone();
+        self.main.spawn(async move { monitor.send(News::Input(answer.await)).await.is_ok() });
     }
 
     fn publish_hosts(&self) {
         let known = self.node.dialer.cluster();
-        let news = self.warden.hosts().filter(|(shard, host)| host.term > known.term_of(*shard));
+        let news = self.monitor.hosts().filter(|(shard, host)| host.term > known.term_of(*shard));
         let hosts: BTreeMap<_, _> = news.collect();
         if !hosts.is_empty() {
             self.node.dialer.learn(Cluster { hosts, ..Cluster::default() });
@@ -212,7 +222,7 @@ impl Watch {
     }
 
     fn log_changes_of_camp(&mut self) {
-        let (camp, cluster) = (self.warden.camp(), self.node.dialer.cluster());
+        let (camp, cluster) = (self.monitor.camp(), self.node.dialer.cluster());
         for server in camp.symmetric_difference(&self.camp).filter_map(|&id| cluster.server(id)) {
             match camp.contains(&server.shard) {
                 true => info!(server = server.name, "in touch"),

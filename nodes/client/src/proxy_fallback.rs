@@ -2,7 +2,7 @@
 //!
 //! Other clients' reads wait for our flushes, so our being cut off from the store must not stop
 //! those. But a store that is merely busy gains nothing from being asked twice. So an operation
-//! takes the detour only if the store is silent, or has answered one that began much later.
+//! goes by way of a server only if the store is silent, or has answered one that began much later.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,11 +16,11 @@ use futures::future::{Either, select};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-const DETOURS_MAX: usize = 8;
+const FALLBACKS_MAX: usize = 8;
 const LOOK: Duration = Duration::from_millis(50);
 const WARNING: Duration = Duration::from_secs(60);
 
-pub(crate) struct Detour {
+pub(crate) struct ProxyFallback {
     /// Since when the store has owed us an answer and given none, or zero.
     silent_since: AtomicU64,
     /// When the youngest operation that it has answered began.
@@ -29,10 +29,15 @@ pub(crate) struct Detour {
     places: Semaphore,
 }
 
-impl Detour {
-    pub fn new() -> Detour {
+impl ProxyFallback {
+    pub fn new() -> ProxyFallback {
         let (silent_since, answered_up_to, warn_at) = Default::default();
-        Detour { silent_since, answered_up_to, warn_at, places: Semaphore::new(DETOURS_MAX) }
+        ProxyFallback {
+            silent_since,
+            answered_up_to,
+            warn_at,
+            places: Semaphore::new(FALLBACKS_MAX),
+        }
     }
 
     /// Blocks are immutable, so it does no harm if both ways succeed.

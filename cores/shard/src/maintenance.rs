@@ -10,7 +10,7 @@ use baton_protocol::{BlockId, Id, SessionId};
 use crate::compaction::Window;
 use crate::io::Purpose;
 use crate::readers::Reader;
-use crate::state::{Served, Stamp};
+use crate::state::{Lsn, ServiceTime};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
 
@@ -26,74 +26,76 @@ const DELETES_IN_FLIGHT: usize = 32;
 const ROUND: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Chore {
+pub enum MaintenanceJob {
     WriteBack(Id),
     Expire(Id, SessionId),
     Reap(Id),
     Compact(Window),
 }
 
-impl Chore {
+impl MaintenanceJob {
     fn subject(&self) -> Id {
         match *self {
-            Chore::WriteBack(id) | Chore::Expire(id, _) | Chore::Reap(id) => id,
-            Chore::Compact(window) => window.file,
+            MaintenanceJob::WriteBack(id)
+            | MaintenanceJob::Expire(id, _)
+            | MaintenanceJob::Reap(id) => id,
+            MaintenanceJob::Compact(window) => window.file,
         }
     }
 
     /// How many of its kind may be under way.
     fn limit(&self) -> usize {
         match self {
-            Chore::WriteBack(_) => 16,
-            Chore::Compact(_) => 16,
-            Chore::Expire(..) | Chore::Reap(_) => 4 * ROUND,
+            MaintenanceJob::WriteBack(_) => 16,
+            MaintenanceJob::Compact(_) => 16,
+            MaintenanceJob::Expire(..) | MaintenanceJob::Reap(_) => 4 * ROUND,
         }
     }
 }
 
 #[derive(Default)]
-pub struct Chores {
-    started: BTreeSet<Chore>,
+pub struct Maintenance {
+    started: BTreeSet<MaintenanceJob>,
     /// When it last looked for what is due.
-    looked: Served,
+    looked: ServiceTime,
     /// Where the round of dirty directories goes on.
     next_dirty: Option<Id>,
-    /// The garbage as it was at this stamp, to be deleted once the log is durable that far.
-    condemned: (Stamp, Vec<(Id, BlockId)>),
+    /// The garbage as it was at this LSN, to be deleted once the log is durable that far.
+    condemned: (Lsn, Vec<(Id, BlockId)>),
     deleting: usize,
 }
 
 impl Shard {
-    pub(crate) fn start_chores(&mut self, chores: impl Iterator<Item = Chore>) {
+    pub(crate) fn start_jobs(&mut self, maintenance: impl Iterator<Item = MaintenanceJob>) {
         let mut room = None;
-        for chore in chores {
+        for job in maintenance {
             let room = room.get_or_insert_with(|| {
-                let started = self.chores.started.iter();
-                let alike = started.filter(|it| discriminant(*it) == discriminant(&chore)).count();
-                chore.limit().saturating_sub(alike)
+                let started = self.maintenance.started.iter();
+                let alike = started.filter(|it| discriminant(*it) == discriminant(&job)).count();
+                job.limit().saturating_sub(alike)
             });
-            if *room > 0 && self.chores.started.insert(chore) {
+            if *room > 0 && self.maintenance.started.insert(job) {
                 *room -= 1;
-                self.waiting.ready.push_back(Work::Chore(chore));
+                self.waiting.ready.push_back(Work::Maintenance(job));
             }
         }
     }
 
-    pub(crate) fn do_chore(&mut self, chore: Chore) -> Result<(), Wait> {
-        let done = match chore {
-            _ if !self.state.ownership.owns(chore.subject()) => Ok(()),
+    pub(crate) fn do_job(&mut self, job: MaintenanceJob) -> Result<(), Wait> {
+        let done = match job {
+            _ if !self.state.ownership.owns(job.subject()) => Ok(()),
             _ if !self.is_serving() => Err(Wait::Log.into()),
-            Chore::WriteBack(home) if !self.may_write_back(home) => Ok(()),
-            Chore::WriteBack(home) => self.write_back(home),
-            Chore::Expire(id, session) => self.expire(id, session),
-            Chore::Reap(id) => self.reap(id),
-            Chore::Compact(window) => self.compact(window),
+            MaintenanceJob::WriteBack(home) if !self.may_write_back(home) => Ok(()),
+            MaintenanceJob::WriteBack(home) => self.write_back(home),
+            MaintenanceJob::Expire(id, session) => self.expire(id, session),
+            MaintenanceJob::Reap(id) => self.reap(id),
+            MaintenanceJob::Compact(window) => self.compact(window),
         };
         if let Err(Halt::Wait(wait)) = done {
             return Err(wait);
         }
         // What a damaged page has stopped is still due, and will be started again.
-        self.chores.started.remove(&chore);
+        self.maintenance.started.remove(&job);
         Ok(())
     }
 
@@ -108,42 +110,44 @@ impl Shard {
         let is_hurried = dirty.bytes() > limits.dirty_bytes / 2;
         let share = if is_hurried { dirty.bytes() / dirty.homes.len() } else { usize::MAX };
         let mut room =
-            Chore::WriteBack(Id::ROOT).limit().saturating_sub(self.write_back.in_flight());
-        let mut round = dirty.homes.range(self.chores.next_dirty.unwrap_or(Id::ROOT)..);
+            MaintenanceJob::WriteBack(Id::ROOT).limit().saturating_sub(self.write_back.in_flight());
+        let mut round = dirty.homes.range(self.maintenance.next_dirty.unwrap_or(Id::ROOT)..);
         let mut due = Vec::new();
         for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {
             let is_due = dirty.bytes >= share || self.served.since(dirty.since) >= limits.dirty_age;
             if is_due && self.may_write_back(*home) {
-                due.push(Chore::WriteBack(*home));
+                due.push(MaintenanceJob::WriteBack(*home));
                 room -= 1;
                 if room == 0 {
                     break;
                 }
             }
         }
-        self.chores.next_dirty = round.next().map(|(home, _)| *home);
-        self.start_chores(due.into_iter());
+        self.maintenance.next_dirty = round.next().map(|(home, _)| *home);
+        self.start_jobs(due.into_iter());
     }
 
     pub(crate) fn start_what_is_due(&mut self) {
         self.renew_crowded_out();
         let holds = self.state.own.holds.keys().filter(|(id, of)| self.has_expired(*id, *of));
-        let expired: Vec<_> = holds.map(|(id, session)| Chore::Expire(*id, *session)).collect();
-        self.start_chores(expired.into_iter());
+        let expired: Vec<_> =
+            holds.map(|(id, session)| MaintenanceJob::Expire(*id, *session)).collect();
+        self.start_jobs(expired.into_iter());
 
         // Time in which somebody could not have taken a hold does not count against an orphan.
-        let since = std::mem::replace(&mut self.chores.looked, self.served);
+        let since = std::mem::replace(&mut self.maintenance.looked, self.served);
         if self.may_change().is_err() || self.is_any_link_jammed() {
             let orphaned = self.state.own.orphans.values_mut();
             orphaned.for_each(|at| *at = at.rebased(since, self.served));
         }
         let orphans = self.state.own.orphans.keys().filter(|id| self.may_reap(**id));
-        let unwanted: Vec<_> = orphans.take(4 * ROUND).map(|id| Chore::Reap(*id)).collect();
-        self.start_chores(unwanted.into_iter());
+        let unwanted: Vec<_> =
+            orphans.take(4 * ROUND).map(|id| MaintenanceJob::Reap(*id)).collect();
+        self.start_jobs(unwanted.into_iter());
 
         let rest = self.config.leases.read * 2;
         let worn = self.compaction.due(self.served, rest, &self.config.limits);
-        self.start_chores(worn.into_iter());
+        self.start_jobs(worn.into_iter());
 
         let (served, own) = (self.served, &mut self.state.own);
         own.sessions.retain(|id, session| {
@@ -212,12 +216,12 @@ impl Shard {
     }
 
     pub(crate) fn collect_garbage(&mut self) {
-        let Chores { condemned: (stamp, blocks), deleting, .. } = &mut self.chores;
+        let Maintenance { condemned: (lsn, blocks), deleting, .. } = &mut self.maintenance;
         if blocks.is_empty() && *deleting == 0 {
-            *stamp = self.log.latest;
+            *lsn = self.log.latest;
             blocks.extend(self.state.garbage.iter().take(4 * ROUND));
         }
-        while *stamp <= self.log.durable
+        while *lsn <= self.log.durable
             && *deleting < DELETES_IN_FLIGHT
             && let Some((file, block)) = blocks.pop()
         {
@@ -228,7 +232,7 @@ impl Shard {
 
     pub(crate) fn collected(&mut self, file: Id, block: BlockId) {
         self.state.garbage.remove(&(file, block));
-        self.chores.deleting -= 1;
+        self.maintenance.deleting -= 1;
         self.collect_garbage();
     }
 }

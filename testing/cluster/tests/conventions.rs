@@ -1,4 +1,5 @@
-//! The habits of the ecosystem: help, completions, a package, units, and versions that are checked.
+//! The conventions of the ecosystem: help, completions, a package, units, and versions that are
+//! checked.
 
 use std::fs;
 use std::io::{Read, Write};
