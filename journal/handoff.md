@@ -6,7 +6,7 @@ and waits for every one of them, which takes 0.5 to 3 s, and most of its bugs he
 progress depends.
 
 ## The decision
-The exporter's log record is the commit point, and the move then only rolls forward (`cores/shard/src/handoff`).
+The exporter's log record is the commit point, and the move then only rolls forward (`cores/shard/src/migration`).
 It waits for no client. Three things make that safe.
 
 **No work is ever half done.** A request is tried against a draft; if anything is in the way the draft is thrown away

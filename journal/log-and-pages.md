@@ -5,7 +5,7 @@ Servers keep nothing locally, the store's conditional write is the only consensu
 and a millisecond of somebody's CPU. Takeover and moves must not depend on the number of files.
 
 ## The decision
-**Edits say what a key now is.** The log holds no operations, only keys and values (`cores/shard/src/state.rs`).
+**Edits say what a key now is.** The log holds no operations, only keys and values (`cores/shard/src/state/mod.rs`).
 They collect in a dirty map above the clean pages. This one choice removed several mechanisms of the starting design:
 
 - Replay reads no page, so takeover time follows the length of the log alone.

@@ -8,7 +8,7 @@ dirty keys, which the exporter encodes and the importer decodes and logs while n
 ## Options
 1. **Write the region's pages back first** (`9584515`, removed in `df9f5ff`). This is the starting design, and what gave those figures.
    A thousand directories take a store write each, and are dirty again before the pass ends. It cannot converge under load.
-2. **Send the dirty keys ahead, while serving** (`cores/shard/src/handoff/instalments.rs`), as virtual machines are migrated. Each
+2. **Send the dirty keys ahead, while serving** (`cores/shard/src/migration/precopy.rs`), as virtual machines are migrated. Each
    instalment is one log write, whatever the number of directories. The bundle carries what has changed since: 0.6 to 1.7 MB.
 
 The second adds no commit point. The exporter's log still has everything, and if the importer has lost its deposit the bundle is sent

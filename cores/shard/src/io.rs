@@ -11,9 +11,9 @@ use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreRes
 use baton_protocol::{BlockId, Id, ShardId, Tick};
 use bytes::Bytes;
 
-use crate::compaction::Window;
+use crate::format::PageId;
 use crate::log::LogIo;
-use crate::pages::PageId;
+use crate::maintenance::Window;
 use crate::peer::Message;
 use crate::{Counters, Effect, Event, LinkId, PeerMessage, Stop, Ticket};
 

@@ -2,40 +2,34 @@
 //! and reads no clock; [`interface`] says how to drive it.
 //!
 //! Every piece of work, whether a request, a step of a transaction or a maintenance job, is tried
-//! against a [`draft`] of the state. If something is in the way (a page to load, a capability to
+//! against a [draft](namespace::Draft) of the state. If something is in the way (a page to load, a capability to
 //! revoke, a buffer to recall), the draft is thrown away, the work [waits](waiting), and is later
 //! tried again from the top. So nothing is ever half done, and a subtree can leave between any two
 //! steps.
 
 mod audit;
-mod compaction;
-mod completions;
-mod delegations;
-mod draft;
-mod eviction;
-mod facts;
-mod handoff;
-mod holds;
+mod caps;
+mod commit;
+mod format;
 pub mod interface;
 mod io;
-mod leftovers;
 mod log;
 mod maintenance;
+mod migration;
 mod namespace;
-mod pages;
 mod peer;
-mod readers;
 mod requests;
 mod resignation;
+mod sessions;
 mod shard;
 mod state;
-mod transaction;
-mod turns;
+mod storage;
+mod txn;
 mod waiting;
+mod writers;
 
-pub use audit::{PREFIXES, inodes_in};
+pub use audit::{PREFIXES, Suspects, inodes_in};
+pub use format::format;
 pub use interface::*;
-pub use leftovers::Suspects;
-pub use pages::format;
 pub use peer::PeerMessage;
 pub use shard::Shard;

@@ -6,11 +6,10 @@ use std::time::Duration;
 use baton_protocol::{Id, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::handoff::{PrecopyCursor, Subtrees};
-use crate::pages::Dirty;
-use crate::readers::ExportedCaps;
-use crate::state::ExportedState;
-use crate::transaction::TxnMessage;
+use crate::caps::ExportedCaps;
+use crate::migration::PrecopyCursor;
+use crate::state::{Dirty, ExportedState, Subtrees};
+use crate::txn::TxnMessage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);

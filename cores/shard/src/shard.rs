@@ -7,23 +7,20 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::compaction::Compaction;
-use crate::draft::{Change, Draft};
-use crate::eviction::Evictions;
-use crate::facts::Listings;
-use crate::handoff::Handoff;
-use crate::holds::Callbacks;
+use crate::caps::Listings;
+use crate::commit::Turns;
 use crate::io::{Answer, Io, Purpose};
 use crate::log::{Log, LogIo, Recovered, Recovery};
-use crate::maintenance::Maintenance;
-use crate::namespace::Step;
-use crate::pages::{Cache, Loaded, WriteBack};
-use crate::readers::{ReaderId, Readers};
+use crate::maintenance::{Compaction, Maintenance};
+use crate::migration::Handoff;
+use crate::namespace::{Change, Draft, Step};
 use crate::resignation::Resignation;
+use crate::sessions::{ReaderId, Readers};
 use crate::state::{Edit, Lsn, ServiceTime, State};
-use crate::transaction::TxnQueue;
-use crate::turns::Turns;
+use crate::storage::{Cache, Loaded, WriteBack};
+use crate::txn::TxnQueue;
 use crate::waiting::{Wait, Waiting, Work};
+use crate::writers::{Callbacks, Evictions};
 use crate::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
 
 /// Housekeeping runs this many times in a read lease, and every eighth time it does more.

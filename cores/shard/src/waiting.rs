@@ -12,10 +12,10 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::completions::Call;
+use crate::format::PageId;
 use crate::maintenance::MaintenanceJob;
-use crate::pages::PageId;
 use crate::requests::Admitted;
+use crate::state::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {

@@ -9,8 +9,8 @@ use baton_protocol::{
     Kind, Layout, SessionId, Source, WINDOW,
 };
 
-use crate::draft::{Draft, read};
-use crate::pages::Key;
+use crate::format::Key;
+use crate::namespace::{Draft, read};
 use crate::state::Edit;
 use crate::waiting::Halt;
 

@@ -2,6 +2,7 @@
 //! Nothing here knows of clients, leases, the log or other shards.
 
 mod data;
+mod draft;
 mod squash;
 mod steps;
 
@@ -14,10 +15,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::data::{Wear, Written, layout_weight, window_range};
+pub use self::draft::{Change, Draft, read};
 pub use self::steps::{Plan, Step, plan};
 use crate::audit::are_counts;
-use crate::draft::Draft;
-use crate::pages::Key;
+use crate::format::Key;
 use crate::state::Edit;
 use crate::waiting::Halt;
 

@@ -3,7 +3,7 @@
 
 use baton_protocol::{AttrChange, Error, FILE_CAPABILITIES, Flush, Inode, Kind, NewInode, Op};
 
-use crate::draft::Draft;
+use crate::namespace::Draft;
 use crate::waiting::Halt;
 
 /// A client is believed about its groups, and an ACL's mask shows as the group's bits.

@@ -8,8 +8,8 @@ use baton_protocol::{Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
 use serde::{Deserialize, Serialize};
 
 use super::squash::only_root_may_write;
-use crate::draft::Draft;
-use crate::pages::Key;
+use crate::format::Key;
+use crate::namespace::Draft;
 use crate::state::Edit;
 use crate::waiting::Halt;
 

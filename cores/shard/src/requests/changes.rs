@@ -6,14 +6,12 @@ use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, T
 
 use super::{Admitted, Answer};
 use crate::Shard;
-use crate::completions::{Completion, Progress};
-use crate::draft::Change;
-use crate::holds::Hold;
 use crate::maintenance::SESSION_MEMORY;
-use crate::namespace::{Step, Written, plan};
-use crate::readers::ReaderId;
-use crate::state::Edit;
+use crate::namespace::{Change, Step, Written, plan};
+use crate::sessions::ReaderId;
+use crate::state::{Completion, Edit, Progress};
 use crate::waiting::{Halt, Wait};
+use crate::writers::Hold;
 
 impl Shard {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {

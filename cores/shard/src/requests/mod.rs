@@ -8,11 +8,10 @@ use std::time::Duration;
 use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, Rights, ToClient};
 use baton_protocol::{Error, LockMode, Op, Outcome, SessionId, Tick};
 
-use crate::completions::Call;
-use crate::draft::Draft;
-use crate::facts::Facts;
-use crate::readers::ReaderId;
-use crate::state::Lsn;
+use crate::caps::Facts;
+use crate::namespace::Draft;
+use crate::sessions::ReaderId;
+use crate::state::{Call, Lsn};
 use crate::waiting::{Halt, Wait};
 use crate::{LinkId, Shard};
 
@@ -128,7 +127,7 @@ impl Shard {
         Answer { outcome, facts: Vec::new(), after: self.log.latest }
     }
 
-    fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &crate::handoff::Ownership) {
+    fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &crate::state::Ownership) {
         let facts = Facts {
             view: Draft::new(&self.state.own, &self.cache, self.now.wall),
             readers: &mut self.readers,

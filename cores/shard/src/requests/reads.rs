@@ -7,9 +7,9 @@ use baton_protocol::{BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionI
 
 use super::{Admitted, Answer};
 use crate::Shard;
-use crate::facts::Facts;
-use crate::handoff::Ownership;
-use crate::readers::Reader;
+use crate::caps::Facts;
+use crate::sessions::Reader;
+use crate::state::Ownership;
 use crate::waiting::{Halt, Wait, Work};
 
 const NAMES_PER_REPLY: usize = 1024;

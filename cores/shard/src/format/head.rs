@@ -1,14 +1,9 @@
 //! Directory pages: a directory's own inode, its names, and the files born in it, as sorted keys.
 //!
 //! A small directory is one **head** object. A large one is a head that lists immutable **leaves**,
-//! so that one compare-and-swap changes any number of them. Changes collect in [`Dirty`], above
+//! so that one compare-and-swap changes any number of them. Changes collect in `Dirty`, above
 //! the pages, and say what a key now is, never how it differs. Replay and import therefore read no
 //! page, and it does not matter which of the last owner's page writes landed.
-
-mod cache;
-mod dirty;
-mod page;
-mod write_back;
 
 use std::collections::BTreeSet;
 
@@ -17,19 +12,16 @@ use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub use self::cache::{Cache, Loaded};
-pub use self::dirty::Dirty;
-pub use self::page::{Key, Page, merge};
-pub use self::write_back::WriteBack;
+use super::{Key, Page};
 use crate::audit::{Stored, are_counts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeafId {
-    shard: ShardId,
-    term: u64,
-    number: u64,
+    pub shard: ShardId,
+    pub term: u64,
+    pub number: u64,
     /// The write of its head that lists it first. Once that is past, it is listed or never will be.
-    born: u64,
+    pub born: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,7 +36,7 @@ impl PageId {
         PageId { home, leaf: None }
     }
 
-    fn leaf(home: Id, leaf: LeafId) -> PageId {
+    pub fn leaf(home: Id, leaf: LeafId) -> PageId {
         PageId { home, leaf: Some(leaf) }
     }
 
@@ -61,20 +53,20 @@ impl PageId {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
     /// Of the last writer. An owner with a lower one has been deposed.
-    epoch: u64,
+    pub epoch: u64,
     /// Makes every state differ from all before it, for stores whose versions are content hashes.
-    writes: u64,
+    pub writes: u64,
     /// Makes every try at creating it differ, too.
-    attempt: u64,
+    pub attempt: u64,
     /// All the keys, unless there are leaves.
     pub page: Page,
     /// Each with the least key that belongs to it. The first also takes all the keys below.
-    leaves: Vec<(Key, LeafId)>,
+    pub leaves: Vec<(Key, LeafId)>,
 }
 
 impl Head {
     /// The position of the leaf that a key belongs to.
-    fn leaf_of(&self, key: Key) -> usize {
+    pub fn leaf_of(&self, key: Key) -> usize {
         self.leaves.partition_point(|(least, _)| *least <= key).saturating_sub(1)
     }
 }

@@ -1,12 +1,15 @@
 //! Whether a stored object can be believed, for a shard that loads it and for `baton fsck`.
 
+mod leftovers;
+
 use baton_protocol::codec::{Damaged, decode, unseal};
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 use serde::de::DeserializeOwned;
 
+pub use self::leftovers::Suspects;
 use crate::Claim;
+use crate::format::{Head, Key, Page};
 use crate::log::Record;
-use crate::pages::{Head, Key, Page};
 use crate::state::State;
 
 /// Every key that a shard writes begins with one of these.

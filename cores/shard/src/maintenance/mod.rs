@@ -1,5 +1,7 @@
 //! What a shard does unasked: writing pages back, expiring holds, and giving space back.
 
+mod compaction;
+
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::time::Duration;
@@ -7,9 +9,9 @@ use std::time::Duration;
 use baton_protocol::message::Cap;
 use baton_protocol::{BlockId, Id, SessionId};
 
-use crate::compaction::Window;
+pub use self::compaction::{Compaction, Window};
 use crate::io::Purpose;
-use crate::readers::Reader;
+use crate::sessions::Reader;
 use crate::state::{Lsn, ServiceTime};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};

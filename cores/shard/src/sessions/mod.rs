@@ -4,10 +4,6 @@
 //! A reader is one session, whatever its link. When a link breaks, nobody can tell what it
 //! delivered, so the reader keeps its capabilities and its lease, and is asked again on its next.
 
-mod cap_table;
-mod exported_caps;
-mod revocation;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,9 +12,7 @@ use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::cap_table::CapTable;
-pub use self::exported_caps::ExportedCaps;
-use self::revocation::{Contention, Revocation};
+use crate::caps::{CapTable, Contention, Revocation};
 use crate::io::Io;
 use crate::state::{Lsn, ServiceTime};
 use crate::{ClientStatus, Effect, LinkId};
@@ -29,7 +23,7 @@ const BACKLOG_MAX: usize = 256;
 const AWAITED_LEASES: u32 = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ReaderId(u32);
+pub struct ReaderId(pub u32);
 
 enum Link {
     Up(LinkId),
@@ -49,31 +43,31 @@ pub struct Reader {
     /// It caches nothing, so nobody is to wait for it, here or after a move.
     pub is_visiting: bool,
     link: Link,
-    lease_until: Tick,
+    pub lease_until: Tick,
     /// The shards that moves have told of it.
-    carried_to: Vec<ShardId>,
+    pub carried_to: Vec<ShardId>,
     /// A renewal that came when the shard could promise nothing.
     owed: Option<u64>,
     /// Replies that wait for the log.
     held: Vec<(Lsn, Reply)>,
-    slow_revocations: u64,
+    pub slow_revocations: u64,
 }
 
 pub struct Readers {
-    lease: Duration,
+    pub lease: Duration,
     made: u32,
-    all: FxHashMap<ReaderId, Reader>,
+    pub all: FxHashMap<ReaderId, Reader>,
     by_link: FxHashMap<LinkId, ReaderId>,
-    by_session: FxHashMap<SessionId, ReaderId>,
+    pub by_session: FxHashMap<SessionId, ReaderId>,
     held: BTreeSet<(Lsn, ReaderId)>,
-    cap_tables: BTreeMap<Id, CapTable>,
+    pub cap_tables: BTreeMap<Id, CapTable>,
     /// Where the search for capability tables that nobody needs goes on.
-    swept: Id,
-    capabilities: usize,
-    revocations: BTreeMap<Cap, Revocation>,
-    revocations_made: u64,
-    by_number: FxHashMap<u64, Cap>,
-    contended: BTreeMap<Cap, Contention>,
+    pub swept: Id,
+    pub capabilities: usize,
+    pub revocations: BTreeMap<Cap, Revocation>,
+    pub revocations_made: u64,
+    pub by_number: FxHashMap<u64, Cap>,
+    pub contended: BTreeMap<Cap, Contention>,
 }
 
 impl Reader {
@@ -130,7 +124,7 @@ impl Reader {
     }
 
     /// A revocation overtakes the replies that wait for the log, so they must not grant it again.
-    fn withdraw(&mut self, cap: Cap) {
+    pub fn withdraw(&mut self, cap: Cap) {
         let home = cap.home();
         for fact in self.held.iter_mut().flat_map(|(_, reply)| &mut reply.facts) {
             match (fact, cap) {
@@ -203,7 +197,7 @@ impl Readers {
         self.capabilities
     }
 
-    fn enrol(&mut self, session: SessionId) -> ReaderId {
+    pub fn enrol(&mut self, session: SessionId) -> ReaderId {
         if let Some(known) = self.by_session.get(&session) {
             return *known;
         }

@@ -14,7 +14,7 @@ use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, Region};
 
-use super::{Head, Key, LeafId, Page, PageId, merge};
+use crate::format::{Head, Key, LeafId, Page, PageId, merge};
 use crate::io::{Answer, Purpose};
 use crate::maintenance::MaintenanceJob;
 use crate::state::Lsn;

@@ -8,10 +8,10 @@ use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
-use super::{Reader, ReaderId, Readers};
 use crate::Event;
 use crate::io::Io;
 use crate::peer::Message;
+use crate::sessions::{Reader, ReaderId, Readers};
 use crate::waiting::Wait;
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when

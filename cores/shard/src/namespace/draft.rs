@@ -12,8 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::audit::are_counts;
-use crate::pages::{Cache, Key, merge};
+use crate::format::{Key, merge};
 use crate::state::{Edit, Lsn, SubtreeState};
+use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
 
 /// What a draft would do.

@@ -11,8 +11,8 @@ use baton_protocol::{Id, ShardId};
 
 use crate::Claim;
 use crate::audit::open;
+use crate::format::{Head, PageId, spent_leaves};
 use crate::log::spent_checkpoints;
-use crate::pages::{Head, PageId, spent_leaves};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner {

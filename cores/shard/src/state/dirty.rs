@@ -7,7 +7,7 @@ use baton_protocol::{Id, Region};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Key;
+use crate::format::Key;
 use crate::state::{Lsn, ServiceTime, ids_in};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

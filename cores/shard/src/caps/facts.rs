@@ -8,10 +8,9 @@ use baton_protocol::message::{Cap, Fact, Listing};
 use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
 use bytes::Bytes;
 
-use crate::draft::{Draft, read};
-use crate::namespace::layout_weight;
-use crate::pages::Key;
-use crate::readers::{ReaderId, Readers};
+use crate::format::Key;
+use crate::namespace::{Draft, layout_weight, read};
+use crate::sessions::{ReaderId, Readers};
 use crate::state::{Lsn, ids_in};
 use crate::waiting::Halt;
 

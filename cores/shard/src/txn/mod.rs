@@ -14,11 +14,9 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id, Outcome, Seq, Tick, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::completions::{Call, Completion, Progress};
-use crate::draft::Change;
-use crate::namespace::{Plan, Step};
+use crate::namespace::{Change, Plan, Step};
 use crate::peer::Message;
-use crate::state::{Edit, Lsn};
+use crate::state::{Call, Completion, Edit, Lsn, Progress};
 use crate::waiting::{Halt, Wait, Work};
 use crate::{Event, Shard};
 

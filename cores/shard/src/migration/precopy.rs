@@ -16,9 +16,8 @@ use baton_protocol::{Id, Region, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Shard;
-use crate::pages::Dirty;
 use crate::peer::Message;
-use crate::state::{Edit, ExportedState, Lsn, ids_in};
+use crate::state::{Dirty, Edit, ExportedState, Lsn, ids_in};
 
 /// The first `count` chunks of one series. Later series of an exporter compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

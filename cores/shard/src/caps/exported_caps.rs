@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::cap_table::{CapTable, Holders};
-use super::{ReaderId, Readers};
 use crate::io::Io;
+use crate::sessions::{ReaderId, Readers};
 use crate::state::{ServiceTime, ids_in};
 
 /// A home with more separate capabilities than this is recalled rather than carried.

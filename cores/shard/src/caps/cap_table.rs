@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{ReaderId, Readers};
+use crate::sessions::{ReaderId, Readers};
 
 /// After this many names have been revoked from a directory's listings, the listings go too.
 /// Otherwise each create in a directory that is being filled would revoke from all of them.
@@ -162,7 +162,7 @@ impl Readers {
         [(cap, of_cap), (Cap::Home(home), of_home)]
     }
 
-    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&super::Reader, Tick)> {
+    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&crate::sessions::Reader, Tick)> {
         let (cap_table, slot) = (self.cap_tables.get(&cap.home()), Slot::of(cap));
         let single =
             cap_table.and_then(|cap_table| cap_table.slots.get(&slot)).into_iter().flatten();

@@ -6,9 +6,7 @@
 //!    commit point: from here on the move only rolls forward, and it never waits for a client.
 //! 3. **Import.** The exporter, or its successor, sends the bundle until the importer has logged it.
 
-mod ownership;
 mod precopy;
-mod unnotified;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,17 +15,15 @@ use std::time::Duration;
 use baton_protocol::message::Request;
 use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
 
-use self::ownership::Hints;
-pub use self::ownership::{Ownership, Subtrees};
 use self::precopy::Series;
 pub use self::precopy::{PrecopyBuffer, PrecopyCursor};
-use self::unnotified::UnnotifiedWriters;
+use crate::caps::ExportedCaps;
 use crate::peer::Message;
-use crate::readers::ExportedCaps;
 use crate::requests::Admitted;
 use crate::resignation::Resignation;
-use crate::state::{Edit, ExportedState, Lsn, ServiceTime};
+use crate::state::{Edit, ExportedState, Hints, Lsn, ServiceTime, Subtrees};
 use crate::waiting::{Halt, Wait};
+use crate::writers::UnnotifiedWriters;
 use crate::{Event, Shard};
 
 /// How many read leases an operator's move may wait for an importer that is not ready.
@@ -76,7 +72,7 @@ pub struct Handoff {
     /// The same for chunks.
     precopy_acks: BTreeMap<ShardId, (PrecopyCursor, Lsn)>,
     /// At most the imports of two read leases.
-    unnotified: Vec<UnnotifiedWriters>,
+    pub unnotified: Vec<UnnotifiedWriters>,
 }
 
 impl Shard {

@@ -1,6 +1,10 @@
 //! Holds: the logged side of a client's rights. One hold carries a session's grant to write a
 //! file, its locks on it, and its claim that the file outlive its last name.
 
+mod delegations;
+mod eviction;
+mod unnotified;
+
 use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, ToClient};
@@ -9,9 +13,11 @@ use baton_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::eviction::Evictions;
+pub use self::unnotified::UnnotifiedWriters;
 use crate::Shard;
-use crate::draft::Draft;
-use crate::readers::ReaderId;
+use crate::namespace::Draft;
+use crate::sessions::ReaderId;
 use crate::state::{Edit, ServiceTime};
 use crate::waiting::{Halt, Wait};
 

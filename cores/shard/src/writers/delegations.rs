@@ -6,10 +6,10 @@ use baton_protocol::{
 };
 
 use crate::Shard;
-use crate::draft::Draft;
-use crate::holds::Hold;
-use crate::pages::Key;
+use crate::format::Key;
+use crate::namespace::Draft;
 use crate::waiting::{Halt, Wait};
+use crate::writers::Hold;
 
 impl Hold {
     pub fn delegation(&self) -> Option<Delegation> {

@@ -3,6 +3,10 @@
 //! A checkpoint is this state written out, and what a move carries is a part of it split off, so
 //! whatever is added to [`SubtreeState`] survives a takeover and follows a move with no further work.
 
+mod completions;
+mod dirty;
+mod ownership;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +15,15 @@ use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick,
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::completions::{Call, Completion, Part, Progress, Session};
+pub use self::dirty::Dirty;
+pub use self::ownership::{Hints, Ownership, Subtrees};
 use crate::audit::{Stored, are_counts};
-use crate::completions::{Call, Completion, Part, Session};
-use crate::handoff::{Ownership, PrecopyBuffer, PrecopyCursor};
-use crate::holds::Hold;
+use crate::format::Key;
+use crate::migration::{PrecopyBuffer, PrecopyCursor};
 use crate::namespace::Step;
-use crate::pages::{Dirty, Key};
-use crate::transaction::{Intent, Transaction};
+use crate::txn::{Intent, Transaction};
+use crate::writers::Hold;
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
 /// before the log is durable up to its LSN.
