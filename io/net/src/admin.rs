@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::greeting::Purpose;
 use crate::latency::Latencies;
+use crate::problems::Problem;
 use crate::{Dialer, Error, Server};
 
 /// A server that takes longer than this to tell of itself is shown as down.
@@ -77,11 +78,22 @@ pub struct Orders {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub servers: Vec<ServerStatus>,
+    /// Those of all servers, each once, errors first.
+    pub problems: Vec<ClusterProblem>,
     /// By the servers that are up, since each of them started.
     pub moves_completed: u64,
     /// The most recent, oldest first.
     pub moves: Vec<MoveReport>,
     pub orders: Orders,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterProblem {
+    /// As told by the server that has known of it longest.
+    #[serde(flatten)]
+    pub problem: Problem,
+    /// The names of the servers that report it.
+    pub servers: Vec<String>,
 }
 
 /// Of a server that is down, only the name and address are known.
@@ -104,6 +116,7 @@ pub struct ServerStatus {
     pub append_latency: Latencies,
     pub move_pauses: Latencies,
     pub shards: Vec<ShardReport>,
+    pub problems: Vec<Problem>,
     /// The most recent that it exported, oldest first.
     pub moves: Vec<MoveReport>,
     /// The revision of the roster that it has read, and the orders in it.
@@ -167,6 +180,21 @@ impl Status {
     }
 }
 
+fn merge_problems(servers: &[ServerStatus]) -> Vec<ClusterProblem> {
+    let mut merged = BTreeMap::new();
+    for server in servers {
+        for problem in &server.problems {
+            let first = || ClusterProblem { problem: problem.clone(), servers: Vec::new() };
+            let known = merged.entry((problem.kind, &problem.subject)).or_insert_with(first);
+            known.servers.push(server.name.clone());
+            if problem.since < known.problem.since {
+                known.problem = problem.clone();
+            }
+        }
+    }
+    merged.into_values().collect()
+}
+
 impl Dialer {
     pub async fn ask(&self, server: &Server, request: &Request) -> Result<Reply, Error> {
         let patience = if let Request::Order(_) = request { ORDER } else { REPORT };
@@ -194,6 +222,7 @@ impl Dialer {
             status.moves_completed += server.moves_completed;
             status.moves.append(&mut server.moves);
         }
+        status.problems = merge_problems(&status.servers);
         status.moves.sort_by_key(|report| report.at);
         if let Some(latest) = status.servers.iter().max_by_key(|server| server.revision) {
             status.orders = latest.orders.clone();

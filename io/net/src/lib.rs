@@ -23,6 +23,7 @@ mod connection;
 mod dialer;
 pub mod greeting;
 pub mod latency;
+pub mod problems;
 pub mod security;
 mod transport;
 

@@ -1,10 +1,12 @@
 //! What has happened on this server, for its log and for `baton status`.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_net::admin::MoveReport;
 use baton_net::clock;
 use baton_net::latency::Recorder;
+use baton_net::problems::Kind;
 use baton_protocol::ShardId;
 use baton_shard::Event;
 use tracing::{debug, error, info, warn};
@@ -12,6 +14,8 @@ use tracing::{debug, error, info, warn};
 use crate::Node;
 
 const MOVES_KEPT: usize = 256;
+/// How long an expired write lease is shown as a problem.
+const LOSS_SHOWN: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct History {
@@ -51,7 +55,11 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
         Event::MoveDropped { dir, to } => {
             info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");
         }
-        Event::Expired { session, file } => warn!(%shard, %session, %file, "a write lease expired"),
+        Event::Expired { session, file } => {
+            warn!(%shard, %session, %file, "a write lease expired");
+            let (client, why) = (format!("session {session}"), "its write lease expired");
+            node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);
+        }
         Event::SlowReader { session, home } => {
             info!(%shard, %session, %home, "a writer waited out a reader's lease");
         }

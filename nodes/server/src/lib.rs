@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use baton_net::admin::ServerStatus;
+use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::{ShardId, Tick};
 pub use baton_shard::Limits;
@@ -78,6 +79,7 @@ struct Node {
     roster: tokio::sync::watch::Sender<Roster>,
     shards: Mutex<BTreeMap<ShardId, Hosted>>,
     history: Mutex<History>,
+    problems: Arc<Problems>,
     waits: history::Waits,
     monitor: mpsc::Sender<failover::News>,
     balancer: mpsc::Sender<balance::News>,
@@ -117,6 +119,7 @@ impl Server {
             roster: Default::default(),
             shards: Mutex::default(),
             history: Mutex::default(),
+            problems: Arc::default(),
             waits: Default::default(),
             monitor,
             balancer,
@@ -212,6 +215,7 @@ impl Node {
             append_latency: self.waits.appends.read(),
             move_pauses: self.waits.moves.read(),
             shards: readings.iter().map(host::Reading::report).collect(),
+            problems: self.problems.list(),
             moves: history.moves.iter().cloned().collect(),
             revision,
             orders,

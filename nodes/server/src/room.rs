@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use baton_net::problems::Kind;
+
 use crate::Node;
 
 /// Asking Ceph is a request to its monitors, so we ask often only close to the end.
@@ -18,10 +20,10 @@ pub async fn run(node: Arc<Node>) {
     loop {
         let mut pause = OTHERWISE;
         if let Ok(usage) = node.store.metadata_usage().await {
-            match (node.room.swap(usage.available, Relaxed) == 0, usage.available == 0) {
-                (false, true) => tracing::error!("no room for new files; delete some, or add room"),
-                (true, false) => tracing::info!("there is room for new files again"),
-                _ => {}
+            node.room.store(usage.available, Relaxed);
+            match usage.available {
+                0 => node.problems.raise(Kind::StoreFull, "metadata", "no room for new files"),
+                _ => node.problems.clear(Kind::StoreFull, "metadata"),
             }
             if usage.available < CLOSE {
                 pause = WHEN_CLOSE;

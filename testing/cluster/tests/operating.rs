@@ -216,6 +216,30 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
     eventually("the server says so", || health("server-0").0 == 503);
 }
 
+#[test]
+fn a_problem_shows_in_the_log_the_status_the_health_and_the_metrics() {
+    let cluster = watched(1);
+    let problems = || metric(&cluster, "server-0", "baton_problems{kind=\"lost_writes\"}");
+    assert_eq!(problems(), 0.0);
+    let mut file = fs::File::create(cluster.mount(0).join("frame")).unwrap();
+    std::io::Write::write_all(&mut file, b"unsynced").unwrap();
+    cluster.pause("mount-0");
+    fs::write(cluster.mount(1).join("frame"), "the successor's").unwrap();
+    cluster.resume("mount-0");
+
+    eventually("it is counted", || problems() == 1.0);
+    let problem = &cluster.json(&["status"])["problems"][0];
+    assert_eq!(
+        (&problem["kind"], &problem["servers"][0]),
+        (&"lost_writes".into(), &"server-0".into())
+    );
+    let (code, health) = get(&cluster, "server-0", "/health");
+    assert_eq!(code, 200, "a warning is no reason to restart anything");
+    for text in [health, cluster.baton(&["status"]), cluster.log("server-0")] {
+        assert!(text.contains("lost writes") && text.contains("Run their tasks again"), "{text}");
+    }
+}
+
 /// A busy directory with a hostile name, a move of it, a slow client, and a dead server.
 fn eventful() -> (Cluster, Running) {
     let cluster =

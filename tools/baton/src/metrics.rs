@@ -13,6 +13,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use baton_net::admin::{ServerStatus, ShardReport};
 use baton_net::latency::{Latencies, Recorder};
+use baton_net::problems::{Kind, Problem, Severity};
 use baton_protocol::Id;
 use futures::future::BoxFuture;
 use prometheus_client::collector::Collector;
@@ -37,7 +38,9 @@ pub struct Watching {
 pub trait Watched: Send + Sync + 'static {
     fn measure(&self, metrics: &mut Metrics);
 
-    /// The error says what is wrong, for a person.
+    fn problems(&self) -> Vec<Problem>;
+
+    /// Whether it can do its work. The error says what is wrong, for a person.
     fn health(&self) -> BoxFuture<'_, Result<(), String>>;
 }
 
@@ -63,6 +66,7 @@ impl Endpoint {
 async fn scrape(State(watched): State<Arc<dyn Watched>>) -> impl axum::response::IntoResponse {
     let (mut metrics, mut body) = (Metrics::default(), String::new());
     watched.measure(&mut metrics);
+    metrics.problems(&watched.problems());
     let mut registry = Registry::with_prefix("baton");
     registry.register_collector(Box::new(metrics));
     text::encode(&mut body, &registry).expect("a string takes anything");
@@ -70,10 +74,14 @@ async fn scrape(State(watched): State<Arc<dyn Watched>>) -> impl axum::response:
 }
 
 async fn health(State(watched): State<Arc<dyn Watched>>) -> (StatusCode, String) {
-    match watched.health().await {
+    let (health, problems) = (watched.health().await, watched.problems());
+    let has_errors = problems.iter().any(|problem| problem.severity == Severity::Error);
+    let (code, verdict) = match health {
+        Ok(()) if has_errors => (StatusCode::SERVICE_UNAVAILABLE, String::new()),
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
-    }
+    };
+    (code, problems.iter().fold(verdict, |text, problem| format!("{text}{problem}\n")))
 }
 
 /// One scrape. The figures are kept where they arise, and copied here only when asked for.
@@ -83,7 +91,8 @@ pub struct Metrics(Vec<(String, String, Samples)>);
 #[derive(Debug)]
 enum Samples {
     One(MetricType, f64),
-    ByShard(MetricType, Vec<(u16, f64)>),
+    /// With the name of the label, and a sample for each of its values.
+    Labelled(MetricType, &'static str, Vec<(String, f64)>),
     Waits(Latencies),
 }
 
@@ -100,6 +109,14 @@ impl Metrics {
         self.add(name, help, Samples::Waits(waits));
     }
 
+    /// Every kind has a sample, so that an alert can tell "none" from "not scraped".
+    fn problems(&mut self, problems: &[Problem]) {
+        let count = |kind| problems.iter().filter(|problem| problem.kind == kind).count() as f64;
+        let counts = Kind::ALL.map(|kind| (kind.name().to_owned(), count(kind)));
+        let samples = Samples::Labelled(MetricType::Gauge, "kind", counts.into());
+        self.add("problems", "Present problems, which /health describes", samples);
+    }
+
     fn add(&mut self, name: &str, help: &str, samples: Samples) {
         self.0.push((name.into(), help.into(), samples));
     }
@@ -109,7 +126,7 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for (name, help, samples) in &self.0 {
             let kind = match samples {
-                Samples::One(kind, _) | Samples::ByShard(kind, _) => *kind,
+                Samples::One(kind, _) | Samples::Labelled(kind, ..) => *kind,
                 Samples::Waits(_) => MetricType::Histogram,
             };
             let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
@@ -119,9 +136,9 @@ impl Collector for Metrics {
             };
             match samples {
                 Samples::One(_, value) => number(&mut metric, value)?,
-                Samples::ByShard(_, values) => {
-                    for (shard, value) in values {
-                        number(&mut metric.encode_family(&[("shard", *shard)])?, value)?;
+                Samples::Labelled(_, label, values) => {
+                    for (which, value) in values {
+                        number(&mut metric.encode_family(&[(*label, which.as_str())])?, value)?;
                     }
                 }
                 Samples::Waits(waits) => {
@@ -160,6 +177,10 @@ impl Watched for baton_server::Server {
         measure_shards(&status, metrics);
     }
 
+    fn problems(&self) -> Vec<Problem> {
+        self.status().problems
+    }
+
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {
         let shards = self.status().shards;
         let health = match shards.iter().find(|shard| !shard.serving) {
@@ -177,8 +198,12 @@ impl Watched for baton_server::Server {
 fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     use MetricType::{Counter, Gauge};
     let mut add = |name: &str, help, kind, value: &dyn Fn(&ShardReport) -> f64| {
-        let values = status.shards.iter().map(|shard| (shard.id.0, value(shard)));
-        metrics.add(&format!("shard_{name}"), help, Samples::ByShard(kind, values.collect()));
+        let values = status.shards.iter().map(|shard| (shard.id.to_string(), value(shard)));
+        metrics.add(
+            &format!("shard_{name}"),
+            help,
+            Samples::Labelled(kind, "shard", values.collect()),
+        );
     };
     add("serving", "1 while it may answer", Gauge, &|shard| u8::from(shard.serving).into());
     add("busy_ratio", "The share of its thread's time spent on work", Gauge, &|shard| shard.busy);
@@ -211,6 +236,10 @@ impl Watched for (baton_client::Client, Arc<Recorder>) {
             metrics.counter(&format!("mount_{name}"), help, count as f64);
         }
         metrics.waits("mount_wait_seconds", "Calls that no cache could answer", self.1.read());
+    }
+
+    fn problems(&self) -> Vec<Problem> {
+        Vec::new()
     }
 
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {

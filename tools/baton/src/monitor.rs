@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use baton_net::admin::{ServerStatus, Status};
+use baton_net::admin::{ClusterProblem, ServerStatus, Status};
 use baton_net::latency::Latencies;
 use baton_net::{AdminClient, Dialer, clock};
 use baton_protocol::Id;
@@ -28,6 +28,7 @@ pub struct Snapshot {
     pub at_ms: i64,
     /// Why the figures cannot be trusted, if they cannot.
     pub trouble: Option<String>,
+    pub problems: Vec<ClusterProblem>,
     pub balancer: bool,
     pub moves_completed: u64,
     pub clients: usize,
@@ -143,6 +144,7 @@ impl Monitor {
             snapshot.history.pop_front();
         }
         snapshot.history.push_back(point);
+        snapshot.problems.clone_from(&status.problems);
         (snapshot.hot, snapshot.moves) = (self.hot(&status), self.moves(&status));
         anyhow::ensure!(status.servers.iter().any(|server| server.up), "no server answers");
 

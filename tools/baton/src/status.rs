@@ -1,7 +1,9 @@
 use std::time::Duration;
 
-use baton_net::admin::{MoveReport, ServerStatus, Status};
+use baton_net::admin::{ClusterProblem, MoveReport, ServerStatus, Status};
+use baton_net::problems::Severity;
 use baton_net::{AdminClient, Cluster, Dialer, clock};
+use baton_protocol::Timestamp;
 use bytesize::ByteSize;
 
 use crate::output::{Output, table};
@@ -11,7 +13,7 @@ const MOVES_SHOWN: usize = 5;
 /// The status must come even when the directories' servers are down.
 const NAMING: Duration = Duration::from_millis(500);
 
-/// Show the servers, their load, and the latest moves
+/// Show the servers, their load, any problems, and the latest moves
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton status --cluster 10.0.0.1:7420 --json")]
 pub struct Args {
@@ -29,7 +31,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     args.output.print(&status, || {
         let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
-        format!("{servers}\n{}{moves}", orders(&cluster, &status))
+        format!("{servers}\n{}{}{moves}", problems(&status), orders(&cluster, &status))
     });
     Ok(())
 }
@@ -63,7 +65,24 @@ fn state(cluster: &Cluster, status: &Status, server: &ServerStatus) -> String {
     } else if server.shards.iter().any(|shard| !shard.serving) {
         words.push("taking over".into());
     }
+    let errors = server.problems.iter().filter(|problem| problem.severity == Severity::Error);
+    words.extend(errors.map(|problem| problem.kind.name().replace('_', " ").to_uppercase()));
+    words.dedup();
     words.join(", ")
+}
+
+fn problems(status: &Status) -> String {
+    let paragraphs = status.problems.iter().map(|ClusterProblem { problem, servers }| {
+        let severity = if problem.severity == Severity::Error { "ERROR" } else { "WARNING" };
+        let (age, servers) = (age(problem.since), servers.join(", "));
+        format!("{severity} for {age}, says {servers}:\n  {problem}\n\n")
+    });
+    paragraphs.collect()
+}
+
+fn age(at: Timestamp) -> String {
+    let age = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
+    humantime::format_duration(age).to_string()
 }
 
 fn orders(cluster: &Cluster, status: &Status) -> String {
@@ -83,9 +102,7 @@ async fn moves(dialer: &Dialer, status: &Status) -> String {
         let MoveReport { at, dir, from, to, pause_ms, reason, .. } = report.clone();
         let path = tokio::time::timeout_at(deadline, admin_client.path_of(dir)).await;
         let path = path.ok().and_then(Result::ok).unwrap_or(dir.to_string());
-        let ago = Duration::from_secs((clock::wall().0 - at.0).max(0) as u64 / 1_000_000_000);
-        let ago = humantime::format_duration(ago).to_string();
-        rows.push([path, from, to, ago, format!("{pause_ms:.1} ms"), reason]);
+        rows.push([path, from, to, age(at), format!("{pause_ms:.1} ms"), reason]);
     }
     if rows.is_empty() {
         return String::new();

@@ -153,16 +153,33 @@ function drawTables({ servers, hot, moves, slow_clients }, colourOf) {
   ]);
 }
 
+const kindOf = (problem) => problem.kind.replaceAll("_", " ");
+const tone = (problem) => (problem.severity === "error" ? "bad" : "warn");
+
+function drawProblems({ problems }) {
+  byId("problems-card").hidden = problems.length === 0;
+  table("problems", problems, "None.", [
+    ["Problem", "", (problem) => html("span", { class: tone(problem) }, kindOf(problem))],
+    ["Of", "prose", (problem) => problem.subject],
+    ["Since", "faint", (problem) => new Date(problem.since / 1e6).toLocaleString("en-GB")],
+    ["Seen by", "prose", (problem) => problem.servers.join(", ")],
+    ["What was seen", "prose", (problem) => problem.detail],
+    ["What to do", "prose", (problem) => problem.advice],
+  ]);
+}
+
 function say(kind, verdict) {
   fill(byId("verdict"), { class: kind }, []).textContent = `● ${verdict}`;
 }
 
 function draw(snapshot) {
-  const { servers, history, trouble } = snapshot;
+  const { servers, history, trouble, problems } = snapshot;
   const unwell = servers.filter(({ state }) => state !== "up" && state !== "drained");
   if (trouble) say("bad", trouble);
+  else if (problems.length > 0) say(tone(problems[0]), [...new Set(problems.map(kindOf))].join(" · "));
   else if (unwell.length > 0) say("warn", unwell.map(({ name, state }) => `${name}: ${state}`).join(" · "));
   else if (servers.length > 0) say("good", "All servers are serving");
+  drawProblems(snapshot);
   if (history.length === 0) return;
 
   byId("clock").textContent = timeOfDay(snapshot.at_ms);

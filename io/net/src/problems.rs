@@ -1,0 +1,209 @@
+//! What is wrong with a running process, in a form that operators can be shown.
+//!
+//! Whoever notices a problem calls [`Problems::raise`], and [`Problems::clear`] when it is over.
+//! That is all it takes to reach the log, `baton status`, `/health`, the metrics and the web page.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use baton_protocol::{Tick, Timestamp};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::clock;
+
+/// Further problems of the same kind are gathered under the subject [`OVERFLOW`].
+const SUBJECTS_MAX: usize = 32;
+const OVERFLOW: &str = "others";
+/// Nobody can clear the overflow by name, so it ends when nothing has been added for this long.
+const OVERFLOW_LASTS: Duration = Duration::from_secs(3600);
+/// Subjects and details may come from clients and stores, so their length is bounded.
+const CHARACTERS_MAX: usize = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// The subject is the key of an object that is missing or cannot be believed.
+    Damaged,
+    /// The subject of this and the next three kinds is the store, or the client that met it.
+    StoreFull,
+    StoreRefuses,
+    StoreUnavailable,
+    StoreNearlyFull,
+    /// The subject is a client that lost writes which it had not synced.
+    LostWrites,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Calls are failing or waiting now. `/health` answers 503.
+    Error,
+    /// A person should look. `/health` lists the problem, and still answers 200.
+    Warning,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 6] = [
+        Kind::Damaged,
+        Kind::StoreFull,
+        Kind::StoreRefuses,
+        Kind::StoreUnavailable,
+        Kind::StoreNearlyFull,
+        Kind::LostWrites,
+    ];
+
+    /// As in JSON, and in the label of a metric.
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::Damaged => "damaged",
+            Kind::StoreFull => "store_full",
+            Kind::StoreRefuses => "store_refuses",
+            Kind::StoreUnavailable => "store_unavailable",
+            Kind::StoreNearlyFull => "store_nearly_full",
+            Kind::LostWrites => "lost_writes",
+        }
+    }
+
+    pub fn severity(self) -> Severity {
+        match self {
+            Kind::StoreNearlyFull | Kind::LostWrites => Severity::Warning,
+            _ => Severity::Error,
+        }
+    }
+
+    fn advice(self) -> &'static str {
+        match self {
+            Kind::Damaged => "Have the store repair the object, and run `baton fsck`",
+            Kind::StoreFull | Kind::StoreNearlyFull => {
+                "Remove files, run `baton gc`, or give the store more room or a larger quota"
+            }
+            Kind::StoreRefuses => {
+                "Check the keys and their rights, and that the pool, bucket or directory exists \
+                 and is writable"
+            }
+            Kind::StoreUnavailable => "Mend the store or the network, and leave batonfs running",
+            Kind::LostWrites => "Its programs were given errors. Run their tasks again",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub kind: Kind,
+    pub severity: Severity,
+    /// What has the problem. With the kind, it identifies the problem.
+    pub subject: String,
+    /// What was seen most recently.
+    pub detail: String,
+    pub since: Timestamp,
+    /// What to do about it.
+    pub advice: String,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Problem { kind, subject, detail, advice, .. } = self;
+        write!(f, "{}: {subject}: {detail}. {advice}.", kind.name().replace('_', " "))
+    }
+}
+
+/// The present problems of one process.
+#[derive(Default)]
+pub struct Problems(Mutex<BTreeMap<(Kind, String), Raised>>);
+
+struct Raised {
+    problem: Problem,
+    ends: Option<Tick>,
+}
+
+impl Problems {
+    /// The problem lasts until it is cleared. Raising it again only renews its detail, and logs
+    /// nothing, so this may be called at every failure.
+    pub fn raise(&self, kind: Kind, subject: &str, detail: impl fmt::Display) {
+        self.insert(kind, subject, &detail.to_string(), None);
+    }
+
+    /// For a problem whose end nobody will see. It lasts this long after it was last raised.
+    pub fn raise_for(&self, lasts: Duration, kind: Kind, subject: &str, detail: impl fmt::Display) {
+        self.insert(kind, subject, &detail.to_string(), Some(lasts));
+    }
+
+    pub fn clear(&self, kind: Kind, subject: &str) {
+        if self.0.lock().remove(&(kind, printable(subject))).is_some() {
+            tracing::info!(kind = kind.name(), subject, "a problem is over");
+        }
+    }
+
+    /// Errors come before warnings.
+    pub fn list(&self) -> Vec<Problem> {
+        let mut all = self.0.lock();
+        forget_ended(&mut all);
+        all.values().map(|raised| raised.problem.clone()).collect()
+    }
+
+    fn insert(&self, kind: Kind, subject: &str, detail: &str, mut lasts: Option<Duration>) {
+        let (mut key, mut detail) = ((kind, printable(subject)), printable(detail));
+        let mut all = self.0.lock();
+        forget_ended(&mut all);
+        if !all.contains_key(&key) && all.keys().filter(|key| key.0 == kind).count() >= SUBJECTS_MAX
+        {
+            detail = format!("the latest is {}: {detail}", key.1);
+            (key.1, lasts) = (OVERFLOW.into(), lasts.or(Some(OVERFLOW_LASTS)));
+        }
+        let earlier = all.get(&key).map(|raised| raised.problem.since);
+        let problem = Problem {
+            kind,
+            severity: kind.severity(),
+            subject: key.1.clone(),
+            detail,
+            since: earlier.unwrap_or_else(clock::wall),
+            advice: kind.advice().into(),
+        };
+        match (earlier, problem.severity) {
+            (Some(_), _) => {}
+            (None, Severity::Error) => tracing::error!(kind = kind.name(), "{problem}"),
+            (None, Severity::Warning) => tracing::warn!(kind = kind.name(), "{problem}"),
+        }
+        all.insert(key, Raised { problem, ends: lasts.map(|lasts| clock::tick() + lasts) });
+    }
+}
+
+fn forget_ended(all: &mut BTreeMap<(Kind, String), Raised>) {
+    let now = clock::tick();
+    all.retain(|_, raised| raised.ends.is_none_or(|ends| now < ends));
+}
+
+/// One short line, which cannot steer a terminal.
+fn printable(text: &str) -> String {
+    text.chars().take(CHARACTERS_MAX).map(|it| if it.is_control() { ' ' } else { it }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_problem_keeps_its_start_and_lasts_until_it_is_cleared_or_ends() {
+        let problems = Problems::default();
+        problems.raise(Kind::StoreFull, "data", "first");
+        let since = problems.list()[0].since;
+        problems.raise(Kind::StoreFull, "data", "second\n");
+        problems.raise_for(Duration::ZERO, Kind::LostWrites, "render-1", "over at once");
+        let [problem] = &problems.list()[..] else { panic!("{:?}", problems.list()) };
+        assert_eq!((problem.since, &problem.detail[..]), (since, "second "));
+        problems.clear(Kind::StoreFull, "data");
+        assert_eq!(problems.list(), []);
+    }
+
+    #[test]
+    fn a_flood_of_one_kind_is_bounded_and_hides_no_other_kind() {
+        let problems = Problems::default();
+        (0..1000).for_each(|n| problems.raise(Kind::Damaged, &format!("dir/{n}"), "bad checksum"));
+        problems.raise(Kind::StoreFull, "data", "no room");
+        let list = problems.list();
+        assert_eq!(list.len(), SUBJECTS_MAX + 2);
+        assert!(list.iter().any(|it| it.subject == OVERFLOW && it.detail.contains("dir/999")));
+    }
+}
