@@ -7,11 +7,13 @@
 //! ```text
 //! cargo run --profile sim -p baton-sim -- --seeds 100000    # a campaign
 //! cargo run --profile sim -p baton-sim -- --trace 4711      # one seed, message by message
+//! cargo run --profile sim -p baton-sim -- --digest          # one hash of a thousand traces
 //! ```
 
 pub mod audit;
 pub mod campaign;
 pub mod check;
+pub mod digest;
 pub mod faults;
 pub mod history;
 pub mod nodes;

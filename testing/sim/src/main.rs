@@ -22,6 +22,9 @@ struct Arguments {
     /// Run this one seed instead, and print all that happens.
     #[arg(long, value_name = "SEED")]
     trace: Option<u64>,
+    /// Print one hash of the seeds' traces instead. A mere restructuring leaves it unchanged.
+    #[arg(long)]
+    digest: bool,
     /// Let clients buffer creates and attributes.
     #[arg(long)]
     buffer_names: bool,
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.trace {
         Some(seed) => trace(seed, arguments.buffer_names),
+        None if arguments.digest => digest(&arguments),
         None => campaign(&arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -44,8 +48,17 @@ fn trace(seed: u64, buffer_names: bool) -> bool {
     ending.result.is_ok()
 }
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn digest(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> bool {
+    let threads = threads.unwrap_or_else(cores);
+    println!("{:016x}", baton_sim::digest::of_seeds(from..from + seeds, threads, buffer_names));
+    true
+}
+
 fn campaign(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> bool {
-    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     // Each failure is printed below, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
