@@ -16,7 +16,7 @@ use baton_protocol::store::{StoreOp, StoreResult};
 use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting};
 use serde::{Deserialize, Serialize};
 
-use crate::PeerMessage;
+use crate::peer::PeerMessage;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -215,26 +215,6 @@ pub enum Event {
     StoreFailed {
         why: String,
     },
-}
-
-/// Who runs a shard, as the store has it under [`Claim::key`], sealed. Its owner rewrites it with
-/// each checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// Rises with every attempt to take the shard.
-    pub term: u64,
-    pub host: String,
-    pub(crate) nonce: u64,
-    /// Replay starts from this checkpoint: (the log position it covers up to, its writer's term).
-    pub(crate) checkpoint: Option<(u64, u64)>,
-    /// What the last checkpoint made useless, in case its writer did not live to delete it.
-    pub(crate) trimmed: crate::log::Trimmed,
-}
-
-impl Claim {
-    pub fn key(shard: ShardId) -> String {
-        format!("shard/{shard}")
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

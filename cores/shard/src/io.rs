@@ -12,11 +12,23 @@ use baton_protocol::{BlockId, Id, ShardId, Tick};
 use bytes::Bytes;
 
 use crate::format::PageId;
-use crate::log::LogIo;
-use crate::maintenance::Window;
-use crate::peer::Message;
-use crate::{Counters, Effect, Event, LinkId, PeerMessage, Stop, Ticket};
+use crate::ids::Window;
+use crate::interface::{Counters, Effect, Event, LinkId, Stop, Ticket};
+use crate::peer::{Message, PeerMessage};
 
+/// Which of the log's operations an answer from the store belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogIo {
+    ReadClaim,
+    WriteClaim,
+    ReadCheckpoint,
+    WriteCheckpoint,
+    Read(u64),
+    Append(u64),
+    Trim,
+}
+
+/// Why a store operation was issued, which says which component gets its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Log(LogIo),

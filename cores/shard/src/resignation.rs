@@ -7,8 +7,9 @@
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
 
+use crate::interface::Stop;
+use crate::shard::Shard;
 use crate::state::{Edit, Lsn};
-use crate::{Shard, Stop};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Resignation {

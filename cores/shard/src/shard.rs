@@ -9,19 +9,20 @@ use rustc_hash::FxHashMap;
 
 use crate::caps::Listings;
 use crate::commit::Turns;
-use crate::io::{Answer, Io, Purpose};
-use crate::log::{Log, LogIo, Recovered, Recovery};
+use crate::ids::ClientId;
+use crate::interface::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
+use crate::io::{Answer, Io, LogIo, Purpose};
+use crate::log::{Log, Recovered, Recovery};
 use crate::maintenance::{Compaction, Maintenance};
 use crate::migration::Handoff;
-use crate::namespace::{Change, Draft, Step};
+use crate::namespace::{Change, Draft};
 use crate::resignation::Resignation;
-use crate::sessions::{ReaderId, Readers};
-use crate::state::{Edit, Lsn, ServiceTime, State};
+use crate::sessions::Readers;
+use crate::state::{Edit, Lsn, ServiceTime, State, Step};
 use crate::storage::{Cache, Loaded, WriteBack};
 use crate::txn::TxnQueue;
 use crate::waiting::{Wait, Waiting, Work};
 use crate::writers::{Callbacks, Evictions};
-use crate::{ClientStatus, Config, Effect, Event, Input, Limits, LinkId, Status};
 
 /// Housekeeping runs this many times in a read lease, and every eighth time it does more.
 const TICKS_PER_LEASE: u32 = 64;
@@ -377,7 +378,7 @@ impl Shard {
         &mut self,
         change: Change,
         session: SessionId,
-        spare: impl Fn(Cap) -> Option<ReaderId>,
+        spare: impl Fn(Cap) -> Option<ClientId>,
     ) -> Result<(), Wait> {
         for cap in &change.ends {
             if let Cap::Inode(id) = *cap
@@ -394,7 +395,7 @@ impl Shard {
         &mut self,
         Change { puts, edits, ends }: Change,
         session: SessionId,
-        spare: impl Fn(Cap) -> Option<ReaderId>,
+        spare: impl Fn(Cap) -> Option<ClientId>,
     ) -> Result<(), Wait> {
         ends.iter().for_each(|cap| self.listings.forget(cap.home()));
         self.readers.clear(&ends, spare, self.now.tick, &mut self.io)?;

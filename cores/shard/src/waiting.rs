@@ -8,13 +8,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_protocol::message::Cap;
+use baton_protocol::message::{Cap, Request, Rights};
 use baton_protocol::{Error, Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::format::PageId;
-use crate::maintenance::MaintenanceJob;
-use crate::requests::Admitted;
+use crate::ids::{ClientId, Window};
+use crate::interface::LinkId;
 use crate::state::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +57,32 @@ pub enum Work {
     Request(Box<Admitted>),
     Part(Call, u16),
     Maintenance(MaintenanceJob),
+}
+
+/// A request that the shard has taken on, and will answer unless its link breaks first.
+pub struct Admitted {
+    pub reader: ClientId,
+    pub link: LinkId,
+    pub session: SessionId,
+    pub rights: Rights,
+    pub request: Request,
+    /// Its place among all arrivals.
+    pub arrived: u64,
+    pub since: Tick,
+}
+
+impl Admitted {
+    pub fn call(&self) -> Call {
+        Call { session: self.session, seq: self.request.seq }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MaintenanceJob {
+    WriteBack(Id),
+    Expire(Id, SessionId),
+    Reap(Id),
+    Compact(Window),
 }
 
 #[derive(Default)]

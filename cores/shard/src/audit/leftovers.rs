@@ -9,9 +9,7 @@ use std::collections::BTreeMap;
 use baton_protocol::codec::Damaged;
 use baton_protocol::{Id, ShardId};
 
-use crate::Claim;
-use crate::audit::open;
-use crate::format::{Head, PageId, spent_leaves};
+use crate::format::{Claim, Head, PageId, open, spent_leaves};
 use crate::log::spent_checkpoints;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

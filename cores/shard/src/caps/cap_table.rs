@@ -7,10 +7,10 @@ use std::time::Duration;
 use baton_protocol::message::Cap;
 use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::sessions::{ReaderId, Readers};
+use crate::ids::{ClientId, Holders, Slot};
+use crate::peer::ExportedCapTable;
+use crate::sessions::{ClientSession, Readers};
 
 /// After this many names have been revoked from a directory's listings, the listings go too.
 /// Otherwise each create in a directory that is being filled would revoke from all of them.
@@ -20,38 +20,7 @@ const HOLES_MAX: usize = 256;
 const BUSY_CHANGES: u32 = 8;
 const WATCHES_SWEPT: usize = 256;
 
-/// A capability, less its home. A name's hash leaves room below and above it for the other kinds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Slot(u64);
-
-impl Slot {
-    const DIRECTORY: Slot = Slot(0);
-    const TIMES: Slot = Slot(1);
-    const LISTING: Slot = Slot(2);
-
-    fn file(serial: u64) -> Slot {
-        Slot(1 << 63 | serial)
-    }
-
-    fn is_name(self) -> bool {
-        Slot::LISTING < self && self < Slot::file(0)
-    }
-
-    fn of(cap: Cap) -> Slot {
-        match cap {
-            Cap::Name(_, hash) => Slot(hash.0),
-            Cap::Inode(id) if id.is_directory() => Slot::DIRECTORY,
-            Cap::Inode(id) => Slot::file(id.serial()),
-            Cap::Times(_) => Slot::TIMES,
-            Cap::Home(_) => Slot::LISTING,
-        }
-    }
-}
-
-/// Sorted. It may name readers that are long gone.
-pub type Holders = SmallVec<[ReaderId; 4]>;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct CapTable {
     pub slots: FxHashMap<Slot, Holders>,
     /// What no holder of the listing has by that grant.
@@ -61,14 +30,37 @@ pub struct CapTable {
     changer: SessionId,
     changers_differ: bool,
     /// When a name last changed, or may still be about to.
-    #[serde(skip)]
     pub changed: Option<Tick>,
-    #[serde(skip)]
+
     pub granted: Tick,
 }
 
 impl CapTable {
-    fn add(&mut self, slot: Slot, reader: ReaderId) -> usize {
+    pub(super) fn export(self, home: Id, now: Tick) -> ExportedCapTable {
+        let CapTable { slots, holes, changes, changer, changers_differ, changed, .. } = self;
+        let (changes, changed_ago) =
+            ((changes, changer, changers_differ), changed.map(|at| now - at));
+        ExportedCapTable { home, slots, holes, changes, changed_ago }
+    }
+
+    pub(super) fn import(table: ExportedCapTable, now: Tick) -> CapTable {
+        let ExportedCapTable { slots, holes, changes, changed_ago, .. } = table;
+        let (changes, changer, changers_differ) = changes;
+        let changed = changed_ago.map(|ago| now.earlier_by(ago));
+        let capabilities = slots.values().map(Holders::len).sum();
+        CapTable {
+            slots,
+            holes,
+            capabilities,
+            changes,
+            changer,
+            changers_differ,
+            changed,
+            granted: now,
+        }
+    }
+
+    fn add(&mut self, slot: Slot, reader: ClientId) -> usize {
         let holders = self.slots.entry(slot).or_default();
         let Err(at) = holders.binary_search(&reader) else { return 0 };
         holders.insert(at, reader);
@@ -83,7 +75,7 @@ impl CapTable {
     }
 
     /// Those who have the slot by way of the listing.
-    fn listed(&self, slot: Slot) -> &[ReaderId] {
+    fn listed(&self, slot: Slot) -> &[ClientId] {
         let is_listed = slot > Slot::LISTING && !self.holes.contains(&slot);
         self.slots.get(&Slot::LISTING).filter(|_| is_listed).map_or(&[], Holders::as_slice)
     }
@@ -99,14 +91,14 @@ impl CapTable {
 }
 
 impl Readers {
-    pub fn grant(&mut self, cap: Cap, reader: ReaderId, now: Tick) {
+    pub fn grant(&mut self, cap: Cap, reader: ClientId, now: Tick) {
         let cap_table = self.cap_tables.entry(cap.home()).or_default();
         cap_table.granted = now;
         self.capabilities += cap_table.add(Slot::of(cap), reader);
     }
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
-    pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ReaderId, now: Tick) {
+    pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ClientId, now: Tick) {
         let listers =
             self.cap_tables.get(&dir).and_then(|cap_table| cap_table.slots.get(&Slot::LISTING));
         let is_first = listers.is_none_or(Holders::is_empty);
@@ -119,7 +111,7 @@ impl Readers {
     }
 
     /// No listing can hold a file that did not exist, so its first flush need revoke from none.
-    pub fn file_born(&mut self, file: Id, creator: ReaderId) {
+    pub fn file_born(&mut self, file: Id, creator: ClientId) {
         let slot = Slot::of(Cap::Inode(file));
         if let Some(cap_table) = self.cap_tables.get_mut(&file.home())
             && cap_table.listed(slot).iter().any(|reader| *reader != creator)
@@ -130,7 +122,7 @@ impl Readers {
     }
 
     /// Strikes out all who hold `cap` except `spared`, and returns them with what each must drop.
-    pub(super) fn strike(&mut self, cap: Cap, spared: Option<ReaderId>) -> [(Cap, Holders); 2] {
+    pub(super) fn strike(&mut self, cap: Cap, spared: Option<ClientId>) -> [(Cap, Holders); 2] {
         let (home, slot) = (cap.home(), Slot::of(cap));
         let (mut of_cap, mut of_home) = (Holders::new(), Holders::new());
         if let Some(cap_table) = self.cap_tables.get_mut(&home) {
@@ -162,7 +154,7 @@ impl Readers {
         [(cap, of_cap), (Cap::Home(home), of_home)]
     }
 
-    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&crate::sessions::Reader, Tick)> {
+    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&ClientSession, Tick)> {
         let (cap_table, slot) = (self.cap_tables.get(&cap.home()), Slot::of(cap));
         let single =
             cap_table.and_then(|cap_table| cap_table.slots.get(&slot)).into_iter().flatten();
@@ -186,7 +178,7 @@ impl Readers {
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.
-    pub fn is_alone_in(&self, dir: Id, reader: ReaderId) -> bool {
+    pub fn is_alone_in(&self, dir: Id, reader: ClientId) -> bool {
         let slots = self.cap_tables.get(&dir).into_iter().flat_map(|cap_table| &cap_table.slots);
         let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
         let mut holders = names.flat_map(|(_, holders)| holders);

@@ -5,33 +5,18 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
+use baton_protocol::{MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use super::cap_table::{CapTable, Holders};
+use super::cap_table::CapTable;
+use crate::ids::{ClientId, Holders};
 use crate::io::Io;
-use crate::sessions::{ReaderId, Readers};
+use crate::peer::{ExportedCaps, ExportedClient};
+use crate::sessions::Readers;
 use crate::state::{ServiceTime, ids_in};
 
 /// A home with more separate capabilities than this is recalled rather than carried.
 const SLOTS_CARRIED: usize = 20_000;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Listed {
-    session: SessionId,
-    lease_left: Duration,
-    silent_for: Duration,
-}
-
-/// In it, a [`ReaderId`] is a position in `readers`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ExportedCaps {
-    readers: Vec<Listed>,
-    /// With how long ago a name changed.
-    cap_tables: Vec<(Id, CapTable, Option<Duration>)>,
-    revocations: Vec<(Cap, Vec<(ReaderId, Duration)>)>,
-}
 
 impl Readers {
     /// Takes the region's readers off the books, and tells them and the `writers` where it went.
@@ -58,19 +43,19 @@ impl Readers {
 
         let mut readers = Vec::new();
         let mut places = FxHashMap::default();
-        let mut place = |reader: ReaderId| {
+        let mut place = |reader: ClientId| {
             *places.entry(reader).or_insert_with(|| {
                 let reader = self.all.get_mut(&reader)?;
                 reader.send(ToClient::Moved { id, region: region.clone(), to }, io);
                 if !reader.carried_to.contains(&to) {
                     reader.carried_to.push(to);
                 }
-                readers.push(Listed {
+                readers.push(ExportedClient {
                     session: reader.session,
                     lease_left: reader.lease_until - now,
                     silent_for: served.since(reader.heard),
                 });
-                Some(ReaderId(readers.len() as u32 - 1))
+                Some(ClientId(readers.len() as u32 - 1))
             })
         };
         let mut exported_caps = ExportedCaps::default();
@@ -81,8 +66,7 @@ impl Readers {
             for holders in cap_table.slots.values_mut() {
                 *holders = holders.iter().filter_map(|reader| place(*reader)).collect();
             }
-            let changed = cap_table.changed.map(|changed| now - changed);
-            exported_caps.cap_tables.push((home, cap_table, changed));
+            exported_caps.tables.push(cap_table.export(home, now));
         }
         for (cap, revocation) in revocations {
             let waiting = revocation.waiting.into_iter();
@@ -90,7 +74,7 @@ impl Readers {
             exported_caps.revocations.push((cap, left.collect()));
         }
         writers.filter_map(|it| self.by_session.get(&it)).for_each(|reader| _ = place(*reader));
-        ExportedCaps { readers, ..exported_caps }
+        ExportedCaps { clients: readers, ..exported_caps }
     }
 
     /// The capabilities were taken at least `age` ago.
@@ -104,7 +88,7 @@ impl Readers {
         // The client has left the margin for drift. One added here would compound with each move.
         let deadline = |left: Duration| now + left.saturating_sub(age);
         let mut adopted = Vec::new();
-        for listed in exported_caps.readers {
+        for listed in exported_caps.clients {
             let reader_id = self.enrol(listed.session);
             let reader = self.all.get_mut(&reader_id).expect("just found or added");
             if !is_off(Defence::LeasesMove) {
@@ -115,17 +99,16 @@ impl Readers {
             reader.heard = reader.heard.max(served.earlier_by(listed.silent_for));
             adopted.push(reader_id);
         }
-        let ours = |place: &ReaderId| adopted.get(place.0 as usize).copied();
-        for (home, mut cap_table, changed) in exported_caps.cap_tables {
+        let ours = |place: &ClientId| adopted.get(place.0 as usize).copied();
+        for table in exported_caps.tables {
+            let (home, mut cap_table) = (table.home, CapTable::import(table, now));
             cap_table.slots.retain(|_, holders| {
                 *holders = holders.iter().filter_map(ours).collect();
                 holders.sort_unstable();
                 !holders.is_empty()
             });
             cap_table.capabilities = cap_table.slots.values().map(Holders::len).sum();
-            cap_table.changed =
-                changed.map(|ago| Tick(now.0.saturating_sub(ago.as_nanos() as u64)));
-            cap_table.granted = now;
+
             self.capabilities += cap_table.capabilities;
             self.capabilities -=
                 self.cap_tables.insert(home, cap_table).map_or(0, |old| old.capabilities);

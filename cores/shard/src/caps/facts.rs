@@ -9,8 +9,9 @@ use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId
 use bytes::Bytes;
 
 use crate::format::Key;
+use crate::ids::ClientId;
 use crate::namespace::{Draft, layout_weight, read};
-use crate::sessions::{ReaderId, Readers};
+use crate::sessions::Readers;
 use crate::state::{Lsn, ids_in};
 use crate::waiting::Halt;
 
@@ -65,7 +66,7 @@ pub struct Facts<'a> {
     pub view: Draft<'a>,
     pub readers: &'a mut Readers,
     pub listings: &'a mut Listings,
-    pub reader: ReaderId,
+    pub reader: ClientId,
     pub session: SessionId,
     pub now: Tick,
     pub told: Vec<Fact>,

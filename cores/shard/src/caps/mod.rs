@@ -6,6 +6,5 @@ mod facts;
 mod revocation;
 
 pub use self::cap_table::CapTable;
-pub use self::exported_caps::ExportedCaps;
 pub use self::facts::{Facts, Listings};
 pub use self::revocation::{Contention, Revocation};

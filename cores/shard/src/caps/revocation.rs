@@ -8,10 +8,11 @@ use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::Event;
+use crate::ids::ClientId;
+use crate::interface::Event;
 use crate::io::Io;
 use crate::peer::Message;
-use crate::sessions::{Reader, ReaderId, Readers};
+use crate::sessions::{ClientSession, Readers};
 use crate::waiting::Wait;
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when
@@ -23,7 +24,7 @@ const STRIKES: u32 = 3;
 
 pub struct Revocation {
     pub number: u64,
-    pub waiting: FxHashMap<ReaderId, Tick>,
+    pub waiting: FxHashMap<ClientId, Tick>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,7 +40,7 @@ impl Readers {
     pub fn clear(
         &mut self,
         caps: &[Cap],
-        spare: impl Fn(Cap) -> Option<ReaderId>,
+        spare: impl Fn(Cap) -> Option<ClientId>,
         now: Tick,
         io: &mut Io,
     ) -> Result<(), Wait> {
@@ -113,7 +114,7 @@ impl Readers {
     pub(super) fn revoke(
         &mut self,
         cap: Cap,
-        mut holders: Vec<(ReaderId, Tick)>,
+        mut holders: Vec<(ClientId, Tick)>,
         now: Tick,
         io: &mut Io,
     ) -> bool {
@@ -151,7 +152,7 @@ impl Readers {
     }
 
     /// Returns the capability if this was the last answer that its revocation needed.
-    pub fn revoked(&mut self, reader: ReaderId, number: u64) -> Option<Cap> {
+    pub fn revoked(&mut self, reader: ClientId, number: u64) -> Option<Cap> {
         let cap = *self.by_number.get(&number)?;
         let revocation = self.revocations.get_mut(&cap)?;
         revocation.waiting.remove(&reader);
@@ -194,7 +195,7 @@ impl Readers {
     }
 
     /// Who is being waited for, and until when.
-    pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (&Reader, Tick)> {
+    pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (&ClientSession, Tick)> {
         let revocations = [cap, Cap::Home(cap.home())].map(|cap| self.revocations.get(&cap));
         let waiting = revocations.into_iter().flatten().flat_map(|it| &it.waiting);
         waiting.filter_map(|(id, deadline)| Some((self.all.get(id)?, *deadline)))

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use baton_protocol::{Error, Id, NameHash, SessionId, Tick};
 
-use crate::Shard;
-use crate::namespace::Step;
+use crate::shard::Shard;
+use crate::state::Step;
 use crate::waiting::{Halt, Wait};
 
 const NAMES_MAX: usize = 1 << 16;

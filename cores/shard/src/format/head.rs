@@ -12,8 +12,8 @@ use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Page};
-use crate::audit::{Stored, are_counts};
+use super::page::{Key, Page};
+use super::{Stored, are_counts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeafId {

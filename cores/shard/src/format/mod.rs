@@ -1,7 +1,27 @@
 //! The objects that a shard keeps in the store.
 
+mod claim;
 mod head;
 mod page;
 
+use baton_protocol::codec::{Damaged, unseal};
+use serde::de::DeserializeOwned;
+
+pub use self::claim::{Claim, Trimmed};
 pub use self::head::{Head, LeafId, PageId, format, spent_leaves};
 pub use self::page::{Key, Page, merge};
+
+/// A good seal shows only that some server wrote the object. If a bug made it absurd, the shard
+/// must call it damaged: a panic would take down each server that tried the shard, one by one.
+pub trait Stored: DeserializeOwned {
+    fn is_sound(&self) -> bool;
+}
+
+pub fn open<T: Stored>(key: &str, object: &[u8]) -> Result<T, Damaged> {
+    Some(unseal(key, object)?).filter(T::is_sound).ok_or(Damaged::Malformed)
+}
+
+/// Whether counting could have got this far, and can go on.
+pub fn are_counts<const N: usize>(counts: [u64; N]) -> bool {
+    counts.iter().all(|count| *count < 1 << 50)
+}

@@ -7,13 +7,12 @@ use baton_protocol::codec::{seal, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{ShardId, Tick};
-use serde::{Deserialize, Serialize};
 
-use super::{LogIo, record_key};
-use crate::audit::{Stored, are_counts};
-use crate::io::{Answer, Io, Purpose};
+use super::record_key;
+use crate::format::{Claim, Trimmed};
+use crate::interface::{Config, Event, Stop};
+use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::State;
-use crate::{Claim, Config, Event, Stop};
 
 /// Records are deleted in waves that end at multiples of this. RADOS keeps such a stretch in a few
 /// objects, and removes each with one write if it is asked for all of its records at once.
@@ -32,14 +31,6 @@ pub fn spent_checkpoints(shard: ShardId, claim: &Claim, mut keys: Vec<String>) -
     let term = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();
     keys.retain(|key| Some(key) != named.as_ref() && term(key).is_some_and(|it| it < claim.term));
     keys
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trimmed {
-    records: std::ops::Range<u64>,
-    /// The records that must stay.
-    fences: Vec<u64>,
-    checkpoint: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -189,20 +180,5 @@ impl Trimmed {
         let len = WAVE - self.records.start % WAVE;
         let spent = self.records.by_ref().take(len as usize).filter(|position| !is_kept(position));
         checkpoint.into_iter().chain(spent.map(|position| record_key(shard, position))).collect()
-    }
-}
-
-impl Claim {
-    pub(super) fn replay_from(&self) -> u64 {
-        self.checkpoint.map_or(0, |(position, _)| position)
-    }
-}
-
-impl Stored for Claim {
-    /// A claim that trimmed beyond its checkpoint would delete the live log.
-    fn is_sound(&self) -> bool {
-        are_counts([self.term, self.replay_from()])
-            && self.trimmed.records.end <= self.replay_from()
-            && self.trimmed.checkpoint.is_none_or(|old| Some(old) != self.checkpoint)
     }
 }

@@ -22,12 +22,12 @@ use baton_protocol::{ForeignTick, Leases, ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
-pub use self::checkpoint::{Trimmed, spent_checkpoints};
+pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
-use crate::audit::{Stored, are_counts};
-use crate::io::{Answer, Io, Purpose};
+use crate::format::{Stored, are_counts};
+use crate::interface::{Config, Stop};
+use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, State};
-use crate::{Config, Stop};
 
 /// The most appends in flight. It is part of the format, as a fence skips this many positions.
 const PIPELINE: u64 = 4;
@@ -41,17 +41,6 @@ const OVERLAP_EDITS: u64 = 128;
 /// noticed the failure, whereas the last append was made before.
 fn claim_lease(leases: Leases) -> Duration {
     leases.read * 5 / 8
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LogIo {
-    ReadClaim,
-    WriteClaim,
-    ReadCheckpoint,
-    WriteCheckpoint,
-    Read(u64),
-    Append(u64),
-    Trim,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -17,11 +17,11 @@ use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
-use super::{Log, LogIo, PIPELINE, Record, claim_lease, record_key};
-use crate::audit::{Stored, open};
-use crate::io::{Answer, Io, Purpose};
+use super::{Log, PIPELINE, Record, claim_lease, record_key};
+use crate::format::{Claim, Stored, open};
+use crate::interface::{Config, Stop};
+use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, ServiceTime, State};
-use crate::{Claim, Config, Stop};
 
 const READ_AHEAD: u64 = 64;
 

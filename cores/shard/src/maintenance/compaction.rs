@@ -11,12 +11,13 @@ use baton_protocol::store::Condition;
 use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, block};
 use bytes::Bytes;
 
+use crate::ids::Window;
+use crate::interface::{Event, Limits};
 use crate::io::{Answer, Purpose};
-use crate::maintenance::MaintenanceJob;
 use crate::namespace::{Wear, Written, window_range};
+use crate::shard::Shard;
 use crate::state::{Edit, ServiceTime};
-use crate::waiting::{Halt, Wait};
-use crate::{Event, Limits, Shard};
+use crate::waiting::{Halt, MaintenanceJob, Wait};
 
 /// A window that is at rest keeps this much in the directory's pages.
 const INLINE_KEPT: u64 = 16 << 10;
@@ -24,12 +25,6 @@ const INLINE_KEPT: u64 = 16 << 10;
 const INLINE_TOLERATED: u64 = 256 << 10;
 const SMALL_EXTENT: u64 = 64 << 10;
 const WINDOWS_TRACKED: usize = 1 << 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Window {
-    pub file: Id,
-    number: u64,
-}
 
 struct Job {
     old: Vec<Extent>,

@@ -4,36 +4,21 @@ mod compaction;
 
 use std::collections::BTreeSet;
 use std::mem::discriminant;
-use std::time::Duration;
 
 use baton_protocol::message::Cap;
 use baton_protocol::{BlockId, Id, SessionId};
 
-pub use self::compaction::{Compaction, Window};
+pub use self::compaction::Compaction;
+use crate::interface::Event;
 use crate::io::Purpose;
-use crate::sessions::Reader;
-use crate::state::{Lsn, ServiceTime};
-use crate::waiting::{Halt, Wait, Work};
-use crate::{Event, Shard};
-
-/// How long a silent session's watermark and completion records are kept. A change that was first
-/// sent more than half as long ago is refused, so none can be applied twice.
-///
-/// A session is kept for as long as it has a hold, so a change that needs one may be of any age,
-/// and a flush outlasts any outage.
-pub const SESSION_MEMORY: Duration = Duration::from_secs(3600);
+use crate::sessions::ClientSession;
+use crate::shard::Shard;
+use crate::state::{Lsn, SESSION_MEMORY, ServiceTime};
+use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 
 const DELETES_IN_FLIGHT: usize = 32;
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum MaintenanceJob {
-    WriteBack(Id),
-    Expire(Id, SessionId),
-    Reap(Id),
-    Compact(Window),
-}
 
 impl MaintenanceJob {
     fn subject(&self) -> Id {
@@ -165,7 +150,7 @@ impl Shard {
     fn is_any_link_jammed(&self) -> bool {
         self.waiting.iter().any(|work| {
             matches!(work, Work::Request(it) if self.now.tick - it.since > self.config.leases.read
-                && self.readers.get(it.reader).is_some_and(Reader::is_crowded))
+                && self.readers.get(it.reader).is_some_and(ClientSession::is_crowded))
         })
     }
 

@@ -16,15 +16,14 @@ use baton_protocol::message::Request;
 use baton_protocol::{Error, Id, MoveId, Outcome, ShardId, Tick, shorten_for_drift};
 
 use self::precopy::Series;
-pub use self::precopy::{PrecopyBuffer, PrecopyCursor};
-use crate::caps::ExportedCaps;
-use crate::peer::Message;
-use crate::requests::Admitted;
+use crate::interface::Event;
+use crate::peer::{ExportedCaps, Message, Subtrees};
 use crate::resignation::Resignation;
-use crate::state::{Edit, ExportedState, Hints, Lsn, ServiceTime, Subtrees};
-use crate::waiting::{Halt, Wait};
+use crate::routing::Hints;
+use crate::shard::Shard;
+use crate::state::{Edit, ExportedState, Lsn, PrecopyCursor, ServiceTime};
+use crate::waiting::{Admitted, Halt, Wait};
 use crate::writers::UnnotifiedWriters;
-use crate::{Event, Shard};
 
 /// How many read leases an operator's move may wait for an importer that is not ready.
 const MOVE_PATIENCE: u32 = 8;

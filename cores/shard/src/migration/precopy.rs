@@ -13,44 +13,10 @@ use std::sync::Arc;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Region, ShardId};
-use serde::{Deserialize, Serialize};
 
-use crate::Shard;
 use crate::peer::Message;
-use crate::state::{Dirty, Edit, ExportedState, Lsn, ids_in};
-
-/// The first `count` chunks of one series. Later series of an exporter compare greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrecopyCursor {
-    series: (u64, u64),
-    count: u32,
-}
-
-impl PrecopyCursor {
-    pub fn includes(self, other: PrecopyCursor) -> bool {
-        self.series == other.series && self.count >= other.count
-    }
-
-    fn next(self) -> PrecopyCursor {
-        PrecopyCursor { count: self.count.saturating_add(1), ..self }
-    }
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PrecopyBuffer {
-    pub cursor: PrecopyCursor,
-    pub dirty: Dirty,
-}
-
-impl PrecopyBuffer {
-    pub fn add(&mut self, cursor: PrecopyCursor, chunk: &Dirty) {
-        if self.cursor.series != cursor.series {
-            self.dirty = Dirty::default();
-        }
-        self.cursor = cursor;
-        self.dirty.overlay(chunk);
-    }
-}
+use crate::shard::Shard;
+use crate::state::{Dirty, Edit, ExportedState, Lsn, PrecopyCursor, ids_in};
 
 /// The exporter's record of what the importer has.
 pub struct Series {

@@ -9,8 +9,8 @@ use baton_protocol::{
     Kind, Layout, SessionId, Source, WINDOW,
 };
 
+use super::draft::{Draft, read};
 use crate::format::Key;
-use crate::namespace::{Draft, read};
 use crate::state::Edit;
 use crate::waiting::Halt;
 

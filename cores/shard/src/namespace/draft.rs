@@ -11,8 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::audit::are_counts;
-use crate::format::{Key, merge};
+use crate::format::{Key, are_counts, merge};
 use crate::state::{Edit, Lsn, SubtreeState};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};

@@ -16,10 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::data::{Wear, Written, layout_weight, window_range};
 pub use self::draft::{Change, Draft, read};
-pub use self::steps::{Plan, Step, plan};
-use crate::audit::are_counts;
-use crate::format::Key;
-use crate::state::Edit;
+pub use self::steps::{Plan, plan};
+use crate::format::{Key, are_counts};
+use crate::state::{Edit, Step};
 use crate::waiting::Halt;
 
 const SYMLINK_MAX: usize = 4095;

@@ -3,7 +3,7 @@
 
 use baton_protocol::{AttrChange, Error, FILE_CAPABILITIES, Flush, Inode, Kind, NewInode, Op};
 
-use crate::namespace::Draft;
+use super::draft::Draft;
 use crate::waiting::Halt;
 
 /// A client is believed about its groups, and an ACL's mask shows as the group's bits.
@@ -13,7 +13,7 @@ pub fn only_root_may_write(inode: &Inode) -> bool {
 
 impl Draft<'_> {
     /// Judges the target. The directory that a rename leads to may be elsewhere, and is judged by
-    /// a [`Step::Unprivileged`](super::Step::Unprivileged).
+    /// a [`Step::Unprivileged`](crate::state::Step::Unprivileged).
     pub fn check_without_root(&self, op: &Op) -> Result<(), Halt> {
         let target_is = |is: fn(&Inode) -> bool| match self.inode(op.target()) {
             // The operation knows best what to call that.

@@ -5,42 +5,14 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
 use baton_protocol::{Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
-use serde::{Deserialize, Serialize};
 
+use super::draft::Draft;
 use super::squash::only_root_may_write;
 use crate::format::Key;
-use crate::namespace::Draft;
-use crate::state::Edit;
+use crate::state::{Edit, Step};
 use crate::waiting::Halt;
 
 const ANCESTRY_MAX: usize = 4096;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Step {
-    /// In this directory, a name that leads to `from` comes to lead to `to`, `or` fails thus.
-    Name { name: Name, from: Option<Entry>, to: Option<Entry>, or: Error },
-    /// This file, as a name describes it, gains or loses a link, or is merely renamed.
-    Relink { entry: Entry, by: i8 },
-    /// This directory is now named in that one.
-    Reparent(Id),
-    /// This directory is empty, and loses its name.
-    Retire,
-    /// This directory is still named in that one.
-    Verify(Id),
-    /// Somebody other than root may write to this directory.
-    Unprivileged,
-}
-
-impl Step {
-    /// What nobody may see while a transaction intends this step.
-    pub fn ends(&self, id: Id) -> Option<Cap> {
-        match self {
-            Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
-            Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
-            Step::Verify(_) | Step::Unprivileged => None,
-        }
-    }
-}
 
 /// In order of id, which is the order in which transactions take their intents.
 pub type Plan = BTreeMap<Id, Vec<Step>>;

@@ -4,14 +4,12 @@
 use baton_protocol::message::{Cap, Fact, Request};
 use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, Token};
 
-use super::{Admitted, Answer};
-use crate::Shard;
-use crate::maintenance::SESSION_MEMORY;
-use crate::namespace::{Change, Step, Written, plan};
-use crate::sessions::ReaderId;
-use crate::state::{Completion, Edit, Progress};
-use crate::waiting::{Halt, Wait};
-use crate::writers::Hold;
+use super::Answer;
+use crate::ids::ClientId;
+use crate::namespace::{Change, Written, plan};
+use crate::shard::Shard;
+use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
+use crate::waiting::{Admitted, Halt, Wait};
 
 impl Shard {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
@@ -181,7 +179,7 @@ impl Shard {
         Ok((draft.change, outcome, written))
     }
 
-    fn born(&mut self, op: &Op, outcome: &Outcome, creator: ReaderId) {
+    fn born(&mut self, op: &Op, outcome: &Outcome, creator: ClientId) {
         let (id, grant) = match *outcome {
             Outcome::Created { entry, grant } => (entry.id, grant),
             Outcome::Held { grant, .. } => (op.target(), grant),

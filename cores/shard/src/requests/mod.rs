@@ -5,35 +5,21 @@ mod reads;
 
 use std::time::Duration;
 
-use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, Rights, ToClient};
-use baton_protocol::{Error, LockMode, Op, Outcome, SessionId, Tick};
+use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, ToClient};
+use baton_protocol::{Error, LockMode, Op, Outcome};
 
 use crate::caps::Facts;
+use crate::ids::ClientId;
+use crate::interface::LinkId;
 use crate::namespace::Draft;
-use crate::sessions::ReaderId;
-use crate::state::{Call, Lsn};
-use crate::waiting::{Halt, Wait};
-use crate::{LinkId, Shard};
+use crate::shard::Shard;
+use crate::state::{Lsn, Ownership};
+use crate::waiting::{Admitted, Halt, Wait};
 
 /// Bounds the count of requests by directory that is kept for the balancer.
 const HOMES_COUNTED: usize = 1 << 16;
 
-pub struct Admitted {
-    pub reader: ReaderId,
-    link: LinkId,
-    pub session: SessionId,
-    pub rights: Rights,
-    pub request: Request,
-    /// Its place among all arrivals.
-    pub arrived: u64,
-    pub since: Tick,
-}
-
 impl Admitted {
-    fn call(&self) -> Call {
-        Call { session: self.session, seq: self.request.seq }
-    }
-
     fn is_allowed(&self) -> Result<(), Error> {
         let writes = match &self.request.op {
             Op::Move { .. } | Op::FindGarbage { .. } | Op::Holders { .. } if !self.rights.admin => {
@@ -59,7 +45,7 @@ impl Shard {
     pub(crate) fn admit(
         &mut self,
         link: LinkId,
-        id: ReaderId,
+        id: ClientId,
         request: Request,
     ) -> Option<Box<Admitted>> {
         let reader = self.readers.get_mut(id)?;
@@ -127,7 +113,7 @@ impl Shard {
         Answer { outcome, facts: Vec::new(), after: self.log.latest }
     }
 
-    fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &crate::state::Ownership) {
+    fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &Ownership) {
         let facts = Facts {
             view: Draft::new(&self.state.own, &self.cache, self.now.wall),
             readers: &mut self.readers,

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use baton_protocol::message::{Cap, Fact};
 use baton_protocol::{BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionId, Timestamp};
 
-use super::{Admitted, Answer};
-use crate::Shard;
+use super::Answer;
 use crate::caps::Facts;
-use crate::sessions::Reader;
+use crate::sessions::ClientSession;
+use crate::shard::Shard;
 use crate::state::Ownership;
-use crate::waiting::{Halt, Wait, Work};
+use crate::waiting::{Admitted, Halt, Wait, Work};
 
 const NAMES_PER_REPLY: usize = 1024;
 const LAYOUT_BYTES: u64 = 1 << 20;
@@ -128,7 +128,7 @@ impl Shard {
         fn of<'a>(
             holders: &'a mut BTreeMap<SessionId, Holder>,
             session: SessionId,
-            reader: Option<&Reader>,
+            reader: Option<&ClientSession>,
         ) -> &'a mut Holder {
             let name = reader.map(|reader| reader.name.clone()).unwrap_or_default();
             holders.entry(session).or_insert(Holder { session, name, ..Holder::default() })

@@ -10,20 +10,17 @@ use std::time::Duration;
 use baton_protocol::message::{Cap, Fact, IN_FLIGHT_MAX, Reply, Rights, ToClient};
 use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use crate::caps::{CapTable, Contention, Revocation};
+use crate::ids::ClientId;
+use crate::interface::{ClientStatus, Effect, LinkId};
 use crate::io::Io;
 use crate::state::{Lsn, ServiceTime};
-use crate::{ClientStatus, Effect, LinkId};
 
 /// Messages kept for an adopted reader that has not linked yet.
 const BACKLOG_MAX: usize = 256;
 /// How many read leases past the end of its own such a reader is waited for.
 const AWAITED_LEASES: u32 = 30;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ReaderId(pub u32);
 
 enum Link {
     Up(LinkId),
@@ -32,7 +29,7 @@ enum Link {
     Broken,
 }
 
-pub struct Reader {
+pub struct ClientSession {
     pub session: SessionId,
     pub name: String,
     pub rights: Rights,
@@ -56,10 +53,10 @@ pub struct Reader {
 pub struct Readers {
     pub lease: Duration,
     made: u32,
-    pub all: FxHashMap<ReaderId, Reader>,
-    by_link: FxHashMap<LinkId, ReaderId>,
-    pub by_session: FxHashMap<SessionId, ReaderId>,
-    held: BTreeSet<(Lsn, ReaderId)>,
+    pub all: FxHashMap<ClientId, ClientSession>,
+    by_link: FxHashMap<LinkId, ClientId>,
+    pub by_session: FxHashMap<SessionId, ClientId>,
+    held: BTreeSet<(Lsn, ClientId)>,
     pub cap_tables: BTreeMap<Id, CapTable>,
     /// Where the search for capability tables that nobody needs goes on.
     pub swept: Id,
@@ -70,7 +67,7 @@ pub struct Readers {
     pub contended: BTreeMap<Cap, Contention>,
 }
 
-impl Reader {
+impl ClientSession {
     pub fn send(&mut self, message: ToClient, io: &mut Io) {
         match &mut self.link {
             Link::Up(link) => io.send(*link, message),
@@ -165,23 +162,23 @@ impl Readers {
         }
     }
 
-    pub fn get(&self, id: ReaderId) -> Option<&Reader> {
+    pub fn get(&self, id: ClientId) -> Option<&ClientSession> {
         self.all.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: ReaderId) -> Option<&mut Reader> {
+    pub fn get_mut(&mut self, id: ClientId) -> Option<&mut ClientSession> {
         self.all.get_mut(&id)
     }
 
-    pub fn on_link(&self, link: LinkId) -> Option<ReaderId> {
+    pub fn on_link(&self, link: LinkId) -> Option<ClientId> {
         self.by_link.get(&link).copied()
     }
 
-    pub fn of_mut(&mut self, session: SessionId) -> Option<&mut Reader> {
+    pub fn of_mut(&mut self, session: SessionId) -> Option<&mut ClientSession> {
         self.all.get_mut(self.by_session.get(&session)?)
     }
 
-    pub fn of(&self, session: SessionId) -> Option<&Reader> {
+    pub fn of(&self, session: SessionId) -> Option<&ClientSession> {
         self.all.get(self.by_session.get(&session)?)
     }
 
@@ -197,12 +194,12 @@ impl Readers {
         self.capabilities
     }
 
-    pub fn enrol(&mut self, session: SessionId) -> ReaderId {
+    pub fn enrol(&mut self, session: SessionId) -> ClientId {
         if let Some(known) = self.by_session.get(&session) {
             return *known;
         }
         self.made += 1;
-        let reader = Reader {
+        let reader = ClientSession {
             session,
             name: String::new(),
             rights: Rights { write: false, root: false, admin: false },
@@ -217,9 +214,9 @@ impl Readers {
             held: Vec::new(),
             slow_revocations: 0,
         };
-        self.all.insert(ReaderId(self.made), reader);
-        self.by_session.insert(session, ReaderId(self.made));
-        ReaderId(self.made)
+        self.all.insert(ClientId(self.made), reader);
+        self.by_session.insert(session, ClientId(self.made));
+        ClientId(self.made)
     }
 
     /// Sends `greeting`, then whatever was kept for the session.
@@ -229,7 +226,7 @@ impl Readers {
         session: SessionId,
         greeting: ToClient,
         io: &mut Io,
-    ) -> &mut Reader {
+    ) -> &mut ClientSession {
         self.close(session, io);
         let id = self.enrol(session);
         self.by_link.insert(link, id);
@@ -249,7 +246,7 @@ impl Readers {
     }
 
     pub fn close(&mut self, session: SessionId, io: &mut Io) {
-        if let Some(&Reader { link: Link::Up(link), .. }) = self.of(session) {
+        if let Some(&ClientSession { link: Link::Up(link), .. }) = self.of(session) {
             io.effects.push(Effect::Close(link));
             self.unlink(link);
         }
@@ -263,7 +260,7 @@ impl Readers {
         }
     }
 
-    pub fn renew(&mut self, id: ReaderId, nonce: u64, now: Tick, until: Tick, io: &mut Io) {
+    pub fn renew(&mut self, id: ClientId, nonce: u64, now: Tick, until: Tick, io: &mut Io) {
         let Some(reader) = self.all.get_mut(&id) else { return };
         reader.owed = (until <= now).then_some(nonce);
         if reader.owed.is_none() {
@@ -279,14 +276,14 @@ impl Readers {
     }
 
     /// Sends the reply at the next [`Readers::release`] that finds the log durable up to `after`.
-    pub fn hold(&mut self, id: ReaderId, reply: Reply, after: Lsn) {
+    pub fn hold(&mut self, id: ClientId, reply: Reply, after: Lsn) {
         if let Some(reader) = self.all.get_mut(&id) {
             reader.held.push((after, reply));
             self.held.insert((after, id));
         }
     }
 
-    pub fn reply(&mut self, id: ReaderId, reply: Reply, now: Tick, until: Tick, io: &mut Io) {
+    pub fn reply(&mut self, id: ClientId, reply: Reply, now: Tick, until: Tick, io: &mut Io) {
         if let Some(reader) = self.all.get_mut(&id) {
             reader.reply(reply, now, until, io);
         }
@@ -324,7 +321,7 @@ impl Readers {
 
     pub fn statuses(&self, now: Tick) -> Vec<ClientStatus> {
         let linked = self.all.values().filter(|reader| reader.is_linked());
-        let status = |reader: &Reader| ClientStatus {
+        let status = |reader: &ClientSession| ClientStatus {
             session: reader.session,
             name: reader.name.clone(),
             lease_left: reader.lease_until - now,

@@ -1,12 +1,13 @@
 //! Exactly once: what a shard remembers of each session's changes, until the client has its answers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{ServiceTime, SubtreeState};
+use super::{ServiceTime, SubtreeState};
 
 /// A client that keeps to [`Watermark::LAG_MAX`] is never refused for this.
 const RECORDS_MAX: u64 = 8 * Watermark::LAG_MAX;
@@ -93,3 +94,10 @@ impl SubtreeState {
         }
     }
 }
+
+/// How long a silent session's watermark and completion records are kept. A change that was first
+/// sent more than half as long ago is refused, so none can be applied twice.
+///
+/// A session is kept for as long as it has a hold, so a change that needs one may be of any age,
+/// and a flush outlasts any outage.
+pub const SESSION_MEMORY: Duration = Duration::from_secs(3600);

@@ -7,8 +7,8 @@ use baton_protocol::{Id, Region};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{Lsn, ServiceTime, ids_in};
 use crate::format::Key;
-use crate::state::{Lsn, ServiceTime, ids_in};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {

@@ -5,7 +5,10 @@
 
 mod completions;
 mod dirty;
+mod hold;
 mod ownership;
+mod precopy;
+mod txn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,15 +18,15 @@ use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick,
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::completions::{Call, Completion, Part, Progress, Session};
+pub use self::completions::{Call, Completion, Progress, SESSION_MEMORY};
+use self::completions::{Part, Session};
 pub use self::dirty::Dirty;
-pub use self::ownership::{Hints, Ownership, Subtrees};
-use crate::audit::{Stored, are_counts};
-use crate::format::Key;
-use crate::migration::{PrecopyBuffer, PrecopyCursor};
-use crate::namespace::Step;
-use crate::txn::{Intent, Transaction};
-use crate::writers::Hold;
+pub use self::hold::Hold;
+pub use self::ownership::{Ownership, longest_prefix};
+use self::precopy::PrecopyBuffer;
+pub use self::precopy::PrecopyCursor;
+pub use self::txn::{Intent, Step, Transaction};
+use crate::format::{Key, Stored, are_counts};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
 /// before the log is durable up to its LSN.

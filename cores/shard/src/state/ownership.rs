@@ -1,4 +1,4 @@
-//! Which ids a shard owns, which it knows for certain, and who owns the rest, which it only hears.
+//! Which ids a shard owns. It is logged, so the shard knows it for certain.
 
 use std::collections::BTreeMap;
 
@@ -50,52 +50,14 @@ impl Ownership {
     }
 }
 
-fn longest_prefix<V: Copy>(map: &BTreeMap<Id, V>, id: Id) -> Option<(Id, V)> {
+/// The entry whose key is the longest prefix of `id`.
+pub fn longest_prefix<V: Copy>(map: &BTreeMap<Id, V>, id: Id) -> Option<(Id, V)> {
     // The nearest key at or before an id is usually a prefix of it, which ends the search at once.
     let (nearest, value) = map.range(..=id).next_back()?;
     if id.is_under(nearest) {
         return Some((*nearest, *value));
     }
     id.lineage().find_map(|prefix| Some((prefix, *map.get(&prefix)?)))
-}
-
-/// One shard's word on what it owns.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Subtrees {
-    /// Its term, and a count within the term.
-    pub version: (u64, u64),
-    pub roots: Vec<Id>,
-}
-
-/// The latest word from each other shard. Once all are current, the longest prefix is the owner.
-#[derive(Default)]
-pub struct Hints {
-    heard: BTreeMap<ShardId, Subtrees>,
-    pub map: BTreeMap<Id, ShardId>,
-}
-
-impl Hints {
-    /// Returns whether that was news.
-    pub fn hear(&mut self, from: ShardId, subtrees: Subtrees) -> bool {
-        let known = self.heard.entry(from).or_default();
-        if subtrees.version <= known.version {
-            return false;
-        }
-        let is_current = known.roots == subtrees.roots
-            && subtrees.roots.iter().all(|root| self.map.get(root) == Some(&from));
-        *known = subtrees;
-        if !is_current {
-            // Where two shards name the same root, the one heard last is the better guess.
-            let all = self.heard.iter().chain(self.heard.get_key_value(&from));
-            self.map =
-                all.flat_map(|(shard, it)| it.roots.iter().map(|id| (*id, *shard))).collect();
-        }
-        !is_current
-    }
-
-    pub fn guess(&self, id: Id) -> Option<(Id, ShardId)> {
-        longest_prefix(&self.map, id)
-    }
 }
 
 #[cfg(test)]

@@ -9,9 +9,8 @@ use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
-use crate::Event;
-use crate::audit::open;
-use crate::format::{Head, Key, LeafId, Page, PageId};
+use crate::format::{Head, Key, LeafId, Page, PageId, open};
+use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
 use crate::state::ids_in;
 use crate::waiting::{Halt, Wait};

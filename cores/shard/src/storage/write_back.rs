@@ -15,11 +15,11 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, Region};
 
 use crate::format::{Head, Key, LeafId, Page, PageId, merge};
+use crate::interface::{Event, Stop};
 use crate::io::{Answer, Purpose};
-use crate::maintenance::MaintenanceJob;
+use crate::shard::Shard;
 use crate::state::Lsn;
-use crate::waiting::{Halt, Wait, Work};
-use crate::{Event, Shard, Stop};
+use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 
 /// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
 const LEAVES_PER_TURN: usize = 16;

@@ -12,79 +12,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_protocol::message::Cap;
 use baton_protocol::{Error, Id, Outcome, Seq, Tick, Watermark};
-use serde::{Deserialize, Serialize};
 
-use crate::namespace::{Change, Plan, Step};
-use crate::peer::Message;
-use crate::state::{Call, Completion, Edit, Lsn, Progress};
+use crate::interface::Event;
+use crate::namespace::{Change, Plan};
+use crate::peer::{Message, Phase, TxnCommand, TxnMessage};
+use crate::shard::Shard;
+use crate::state::{Call, Completion, Edit, Intent, Lsn, Progress, Step, Transaction};
 use crate::waiting::{Halt, Wait, Work};
-use crate::{Event, Shard};
 
 /// Commands that are waiting at a participant. Any beyond it will be sent again.
 const COMMANDS_MAX: usize = 1 << 16;
 const EARLY_MAX: usize = 1024;
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
 const LATER_MAX: usize = 8;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Transaction {
-    parts: Vec<(Id, Vec<Step>)>,
-    verdict: Option<Result<(), Error>>,
-    /// Lost in a move or a takeover, after which the same commands are simply given again.
-    #[serde(skip)]
-    acknowledged: BTreeSet<u16>,
-    #[serde(skip)]
-    resend_at: Tick,
-}
-
-impl Transaction {
-    pub fn resumed(self) -> Transaction {
-        Transaction { acknowledged: BTreeSet::new(), resend_at: Tick(0), ..self }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Intent {
-    pub steps: Vec<Step>,
-    coordinator: Id,
-    part: u16,
-    /// The last round of reminders saw it too.
-    #[serde(skip)]
-    lingers: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
-    Prepare { steps: Vec<Step>, later: Vec<(Id, Vec<Step>)> },
-    Commit,
-    Abort,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TxnCommand {
-    coordinator: Id,
-    call: Call,
-    part: u16,
-    answered: Watermark,
-    phase: Phase,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum TxnMessage {
-    TxnCommand(TxnCommand),
-    /// With `goes_on`, the next part needs no command of its own.
-    Prepared {
-        call: Call,
-        part: u16,
-        by: Id,
-        vote: Result<(), Error>,
-        goes_on: bool,
-    },
-    Finished {
-        call: Call,
-        part: u16,
-    },
-}
 
 #[derive(Default)]
 pub struct TxnQueue {

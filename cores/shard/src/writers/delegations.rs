@@ -5,21 +5,11 @@ use baton_protocol::{
     AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Token,
 };
 
-use crate::Shard;
 use crate::format::Key;
 use crate::namespace::Draft;
+use crate::shard::Shard;
+use crate::state::Hold;
 use crate::waiting::{Halt, Wait};
-use crate::writers::Hold;
-
-impl Hold {
-    pub fn delegation(&self) -> Option<Delegation> {
-        self.grant?.delegation
-    }
-
-    pub fn allow_async_creates(&mut self, delegation: Delegation) {
-        self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
-    }
-}
 
 impl Draft<'_> {
     /// Nobody else caches a name in the directory, and any other delegation has been recalled.

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use baton_protocol::{SessionId, Tick};
 
+use crate::interface::Event;
+use crate::shard::Shard;
 use crate::state::{Edit, Lsn, SubtreeState};
-use crate::{Event, Shard};
 
 /// Longer than any round that an operator waits for.
 const MEMORY: Duration = Duration::from_secs(10);

@@ -9,90 +9,16 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{
-    Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, Release, SessionId, Tick, Token,
+    Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, SessionId, Tick, Token,
 };
-use serde::{Deserialize, Serialize};
 
 pub use self::eviction::Evictions;
 pub use self::unnotified::UnnotifiedWriters;
-use crate::Shard;
+use crate::ids::ClientId;
 use crate::namespace::Draft;
-use crate::sessions::ReaderId;
-use crate::state::{Edit, ServiceTime};
+use crate::shard::Shard;
+use crate::state::{Edit, Hold, ServiceTime};
 use crate::waiting::{Halt, Wait};
-
-/// Asking for more is a logged round trip, so a grant is generous: it bounds a faulty client, and
-/// nothing has to be searched when its holder dies.
-const GRANT_MIN: u64 = 64 << 20;
-const LOCKS_MAX: usize = 4096;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hold {
-    pub token: Token,
-    pub grant: Option<Grant>,
-    pub locks: Vec<Lock>,
-    /// When a request last named it.
-    pub heard: ServiceTime,
-    /// It is honoured no more, and ends as soon as the shard may change things.
-    pub is_evicted: bool,
-}
-
-impl Hold {
-    pub fn new(token: Token) -> Hold {
-        Hold {
-            token,
-            grant: None,
-            locks: Vec::new(),
-            heard: ServiceTime::default(),
-            is_evicted: false,
-        }
-    }
-
-    pub fn renew(&mut self, heard: ServiceTime) {
-        self.heard = self.heard.max(heard);
-    }
-
-    pub fn buffers(&self) -> bool {
-        self.grant.is_some_and(|grant| grant.buffer)
-    }
-
-    pub fn allow(&mut self, write_to: u64, buffer: bool) {
-        let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
-        let size = size.max(self.grant.map_or(0, |old| old.size));
-        self.grant = Some(Grant { size, buffer, delegation: self.delegation().filter(|_| buffer) });
-    }
-
-    pub fn released(mut self, release: Release) -> Option<Hold> {
-        self.grant = match release {
-            Release::Buffer => {
-                self.grant.map(|grant| Grant { buffer: false, delegation: None, ..grant })
-            }
-            Release::Write => None,
-            Release::Hold => return None,
-        };
-        Some(self)
-    }
-
-    /// Replaces whatever the lock's owner had in its range, and joins it to neighbours like it.
-    pub fn lock(&mut self, mut new: Lock) -> Result<(), Error> {
-        let touches = |old: &mut Lock| {
-            (old.kind, old.owner) == (new.kind, new.owner)
-                && old.first <= new.last.saturating_add(1)
-                && new.first <= old.last.saturating_add(1)
-        };
-        let (first, last) = (new.first, new.last);
-        for old in self.locks.extract_if(.., touches).collect::<Vec<_>>() {
-            if old.mode == new.mode {
-                (new.first, new.last) = (new.first.min(old.first), new.last.max(old.last));
-                continue;
-            }
-            self.locks.extend((old.first < first).then(|| Lock { last: first - 1, ..old }));
-            self.locks.extend((old.last > last).then(|| Lock { first: last + 1, ..old }));
-        }
-        self.locks.extend((new.mode != LockMode::Unlock).then_some(new));
-        if self.locks.len() > LOCKS_MAX { Err(Error::TooLarge) } else { Ok(()) }
-    }
-}
 
 impl Draft<'_> {
     pub fn hold(&self, id: Id, session: SessionId, token: Token) -> Result<Hold, Error> {
@@ -159,7 +85,7 @@ pub struct Callbacks {
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
     recalls: BTreeMap<Id, ServiceTime>,
     /// With when each was first and last refused.
-    lock_waiters: BTreeMap<Id, BTreeMap<ReaderId, (Tick, Tick)>>,
+    lock_waiters: BTreeMap<Id, BTreeMap<ClientId, (Tick, Tick)>>,
 }
 
 impl Shard {
@@ -217,13 +143,13 @@ impl Shard {
         Err(Wait::File(id))
     }
 
-    pub(crate) fn await_unlock(&mut self, id: Id, reader: ReaderId) {
+    pub(crate) fn await_unlock(&mut self, id: Id, reader: ClientId) {
         let (waiters, now) = (self.callbacks.lock_waiters.entry(id).or_default(), self.now.tick);
         waiters.entry(reader).or_insert((now, now)).1 = now;
     }
 
     /// Those who have kept asking for a lock, and since when. One refusal may be of a mere try.
-    pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ReaderId, Tick)> {
+    pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ClientId, Tick)> {
         let refused = self.callbacks.lock_waiters.get(&id).into_iter().flatten();
         refused.filter_map(|(reader, &(first, last))| {
             (first < last && self.now.tick - last < self.config.leases.read)
@@ -263,29 +189,5 @@ impl Shard {
             waiters.retain(|waiter, _| self.readers.get(*waiter).is_some());
             holds.holds_on(*id).next().is_some()
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use baton_protocol::LockKind;
-
-    use super::*;
-
-    fn lock(mode: LockMode, first: u64, last: u64) -> Lock {
-        Lock { kind: LockKind::Range, mode, owner: 1, pid: 1, first, last }
-    }
-
-    #[test]
-    fn unlocking_the_middle_splits_a_lock_and_locking_it_again_joins_it() {
-        let mut hold = Hold::new(Token(1));
-        hold.lock(lock(LockMode::Shared, 0, u64::MAX)).unwrap();
-        hold.lock(lock(LockMode::Unlock, 10, 19)).unwrap();
-        assert_eq!(
-            hold.locks,
-            [lock(LockMode::Shared, 0, 9), lock(LockMode::Shared, 20, u64::MAX)]
-        );
-        hold.lock(lock(LockMode::Shared, 10, 19)).unwrap();
-        assert_eq!(hold.locks, [lock(LockMode::Shared, 0, u64::MAX)]);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_protocol::{Id, Region, SessionId, ShardId};
 
-use crate::Shard;
+use crate::shard::Shard;
 use crate::state::ServiceTime;
 
 /// Longer than any takeover. An exporter that is unheard for longer is merely cut off from us.

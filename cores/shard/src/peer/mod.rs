@@ -1,15 +1,17 @@
 //! What shards say to each other. Any of it may be lost, repeated or overtaken.
 
+mod caps;
+mod txn;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{Id, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::caps::ExportedCaps;
-use crate::migration::PrecopyCursor;
-use crate::state::{Dirty, ExportedState, Subtrees};
-use crate::txn::TxnMessage;
+pub use self::caps::{ExportedCapTable, ExportedCaps, ExportedClient};
+pub use self::txn::{Phase, TxnCommand, TxnMessage};
+use crate::state::{Dirty, ExportedState, PrecopyCursor};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -78,4 +80,12 @@ impl PeerMessage {
             Message::Goodbye(_) => "goodbye",
         }
     }
+}
+
+/// One shard's word on what it owns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Subtrees {
+    /// Its term, and a count within the term.
+    pub version: (u64, u64),
+    pub roots: Vec<Id>,
 }

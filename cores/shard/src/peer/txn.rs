@@ -1,0 +1,39 @@
+//! The messages of a transaction. Each is addressed to an id, so it follows that id when it moves.
+
+use baton_protocol::{Error, Id, Watermark};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Call, Step};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Prepare { steps: Vec<Step>, later: Vec<(Id, Vec<Step>)> },
+    Commit,
+    Abort,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TxnCommand {
+    pub coordinator: Id,
+    pub call: Call,
+    pub part: u16,
+    pub answered: Watermark,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TxnMessage {
+    TxnCommand(TxnCommand),
+    /// With `goes_on`, the next part needs no command of its own.
+    Prepared {
+        call: Call,
+        part: u16,
+        by: Id,
+        vote: Result<(), Error>,
+        goes_on: bool,
+    },
+    Finished {
+        call: Call,
+        part: u16,
+    },
+}

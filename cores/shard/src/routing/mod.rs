@@ -1,0 +1,5 @@
+//! Where to send what this shard does not own.
+
+mod hints;
+
+pub use self::hints::Hints;

@@ -1,0 +1,112 @@
+//! Holds: the logged side of a client's rights. One hold carries a session's grant to write a
+//! file, its locks on the file, and its claim that the file outlive its last name.
+
+use baton_protocol::{Delegation, Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Release, Token};
+use serde::{Deserialize, Serialize};
+
+use super::ServiceTime;
+
+/// Asking for more is a logged round trip, so a grant is generous: it bounds a faulty client, and
+/// nothing has to be searched when its holder dies.
+const GRANT_MIN: u64 = 64 << 20;
+const LOCKS_MAX: usize = 4096;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub token: Token,
+    pub grant: Option<Grant>,
+    pub locks: Vec<Lock>,
+    /// When a request last named it.
+    pub heard: ServiceTime,
+    /// It is honoured no more, and ends as soon as the shard may change things.
+    pub is_evicted: bool,
+}
+
+impl Hold {
+    pub fn new(token: Token) -> Hold {
+        Hold {
+            token,
+            grant: None,
+            locks: Vec::new(),
+            heard: ServiceTime::default(),
+            is_evicted: false,
+        }
+    }
+
+    pub fn renew(&mut self, heard: ServiceTime) {
+        self.heard = self.heard.max(heard);
+    }
+
+    pub fn buffers(&self) -> bool {
+        self.grant.is_some_and(|grant| grant.buffer)
+    }
+
+    pub fn allow(&mut self, write_to: u64, buffer: bool) {
+        let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
+        let size = size.max(self.grant.map_or(0, |old| old.size));
+        self.grant = Some(Grant { size, buffer, delegation: self.delegation().filter(|_| buffer) });
+    }
+
+    pub fn released(mut self, release: Release) -> Option<Hold> {
+        self.grant = match release {
+            Release::Buffer => {
+                self.grant.map(|grant| Grant { buffer: false, delegation: None, ..grant })
+            }
+            Release::Write => None,
+            Release::Hold => return None,
+        };
+        Some(self)
+    }
+
+    /// Replaces whatever the lock's owner had in its range, and joins it to neighbours like it.
+    pub fn lock(&mut self, mut new: Lock) -> Result<(), Error> {
+        let touches = |old: &mut Lock| {
+            (old.kind, old.owner) == (new.kind, new.owner)
+                && old.first <= new.last.saturating_add(1)
+                && new.first <= old.last.saturating_add(1)
+        };
+        let (first, last) = (new.first, new.last);
+        for old in self.locks.extract_if(.., touches).collect::<Vec<_>>() {
+            if old.mode == new.mode {
+                (new.first, new.last) = (new.first.min(old.first), new.last.max(old.last));
+                continue;
+            }
+            self.locks.extend((old.first < first).then(|| Lock { last: first - 1, ..old }));
+            self.locks.extend((old.last > last).then(|| Lock { first: last + 1, ..old }));
+        }
+        self.locks.extend((new.mode != LockMode::Unlock).then_some(new));
+        if self.locks.len() > LOCKS_MAX { Err(Error::TooLarge) } else { Ok(()) }
+    }
+
+    pub fn delegation(&self) -> Option<Delegation> {
+        self.grant?.delegation
+    }
+
+    pub fn allow_async_creates(&mut self, delegation: Delegation) {
+        self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::LockKind;
+
+    use super::*;
+
+    fn lock(mode: LockMode, first: u64, last: u64) -> Lock {
+        Lock { kind: LockKind::Range, mode, owner: 1, pid: 1, first, last }
+    }
+
+    #[test]
+    fn unlocking_the_middle_splits_a_lock_and_locking_it_again_joins_it() {
+        let mut hold = Hold::new(Token(1));
+        hold.lock(lock(LockMode::Shared, 0, u64::MAX)).unwrap();
+        hold.lock(lock(LockMode::Unlock, 10, 19)).unwrap();
+        assert_eq!(
+            hold.locks,
+            [lock(LockMode::Shared, 0, 9), lock(LockMode::Shared, 20, u64::MAX)]
+        );
+        hold.lock(lock(LockMode::Shared, 10, 19)).unwrap();
+        assert_eq!(hold.locks, [lock(LockMode::Shared, 0, u64::MAX)]);
+    }
+}
