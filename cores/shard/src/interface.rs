@@ -17,6 +17,7 @@ use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::PeerMessage;
+use crate::timing::Timing;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -32,6 +33,12 @@ pub struct Config {
     pub sighting: Option<Sighting>,
     pub leases: Leases,
     pub limits: Limits,
+}
+
+impl Config {
+    pub(crate) fn timing(&self) -> Timing {
+        Timing::new(self.leases)
+    }
 }
 
 /// Tests shrink these, so that a few operations split pages, evict them and trim the log.

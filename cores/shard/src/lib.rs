@@ -10,6 +10,7 @@
 mod audit;
 mod caps;
 mod commit;
+mod context;
 mod format;
 mod ids;
 pub mod interface;
@@ -26,6 +27,7 @@ mod sessions;
 mod shard;
 mod state;
 mod storage;
+mod timing;
 mod txn;
 mod waiting;
 mod writers;

@@ -37,20 +37,22 @@ impl Shard {
     pub(crate) fn advance_resignation(&mut self) {
         if self.resignation == Resignation::Asked {
             let until = self.last_lease();
-            self.log.promise_no_more_than(until);
+            self.cx.promise_no_more_than(until);
             self.resignation = Resignation::Lapsing(until);
         }
         match self.resignation {
-            Resignation::Lapsing(until) if until <= self.now.tick => {
+            Resignation::Lapsing(until) if until <= self.cx.now() => {
                 // A move may have brought in later leases meanwhile.
                 self.resignation = Resignation::Lapsing(self.last_lease());
-                if self.resignation == Resignation::Lapsing(self.now.tick) {
+                if self.resignation == Resignation::Lapsing(self.cx.now()) {
                     self.log_silences();
-                    self.log_edit(Edit::Resign);
-                    self.resignation = Resignation::Logged(self.log.latest);
+                    self.cx.log(Edit::Resign);
+                    self.resignation = Resignation::Logged(self.cx.log.latest);
                 }
             }
-            Resignation::Logged(lsn) if lsn <= self.log.durable => self.io.stop(Stop::Resigned),
+            Resignation::Logged(lsn) if lsn <= self.cx.log.durable => {
+                self.cx.io.stop(Stop::Resigned)
+            }
             _ => {}
         }
     }
@@ -59,21 +61,22 @@ impl Shard {
     fn log_silences(&mut self) {
         // Readers wait for a buffering writer by when its session was heard, and of that the
         // successor will know only what the holds say.
-        for ((_, session), hold) in &mut self.state.own.holds {
+        for ((_, session), hold) in &mut self.cx.clocks_mut().holds {
             if let Some(writer) = self.readers.of(*session).filter(|_| hold.buffers()) {
                 hold.renew(writer.heard);
             }
         }
-        let holds = self.state.own.holds.iter();
-        let silences = holds.map(|(key, hold)| (*key, self.served.since(hold.heard))).collect();
-        self.log_edit(Edit::Silences(silences));
+        let holds = self.cx.state.own.holds.iter();
+        let silences =
+            holds.map(|(key, hold)| (*key, self.cx.served().since(hold.heard))).collect();
+        self.cx.log(Edit::Silences(silences));
     }
 
     /// From when no reader, ours or a predecessor's, can be using what it has cached.
     fn last_lease(&self) -> Tick {
         if is_off(Defence::ResignerWaits) {
-            return self.now.tick;
+            return self.cx.now();
         }
-        self.readers.last_lease().max(self.grace_until).max(self.now.tick)
+        self.readers.last_lease().max(self.cx.grace_until()).max(self.cx.now())
     }
 }

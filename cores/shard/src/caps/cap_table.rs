@@ -18,7 +18,7 @@ const NAME_HOLES_MAX: usize = 4;
 const HOLES_MAX: usize = 256;
 /// This many changes of name in quick succession, not all by one session, make a directory busy.
 const BUSY_CHANGES: u32 = 8;
-const WATCHES_SWEPT: usize = 256;
+const TABLES_SWEPT: usize = 256;
 
 #[derive(Default)]
 pub struct CapTable {
@@ -169,7 +169,7 @@ impl Readers {
 
     pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
         let cap_table = self.cap_tables.entry(dir).or_default();
-        if !cap_table.changed_within(now, self.lease) {
+        if !cap_table.changed_within(now, self.timing.read_lease()) {
             (cap_table.changes, cap_table.changer, cap_table.changers_differ) = (0, session, false);
         }
         cap_table.changes = cap_table.changes.saturating_add(1);
@@ -190,14 +190,14 @@ impl Readers {
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
         self.cap_tables
             .get(&dir)
-            .is_none_or(|cap_table| !cap_table.changed_within(now, self.lease / 2))
+            .is_none_or(|cap_table| !cap_table.changed_within(now, self.timing.contention()))
     }
 
     /// Being filled by several clients: neither its times nor an absent name is worth granting.
     pub fn is_busy(&self, dir: Id, now: Tick) -> bool {
         self.cap_tables.get(&dir).is_some_and(|cap_table| {
             let is_crowded = cap_table.changers_differ && cap_table.changes >= BUSY_CHANGES;
-            is_crowded && cap_table.changed_within(now, self.lease)
+            is_crowded && cap_table.changed_within(now, self.timing.read_lease())
         })
     }
 
@@ -206,9 +206,10 @@ impl Readers {
     pub fn sweep(&mut self, now: Tick) -> Option<Id> {
         let mut turn = self.cap_tables.range_mut(self.swept..);
         let (mut coldest, mut unused) = (None, Vec::new());
-        for (home, cap_table) in turn.by_ref().take(WATCHES_SWEPT) {
+        for (home, cap_table) in turn.by_ref().take(TABLES_SWEPT) {
             // One that is in use is left to the recall, because visiting a large one takes time.
-            if now - cap_table.granted > self.lease && cap_table.capabilities <= 4096 {
+            if now - cap_table.granted > self.timing.read_lease() && cap_table.capabilities <= 4096
+            {
                 cap_table.slots.retain(|_, holders| {
                     holders.retain(|reader| self.all.contains_key(reader));
                     !holders.is_empty()
@@ -219,7 +220,7 @@ impl Readers {
             }
             if cap_table.capabilities > 0 {
                 coldest = coldest.into_iter().chain([(cap_table.granted, *home)]).min();
-            } else if !cap_table.changed_within(now, self.lease) {
+            } else if !cap_table.changed_within(now, self.timing.read_lease()) {
                 unused.push(*home);
             }
         }

@@ -17,7 +17,7 @@ use crate::waiting::Wait;
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when
 /// they are few. That keeps them exact for a few workstations, and a slow one costs little.
-const TIMES_PATIENCE: Duration = Duration::from_millis(50);
+const TIMES_WAIT_MAX: Duration = Duration::from_millis(50);
 const TIMES_AUDIENCE: usize = 8;
 /// A capability revoked this often in quick succession is withheld until its changes pause.
 const STRIKES: u32 = 3;
@@ -48,7 +48,7 @@ impl Readers {
             let mut is_contended = false;
             for (dropped, holders) in self.strike(cap, spare(cap)) {
                 let patience = match cap {
-                    Cap::Times(_) if holders.len() <= TIMES_AUDIENCE => TIMES_PATIENCE,
+                    Cap::Times(_) if holders.len() <= TIMES_AUDIENCE => TIMES_WAIT_MAX,
                     Cap::Times(_) => Duration::ZERO,
                     _ => Duration::MAX,
                 };
@@ -65,7 +65,7 @@ impl Readers {
             return Ok(());
         };
         // Waiting work is tried again far more often than this, which renews the mark.
-        let until = now + self.lease / 2;
+        let until = now + self.timing.contention();
         for &cap in caps {
             self.contended.entry(cap).or_default().wanted_until = until;
             if let Cap::Name(dir, _) = cap {
@@ -176,7 +176,7 @@ impl Readers {
 
     /// Returns the capabilities whose last holders' leases have just run out.
     pub fn expire(&mut self, now: Tick, io: &mut Io) -> Vec<Cap> {
-        let calm = self.lease / 2;
+        let calm = self.timing.contention();
         self.contended.retain(|_, it| now < it.wanted_until || now < it.last + calm);
         let mut over = Vec::new();
         for (cap, revocation) in &mut self.revocations {

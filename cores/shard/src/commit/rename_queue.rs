@@ -73,7 +73,7 @@ impl Shard {
             let Step::Name { name, from, to: Some(_), or: Error::Raced } = step else { continue };
             let key = (dir, name.hashed());
             let has_lost = self.draft().name(dir, key.1)?.map(|(_, entry)| entry) != *from;
-            let (turns, since) = (&mut self.turns.0, self.now.tick);
+            let (turns, since) = (&mut self.turns.0, self.cx.now());
             let first = turns.get(&key).and_then(|queue| queue.losers.front());
             let is_early = !has_lost && first.is_some_and(|first| *first != session);
             if (has_lost || is_early && has_intents) && turns.len() < NAMES_MAX {

@@ -73,7 +73,7 @@ impl Checkpoints {
     /// A busy owner would win every race for the next position, so it looks at the claim now and
     /// then, and makes way for a successor. It looks twice as often once its leases depend on that.
     pub fn poll(&mut self, now: Tick, stalled_for: Duration, config: &Config, io: &mut Io) {
-        let pause = config.leases.read / 8;
+        let pause = config.timing().claim_poll();
         let pause = if stalled_for > pause { pause / 2 } else { pause };
         match self.claim_read_due {
             Some(Tick(0)) => self.claim_read_due = Some(now + pause),

@@ -18,7 +18,7 @@ use std::time::Duration;
 use baton_protocol::codec::seal;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
-use baton_protocol::{ForeignTick, Leases, ShardId, Tick};
+use baton_protocol::{ForeignTick, ShardId, Tick};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
@@ -28,6 +28,7 @@ use crate::format::{Stored, are_counts};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, State};
+use crate::timing::Timing;
 
 /// The most appends in flight. It is part of the format, as a fence skips this many positions.
 const PIPELINE: u64 = 4;
@@ -36,12 +37,6 @@ const SPACING_MIN: Duration = Duration::from_millis(1);
 /// Nor do they overlap once this many edits are waiting or in flight. Under such load more appends
 /// only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
-
-/// What a read of the claim is good for. It is short, because a successor can claim only once it has
-/// noticed the failure, whereas the last append was made before.
-fn claim_lease(leases: Leases) -> Duration {
-    leases.read * 5 / 8
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -88,7 +83,7 @@ pub struct Log {
     /// The same, by the last read of the claim that found it ours.
     unclaimed_until: Tick,
     pub warned_until: Tick,
-    /// That of the last record.
+    /// The date of the last record. Dates never go back.
     dated: Tick,
     /// Set when the shard resigns.
     last_promise: Option<Tick>,
@@ -148,6 +143,14 @@ impl Log {
         }
     }
 
+    pub fn check_invariants(&self) {
+        assert!(self.in_flight.len() as u64 <= PIPELINE);
+        assert!(self.in_flight.front().is_none_or(|first| !first.is_won));
+        let appended = self.in_flight.iter().map(|append| append.through);
+        assert!([self.durable].into_iter().chain(appended).chain([self.latest]).is_sorted());
+        assert!(self.last_promise.is_none_or(|last| self.lease_until() <= last));
+    }
+
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
         self.checkpoints.poll(now, self.stalled_for(now), config, io);
@@ -155,7 +158,7 @@ impl Log {
             return;
         }
         let edits = std::mem::take(&mut self.open);
-        let dated = self.date(now, &edits, config.leases);
+        let dated = self.date(now, &edits, config.timing());
         let position = self.position + self.in_flight.len() as u64;
         let key = record_key(config.id, position);
         let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
@@ -166,7 +169,7 @@ impl Log {
         let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
         io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
         self.open_bytes = 0;
-        self.heartbeat_due = now + config.leases.read / 8;
+        self.heartbeat_due = now + config.timing().heartbeat();
         let (through, epoch) = (self.latest, state.epoch);
         self.in_flight.push_back(Append { started: now, dated, through, epoch, is_won: false });
         // Only now does the state match a whole number of records.
@@ -175,10 +178,10 @@ impl Log {
 
     /// A record is dated when it is started. But a shard that expects a successor dates it earlier,
     /// so that it is good for no more than a read of the claim. An import brings whole leases with it.
-    fn date(&mut self, now: Tick, edits: &[Edit], leases: Leases) -> Tick {
+    fn date(&mut self, now: Tick, edits: &[Edit], timing: Timing) -> Tick {
         let imports = || edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
         let back = if now < self.warned_until && !imports() {
-            leases.read - claim_lease(leases)
+            timing.read_lease() - timing.claim_lease()
         } else {
             Duration::ZERO
         };
@@ -211,7 +214,7 @@ impl Log {
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
-                    self.unclaimed_until = asked + claim_lease(config.leases);
+                    self.unclaimed_until = asked + config.timing().claim_lease();
                 }
             }
             (what, answer) => self.checkpoints.answered(what, answer, io),

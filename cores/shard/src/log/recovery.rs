@@ -17,7 +17,7 @@ use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::checkpoint::{Checkpoints, checkpoint_key};
-use super::{Log, PIPELINE, Record, claim_lease, record_key};
+use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Claim, Stored, open};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
@@ -298,7 +298,7 @@ impl Recovery {
         let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);
         if !is_off(Defence::SuccessorWaitsFromItsClaim) {
             leases_end =
-                leases_end.max(self.claimed + stretch_for_drift(claim_lease(config.leases)));
+                leases_end.max(self.claimed + stretch_for_drift(config.timing().claim_lease()));
         }
         Recovered {
             state,

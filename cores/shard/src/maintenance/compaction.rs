@@ -96,7 +96,7 @@ impl Compaction {
 
 impl Shard {
     pub(crate) fn compact(&mut self, window: Window) -> Result<(), Halt> {
-        self.may_change()?;
+        self.cx.may_change()?;
         let file = window.file;
         let mut draft = self.draft();
         let current = draft.extents(file, window_range(window.number))?;
@@ -105,7 +105,7 @@ impl Shard {
             Some(job) if job.stage == Stage::Written => job.replacements(&current),
             Some(_) => (Vec::new(), Vec::new()),
             None => {
-                let old = worth_rewriting(current, &self.config.limits);
+                let old = worth_rewriting(current, &self.cx.config.limits);
                 let bytes: u64 = old.iter().map(|extent| extent.len).sum();
                 if bytes > INLINE_KEPT || old.iter().any(|extent| extent.block().is_some()) {
                     self.start_rewriting(window, old);
@@ -126,7 +126,7 @@ impl Shard {
             None => _ = self.compaction.worn.remove(&window),
         }
         if old != new {
-            self.io.report(Event::Compacted { file, extents: old.len() as u64 });
+            self.cx.io.report(Event::Compacted { file, extents: old.len() as u64 });
         }
         Ok(self.commit(change, SessionId(0), |_| None)?)
     }
@@ -135,14 +135,14 @@ impl Shard {
         self.compaction.worn.remove(&window);
         self.compaction.blocks_made += 1;
         // No client has session zero, and no other start of any shard has this token.
-        let token = Token(self.log.term << 16 | u64::from(self.config.id.0));
+        let token = Token(self.cx.log.term << 16 | u64::from(self.cx.config.id.0));
         // But a client's disk cache may have known another file system, or this one before a restore.
-        let number = (self.config.nonce >> 16) + self.compaction.blocks_made;
+        let number = (self.cx.config.nonce >> 16) + self.compaction.blocks_made;
         let block = BlockId { session: SessionId(0), token, number };
         let fetched: BTreeMap<_, _> =
             old.iter().filter_map(|it| Some((it.block()?, None))).collect();
         for source in fetched.keys() {
-            self.io.get(Purpose::Fetch(window, *source), source.key(window.file));
+            self.cx.io.get(Purpose::Fetch(window, *source), source.key(window.file));
         }
         self.compaction.jobs.insert(window, Job { old, fetched, block, stage: Stage::Copying });
         self.rewrite_once_fetched(window);
@@ -162,10 +162,10 @@ impl Shard {
                     job.fetched.insert(source, Some(stripes.concat().into()));
                     return self.rewrite_once_fetched(window);
                 }
-                Err(why) => self.io.report(Event::Damaged { key, why: why.to_string() }),
+                Err(why) => self.cx.io.report(Event::Damaged { key, why: why.to_string() }),
             }
         }
-        self.io.cancel(|purpose| matches!(purpose, Purpose::Fetch(of, _) if *of == window));
+        self.cx.io.cancel(|purpose| matches!(purpose, Purpose::Fetch(of, _) if *of == window));
         self.end_rewriting(window, Stage::Failed);
     }
 
@@ -186,7 +186,7 @@ impl Shard {
         };
         let key = job.block.key(window.file);
         let body = block::encode(&key, &pieces.concat());
-        self.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
+        self.cx.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
     }
 
     pub(crate) fn rewritten(&mut self, window: Window) {
@@ -196,7 +196,7 @@ impl Shard {
     fn end_rewriting(&mut self, window: Window, stage: Stage) {
         if let Some(job) = self.compaction.jobs.get_mut(&window) {
             job.stage = stage;
-            self.waiting.wake(Wait::File(window.file));
+            self.cx.waiting.wake(Wait::File(window.file));
         }
     }
 }

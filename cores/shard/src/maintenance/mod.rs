@@ -63,15 +63,15 @@ impl Shard {
             });
             if *room > 0 && self.maintenance.started.insert(job) {
                 *room -= 1;
-                self.waiting.ready.push_back(Work::Maintenance(job));
+                self.cx.waiting.ready.push_back(Work::Maintenance(job));
             }
         }
     }
 
     pub(crate) fn do_job(&mut self, job: MaintenanceJob) -> Result<(), Wait> {
         let done = match job {
-            _ if !self.state.ownership.owns(job.subject()) => Ok(()),
-            _ if !self.is_serving() => Err(Wait::Log.into()),
+            _ if !self.cx.owns(job.subject()) => Ok(()),
+            _ if !self.cx.is_serving() => Err(Wait::Log.into()),
             MaintenanceJob::WriteBack(home) if !self.may_write_back(home) => Ok(()),
             MaintenanceJob::WriteBack(home) => self.write_back(home),
             MaintenanceJob::Expire(id, session) => self.expire(id, session),
@@ -91,7 +91,7 @@ impl Shard {
     }
 
     pub(crate) fn write_back_some(&mut self) {
-        let (dirty, limits) = (&self.state.own.dirty, &self.config.limits);
+        let (dirty, limits) = (&self.cx.state.own.dirty, &self.cx.config.limits);
         // Writing a directory costs about the same however little of it has changed. So in a hurry,
         // those with less than their share wait for more.
         let is_hurried = dirty.bytes() > limits.dirty_bytes / 2;
@@ -101,7 +101,8 @@ impl Shard {
         let mut round = dirty.homes.range(self.maintenance.next_dirty.unwrap_or(Id::ROOT)..);
         let mut due = Vec::new();
         for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {
-            let is_due = dirty.bytes >= share || self.served.since(dirty.since) >= limits.dirty_age;
+            let is_due =
+                dirty.bytes >= share || self.cx.served().since(dirty.since) >= limits.dirty_age;
             if is_due && self.may_write_back(*home) {
                 due.push(MaintenanceJob::WriteBack(*home));
                 room -= 1;
@@ -116,27 +117,28 @@ impl Shard {
 
     pub(crate) fn start_what_is_due(&mut self) {
         self.renew_crowded_out();
-        let holds = self.state.own.holds.keys().filter(|(id, of)| self.has_expired(*id, *of));
+        let holds = self.cx.state.own.holds.keys().filter(|(id, of)| self.has_expired(*id, *of));
         let expired: Vec<_> =
             holds.map(|(id, session)| MaintenanceJob::Expire(*id, *session)).collect();
         self.start_jobs(expired.into_iter());
 
         // Time in which somebody could not have taken a hold does not count against an orphan.
-        let since = std::mem::replace(&mut self.maintenance.looked, self.served);
-        if self.may_change().is_err() || self.is_any_link_jammed() {
-            let orphaned = self.state.own.orphans.values_mut();
-            orphaned.for_each(|at| *at = at.rebased(since, self.served));
+        let since = std::mem::replace(&mut self.maintenance.looked, self.cx.served());
+        if self.cx.may_change().is_err() || self.is_any_link_jammed() {
+            let served = self.cx.served();
+            let orphaned = self.cx.clocks_mut().orphans.values_mut();
+            orphaned.for_each(|at| *at = at.rebased(since, served));
         }
-        let orphans = self.state.own.orphans.keys().filter(|id| self.may_reap(**id));
+        let orphans = self.cx.state.own.orphans.keys().filter(|id| self.may_reap(**id));
         let unwanted: Vec<_> =
             orphans.take(4 * ROUND).map(|id| MaintenanceJob::Reap(*id)).collect();
         self.start_jobs(unwanted.into_iter());
 
-        let rest = self.config.leases.read * 2;
-        let worn = self.compaction.due(self.served, rest, &self.config.limits);
+        let rest = self.cx.timing().window_rest();
+        let worn = self.compaction.due(self.cx.served(), rest, &self.cx.config.limits);
         self.start_jobs(worn.into_iter());
 
-        let (served, own) = (self.served, &mut self.state.own);
+        let (served, own) = (self.cx.served(), self.cx.clocks_mut());
         own.sessions.retain(|id, session| {
             if served.since(session.heard) >= SESSION_MEMORY
                 && own.holds.keys().any(|(_, of)| of == id)
@@ -148,52 +150,54 @@ impl Shard {
     }
 
     fn is_any_link_jammed(&self) -> bool {
-        self.waiting.iter().any(|work| {
-            matches!(work, Work::Request(it) if self.now.tick - it.since > self.config.leases.read
+        self.cx.waiting.iter().any(|work| {
+            matches!(work, Work::Request(it) if self.cx.now() - it.since > self.cx.timing().read_lease()
                 && self.readers.get(it.reader).is_some_and(ClientSession::is_crowded))
         })
     }
 
     fn has_expired(&self, id: Id, session: SessionId) -> bool {
-        let hold = self.state.own.holds.get(&(id, session));
-        let lease = self.config.leases.write;
-        hold.is_some_and(|hold| hold.is_evicted || self.served.since(hold.heard) >= lease)
+        let hold = self.cx.state.own.holds.get(&(id, session));
+        let lease = self.cx.timing().write_lease();
+        hold.is_some_and(|hold| hold.is_evicted || self.cx.served().since(hold.heard) >= lease)
     }
 
     fn expire(&mut self, id: Id, session: SessionId) -> Result<(), Halt> {
         if self.has_expired(id, session) {
-            self.may_change()?;
+            self.cx.may_change()?;
             let mut draft = self.draft();
-            if self.state.own.holds[&(id, session)].buffers() {
+            if self.cx.state.own.holds[&(id, session)].buffers() {
                 // Should it wake, this is what stops it buffering and makes it ask.
                 draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
             }
             draft.set_hold(id, session, None);
             self.commit(draft.change, session, |_| None)?;
-            self.reads_await = self.log.latest;
-            self.io.report(Event::Expired { session, file: id });
+            self.cx.raise_read_barrier();
+            self.cx.io.report(Event::Expired { session, file: id });
         }
         Ok(())
     }
 
     /// Long enough for any client that has it open, and is within its lease, to have taken a hold.
     fn may_reap(&self, id: Id) -> bool {
-        let (own, leases) = (&self.state.own, self.config.leases);
-        own.orphans.get(&id).is_some_and(|at| self.served.since(*at) >= leases.write + leases.read)
+        let own = &self.cx.state.own;
+        own.orphans
+            .get(&id)
+            .is_some_and(|at| self.cx.served().since(*at) >= self.cx.timing().orphan_life())
             && own.holds_on(id).next().is_none()
     }
 
     fn reap(&mut self, id: Id) -> Result<(), Halt> {
         if self.may_reap(id) {
-            self.may_change()?;
+            self.cx.may_change()?;
             let mut draft = self.draft();
             let is_gone = draft.reap(id)?;
             self.commit(draft.change, SessionId(0), |_| None)?;
             if is_gone {
-                self.io.report(Event::Reaped { id });
+                self.cx.io.report(Event::Reaped { id });
             }
             // Nobody can name it any more, so only this keeps it from staying in the map for ever.
-            if self.state.ownership.boundary(id) == id
+            if self.cx.state.ownership.boundary(id) == id
                 && let Some((_, shard)) = id.birthplace().and_then(|parent| self.route(parent))
             {
                 self.offer(id, shard);
@@ -205,20 +209,20 @@ impl Shard {
     pub(crate) fn collect_garbage(&mut self) {
         let Maintenance { condemned: (lsn, blocks), deleting, .. } = &mut self.maintenance;
         if blocks.is_empty() && *deleting == 0 {
-            *lsn = self.log.latest;
-            blocks.extend(self.state.garbage.iter().take(4 * ROUND));
+            *lsn = self.cx.log.latest;
+            blocks.extend(self.cx.state.garbage.iter().take(4 * ROUND));
         }
-        while *lsn <= self.log.durable
+        while *lsn <= self.cx.log.durable
             && *deleting < DELETES_IN_FLIGHT
             && let Some((file, block)) = blocks.pop()
         {
             *deleting += 1;
-            self.io.delete(Purpose::Collect(file, block), block.key(file));
+            self.cx.io.delete(Purpose::Collect(file, block), block.key(file));
         }
     }
 
     pub(crate) fn collected(&mut self, file: Id, block: BlockId) {
-        self.state.garbage.remove(&(file, block));
+        self.cx.forget_collected(file, block);
         self.maintenance.deleting -= 1;
         self.collect_garbage();
     }

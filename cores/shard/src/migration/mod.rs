@@ -25,8 +25,6 @@ use crate::state::{Edit, ExportedState, Lsn, PrecopyCursor, ServiceTime};
 use crate::waiting::{Admitted, Halt, Wait};
 use crate::writers::UnnotifiedWriters;
 
-/// How many read leases an operator's move may wait for an importer that is not ready.
-const MOVE_PATIENCE: u32 = 8;
 /// A bundle that counts on a precopy buffer is sent this often before it is sent whole.
 const SHORT_BUNDLES: u32 = 2;
 
@@ -77,59 +75,61 @@ pub struct Handoff {
 impl Shard {
     /// Where to send a request for an id that is not ours, or `None` to wait for news.
     pub(crate) fn route(&self, id: Id) -> Option<(Id, ShardId)> {
-        let outbox = self.state.outbox.iter().filter(|(_, (_, it))| it.region.contains(&id));
+        let outbox = self.cx.state.outbox.iter().filter(|(_, (_, it))| it.region.contains(&id));
         let (subtree, shard) = match outbox.max_by_key(|(_, (number, _))| *number) {
             _ if self.expects(id) => None,
             Some((to, (_, it))) => Some((it.region.root, *to)),
             None => self.handoff.hints.guess(id),
         }?;
         // A hint that is older than our own map may cover ids that are ours.
-        Some((subtree.max(self.state.ownership.boundary(id)), shard))
+        Some((subtree.max(self.cx.state.ownership.boundary(id)), shard))
     }
 
     fn expects(&self, id: Id) -> bool {
         let mut expected = self.handoff.expected.values();
-        expected.any(|(dir, until)| id.is_under(dir) && self.now.tick < *until)
+        expected.any(|(dir, until)| id.is_under(dir) && self.cx.now() < *until)
     }
 
     /// As [`Shard::route`], but the news may never come: the owner may be cut off from us and not
     /// from the client, whose holds it is timing. So an old request tries each shard in turn.
     pub(crate) fn direct(&self, admitted: &Admitted) -> Option<(Id, ShardId)> {
         let Request { seq, age, ref op, .. } = admitted.request;
-        let (id, waited) = (op.target(), self.now.tick - admitted.since);
-        let is_old = age > 0 || waited > self.config.leases.read / 2;
+        let (id, waited) = (op.target(), self.cx.now() - admitted.since);
+        let is_old = age > 0 || waited > self.cx.timing().routing_wait();
         let is_known = || {
-            let boundary = self.state.ownership.boundary(id);
+            let boundary = self.cx.state.ownership.boundary(id);
             self.expects(id)
-                || self.state.outbox.values().any(|(_, it)| it.region.contains(&id))
+                || self.cx.state.outbox.values().any(|(_, it)| it.region.contains(&id))
                 || self.handoff.hints.guess(id).is_some_and(|(subtree, _)| subtree >= boundary)
         };
         if !is_old || is_known() {
             return self.route(id);
         }
         let others: Vec<_> =
-            self.handoff.peers.iter().filter(|it| **it != self.config.id).collect();
+            self.handoff.peers.iter().filter(|it| **it != self.cx.config.id).collect();
         let turn = seq.0.wrapping_add(age.into()).checked_rem(others.len() as u64)?;
         Some((id.alloc_dir(), *others[turn as usize]))
     }
 
     pub(crate) fn map(&self) -> Vec<(Id, ShardId)> {
         let mut map = self.handoff.hints.map.clone();
-        map.extend(self.state.ownership.roots().into_iter().map(|root| (root, self.config.id)));
+        map.extend(
+            self.cx.state.ownership.roots().into_iter().map(|root| (root, self.cx.config.id)),
+        );
         map.into_iter().collect()
     }
 
     pub(crate) fn moves_in_flight(&self) -> usize {
-        self.handoff.offers.len() + self.state.outbox.len()
+        self.handoff.offers.len() + self.cx.state.outbox.len()
     }
 
     /// An operator's request ends here only if we are its target: after the export it is redirected.
     pub(crate) fn move_for(&mut self, dir: Id, to: ShardId, asked: Tick) -> Result<Outcome, Halt> {
-        if to == self.config.id {
+        if to == self.cx.config.id {
             Ok(Outcome::Done)
         } else if !dir.is_subtree() {
             Err(Error::Invalid.into())
-        } else if self.now.tick - asked > self.config.leases.read * MOVE_PATIENCE {
+        } else if self.cx.now() - asked > self.cx.timing().operator_move_wait() {
             Err(Error::MoveRefused.into())
         } else {
             self.offer(dir, to);
@@ -143,53 +143,56 @@ impl Shard {
             && !self.handoff.offers.contains_key(&to)
             && self.handoff.offers.values().all(|offer| offer.dir != dir)
         {
-            let offer = Offer { dir, made: self.now.tick, is_accepted: false, series: None };
+            let offer = Offer { dir, made: self.cx.now(), is_accepted: false, series: None };
             self.handoff.offers.insert(to, offer);
-            self.io.tell(to, Message::Offer { dir });
+            self.cx.io.tell(to, Message::Offer { dir });
         }
     }
 
     fn may_export(&self, dir: Id, to: ShardId) -> bool {
-        self.is_serving()
-            && self.now.tick >= self.grace_until
+        self.cx.is_serving()
+            && self.cx.now() >= self.cx.grace_until()
             && dir.is_subtree()
-            && self.state.ownership.owns(dir)
-            && to != self.config.id
-            && !self.state.outbox.contains_key(&to)
+            && self.cx.owns(dir)
+            && to != self.cx.config.id
+            && !self.cx.state.outbox.contains_key(&to)
     }
 
     pub(crate) fn hear(&mut self, from: ShardId, message: Message) {
-        let (now, lease) = (self.now.tick, self.config.leases.read);
+        let (now, timing) = (self.cx.now(), self.cx.timing());
         match message {
             Message::Owns { subtrees, served_for } => {
                 self.exporter_is_alive(from, served_for);
                 self.hear_of_subtrees(from, subtrees);
             }
-            Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.io),
-            _ if !self.is_serving() => {}
+            Message::Goodbye(session) => self.readers.say_goodbye(session, &mut self.cx.io),
+            _ if !self.cx.is_serving() => {}
             Message::Txn { to, txn_message, hops } => self.deliver(to, txn_message, hops),
             Message::Offer { dir } => {
                 let precopy_buffers: usize =
-                    self.state.precopy_buffers.values().map(|it| it.dirty.bytes()).sum();
+                    self.cx.state.precopy_buffers.values().map(|it| it.dirty.bytes()).sum();
                 let has_room = self.resignation == Resignation::None
-                    && self.state.own.dirty.bytes() + precopy_buffers
-                        < self.config.limits.dirty_bytes / 4 * 3;
-                if has_room && now >= self.grace_until && self.log.stalled_for(now) < lease / 8 {
-                    self.handoff.expected.insert(from, (dir, now + lease / 2));
-                    self.io.tell(from, Message::Accept { dir });
+                    && self.cx.state.own.dirty.bytes() + precopy_buffers
+                        < self.cx.config.limits.dirty_bytes / 4 * 3;
+                if has_room
+                    && now >= self.cx.grace_until()
+                    && self.cx.log.stalled_for(now) < timing.healthy_append()
+                {
+                    self.handoff.expected.insert(from, (dir, now + timing.acceptance_life()));
+                    self.cx.io.tell(from, Message::Accept { dir });
                 }
             }
             Message::Accept { dir } => {
                 if let Some(offer) = self.handoff.offers.get_mut(&from).filter(|it| it.dir == dir) {
                     offer.is_accepted = true;
                     self.advance_offers();
-                } else if !self.state.outbox.contains_key(&from) {
-                    self.io.tell(from, Message::Withdraw { dir });
+                } else if !self.cx.state.outbox.contains_key(&from) {
+                    self.cx.io.tell(from, Message::Withdraw { dir });
                 }
             }
             Message::Withdraw { dir } => {
                 self.handoff.expected.retain(|of, (expected, _)| (*of, *expected) != (from, dir));
-                self.waiting.wake(Wait::Move);
+                self.cx.waiting.wake(Wait::Move);
             }
             Message::PrecopyChunk { dir, cursor, dirty } => self.precopy(from, dir, cursor, dirty),
             Message::PrecopyAck(cursor) => self.chunk_logged(from, cursor),
@@ -206,14 +209,14 @@ impl Shard {
 
     fn hear_of_subtrees(&mut self, from: ShardId, subtrees: Subtrees) {
         if self.handoff.hints.hear(from, subtrees) {
-            self.waiting.wake(Wait::Move);
+            self.cx.waiting.wake(Wait::Move);
         }
     }
 
     fn subtrees(&mut self) -> Subtrees {
         self.handoff.announcements += 1;
-        let version = (self.log.term, self.handoff.announcements);
-        Subtrees { version, roots: self.state.ownership.roots() }
+        let version = (self.cx.log.term, self.handoff.announcements);
+        Subtrees { version, roots: self.cx.state.ownership.roots() }
     }
 
     pub(crate) fn announce_soon(&mut self) {
@@ -221,28 +224,29 @@ impl Shard {
     }
 
     pub(crate) fn announce(&mut self) {
-        if self.now.tick >= self.handoff.announce_at {
-            self.handoff.announce_at = self.now.tick + self.config.leases.read / 2;
-            let (subtrees, served_for) = (self.subtrees(), self.served.since(ServiceTime::START));
-            for peer in self.handoff.peers.iter().filter(|peer| **peer != self.config.id) {
-                self.io.tell(*peer, Message::Owns { subtrees: subtrees.clone(), served_for });
+        if self.cx.now() >= self.handoff.announce_at {
+            self.handoff.announce_at = self.cx.now() + self.cx.timing().announcement();
+            let (subtrees, served_for) =
+                (self.subtrees(), self.cx.served().since(ServiceTime::START));
+            for peer in self.handoff.peers.iter().filter(|peer| **peer != self.cx.config.id) {
+                self.cx.io.tell(*peer, Message::Owns { subtrees: subtrees.clone(), served_for });
             }
         }
     }
 
     pub(crate) fn advance_offers(&mut self) {
-        let lease = self.config.leases.read;
+        let timing = self.cx.timing();
         for to in self.handoff.offers.keys().copied().collect::<Vec<_>>() {
             let Offer { dir, made, is_accepted, .. } = self.handoff.offers[&to];
-            let waited = self.now.tick - made;
-            if waited > lease / 2 || !self.may_export(dir, to) {
+            let waited = self.cx.now() - made;
+            if waited > timing.offer_life() || !self.may_export(dir, to) {
                 self.handoff.offers.remove(&to);
-                self.io.report(Event::MoveDropped { dir, to });
-                self.io.tell(to, Message::Withdraw { dir });
+                self.cx.io.report(Event::MoveDropped { dir, to });
+                self.cx.io.tell(to, Message::Withdraw { dir });
             } else if !is_accepted {
-                self.io.tell(to, Message::Offer { dir });
-            } else if waited > lease / 8 * 3
-                || self.precopy_next_chunk(to, &self.state.ownership.region(dir))
+                self.cx.io.tell(to, Message::Offer { dir });
+            } else if waited > timing.precopy_limit()
+                || self.precopy_next_chunk(to, &self.cx.state.ownership.region(dir))
             {
                 let series = self.handoff.offers.remove(&to).and_then(|offer| offer.series);
                 self.export(dir, to, series);
@@ -251,68 +255,71 @@ impl Shard {
     }
 
     fn export(&mut self, dir: Id, to: ShardId, series: Option<Series>) {
-        let region = self.state.ownership.region(dir);
+        let region = self.cx.state.ownership.region(dir);
         self.end_series_that_overlap(dir);
-        self.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
+        self.cx.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
         self.cache.forget(&region);
         self.write_back.forget(&region);
         self.compaction.forget(&region);
         self.listings.forget_region(&region);
-        self.log_edit(Edit::Export { to, region });
-        let exported = Some((self.log.latest, self.now.tick));
-        let (_, whole) = &self.state.outbox[&to];
+        self.cx.log(Edit::Export { to, region });
+        let exported = Some((self.cx.log.latest, self.cx.now()));
+        let (_, whole) = &self.cx.state.outbox[&to];
         let short = series.and_then(|series| series.shorten(whole));
         let delivery =
             Delivery { exported, exported_caps: None, short, sent: 0, resend_at: Tick(0) };
         self.handoff.deliveries.insert(to, delivery);
-        self.io.counters.exports += 1;
+        self.cx.io.counters.exports += 1;
         // Whatever was waiting in the region goes on waiting at the importer.
-        self.waiting.wake_all();
+        self.cx.waiting.wake_all();
     }
 
     /// Sends the bundles and receipts that the log has caught up with, or that are due again.
     pub(crate) fn advance_deliveries(&mut self) {
-        let (now, durable) = (self.now.tick, self.log.durable);
-        for (&to, (number, exported)) in &self.state.outbox {
+        let (now, durable) = (self.cx.now(), self.cx.log.durable);
+        for (&to, (number, exported)) in &self.cx.state.outbox {
             let delivery = self.handoff.deliveries.entry(to).or_insert(Delivery {
                 exported: None,
                 exported_caps: None,
                 short: None,
                 sent: 0,
                 // The region's readers died with the predecessor, so they must lapse first.
-                resend_at: self.grace_until,
+                resend_at: self.cx.grace_until(),
             });
             if now < delivery.resend_at || delivery.exported.is_some_and(|it| it.0 > durable) {
                 continue;
             }
             let region = &exported.region;
             if delivery.exported.is_some() && delivery.exported_caps.is_none() {
-                let id = MoveId { exporter: self.config.id, number: *number };
+                let id = MoveId { exporter: self.cx.config.id, number: *number };
                 let writers = exported.subtree.holds.keys().map(|(_, session)| *session);
-                let clocks = (now, self.served);
+                let clocks = (now, self.cx.served());
                 let exported_caps =
-                    self.readers.export((id, region, to), writers, clocks, &mut self.io);
+                    self.readers.export((id, region, to), writers, clocks, &mut self.cx.io);
                 delivery.exported_caps = Some((Arc::new(exported_caps), now));
-                self.io.report(Event::Exported { dir: region.root, to });
+                self.cx.io.report(Event::Exported { dir: region.root, to });
             }
-            delivery.resend_at = now + self.config.leases.read / 16 * (1 << delivery.sent.min(3));
+            delivery.resend_at =
+                now + self.cx.timing().bundle_resend() * (1 << delivery.sent.min(3));
             delivery.sent += 1;
             let (exported_caps, age) = match &delivery.exported_caps {
                 Some((exported_caps, taken)) => (Some(exported_caps.clone()), now - *taken),
-                None => (None, self.served.since(ServiceTime::START)),
+                None => (None, self.cx.served().since(ServiceTime::START)),
             };
             let (counts_on, exported) = match delivery.short() {
                 Some((cursor, short)) => (Some(*cursor), short),
                 None => (None, exported),
             };
             let (number, exported) = (*number, exported.clone());
-            self.io.tell(to, Message::Bundle { number, exported, counts_on, exported_caps, age });
+            self.cx
+                .io
+                .tell(to, Message::Bundle { number, exported, counts_on, exported_caps, age });
         }
         self.acknowledge_chunks();
         let due = self.handoff.receipts.extract_if(.., |_, lsn| *lsn <= durable);
         for (exporter, _) in due.collect::<Vec<_>>() {
-            let (number, owns) = (self.state.imported[&exporter], self.subtrees());
-            self.io.tell(exporter, Message::Imported { number, owns });
+            let (number, owns) = (self.cx.state.imported[&exporter], self.subtrees());
+            self.cx.io.tell(exporter, Message::Imported { number, owns });
         }
     }
 
@@ -323,8 +330,8 @@ impl Shard {
         (exported_caps, age): (Option<Arc<ExportedCaps>>, Duration),
     ) {
         let from = id.exporter;
-        if self.state.imported.get(&from).is_none_or(|last| *last < id.number) {
-            let precopy = self.state.precopy_buffers.get(&from);
+        if self.cx.state.imported.get(&from).is_none_or(|last| *last < id.number) {
+            let precopy = self.cx.state.precopy_buffers.get(&from);
             if counts_on.is_some_and(|cursor| precopy.is_none_or(|it| !it.cursor.includes(cursor)))
             {
                 return;
@@ -337,41 +344,42 @@ impl Shard {
                 subtree.clocks().for_each(|clock| *clock = *served);
                 // But a writer with something buffered has been sent here all the while that both
                 // shards served, so readers need not give it a whole lease more to turn up.
-                let waited =
-                    age.min(self.served.since(ServiceTime::START)).min(self.config.leases.read);
+                let waited = age
+                    .min(self.cx.served().since(ServiceTime::START))
+                    .min(self.cx.timing().writer_silence());
                 let heard = served.earlier_by(waited);
                 subtree.holds.values_mut().for_each(|hold| hold.heard = heard);
             }
-            self.log_edit(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
+            self.cx.log(Edit::Import { id, exported, with_precopy: counts_on.is_some() });
             if let Some(exported_caps) = exported_caps {
                 let exported_caps = (Arc::unwrap_or_clone(exported_caps), shorten_for_drift(age));
-                let clocks = (self.now.tick, self.served);
-                self.readers.adopt((id, &region), exported_caps, clocks, &mut self.io);
+                let clocks = (self.cx.now(), self.cx.served());
+                self.readers.adopt((id, &region), exported_caps, clocks, &mut self.cx.io);
                 self.expect_unnotified(from, &region);
             }
             self.handoff.expected.remove(&from);
             self.deliver_early_txn_messages();
-            self.io.counters.imports += 1;
-            self.io.report(Event::Imported { dir: region.root, from });
-            self.waiting.wake(Wait::Move);
+            self.cx.io.counters.imports += 1;
+            self.cx.io.report(Event::Imported { dir: region.root, from });
+            self.cx.waiting.wake(Wait::Move);
             self.announce_soon();
         }
-        self.handoff.receipts.insert(from, self.log.latest);
+        self.handoff.receipts.insert(from, self.cx.log.latest);
     }
 
     fn delivered(&mut self, to: ShardId, number: u64) {
-        let Some((_, exported)) = self.state.outbox.get(&to).filter(|it| it.0 == number) else {
+        let Some((_, exported)) = self.cx.state.outbox.get(&to).filter(|it| it.0 == number) else {
             return;
         };
-        self.evictions.departed(&exported.subtree, self.now.tick);
+        self.evictions.departed(&exported.subtree, self.cx.now());
         let delivery = self.handoff.deliveries.remove(&to);
         let bundled = delivery.as_ref().and_then(Delivery::short).map_or(exported, |it| &it.1);
         let (dir, bytes) = (bundled.region.root, bundled.subtree.bytes() as u64);
         let exported = delivery.and_then(|it| it.exported);
-        let pause = self.now.tick - exported.map_or(self.started, |(_, at)| at);
-        self.io.report(Event::Moved { dir, to, pause, bytes });
-        self.log_edit(Edit::Delivered { to });
-        self.waiting.wake(Wait::Move);
+        let pause = self.cx.now() - exported.map_or(self.cx.started(), |(_, at)| at);
+        self.cx.io.report(Event::Moved { dir, to, pause, bytes });
+        self.cx.log(Edit::Delivered { to });
+        self.cx.waiting.wake(Wait::Move);
         self.announce_soon();
     }
 }

@@ -59,7 +59,7 @@ impl Shard {
     /// Sends the next chunk, if it is time to. Returns whether the rest is light enough for
     /// the bundle.
     pub(super) fn precopy_next_chunk(&mut self, to: ShardId, region: &Region) -> bool {
-        let (dirty, light) = (&self.state.own.dirty, self.config.limits.dirty_bytes / 32);
+        let (dirty, light) = (&self.cx.state.own.dirty, self.cx.config.limits.dirty_bytes / 32);
         let Some(offer) = self.handoff.offers.get_mut(&to) else { return false };
         if offer.series.is_none() && dirty.bytes_in(region) <= light {
             return true;
@@ -67,7 +67,7 @@ impl Shard {
         let series = offer.series.get_or_insert_with(|| {
             self.handoff.series_begun += 1;
             let cursor =
-                PrecopyCursor { series: (self.log.term, self.handoff.series_begun), count: 0 };
+                PrecopyCursor { series: (self.cx.log.term, self.handoff.series_begun), count: 0 };
             Series { cursor, homes: BTreeMap::new(), sending: None }
         });
         if series.sending.is_some() {
@@ -79,9 +79,9 @@ impl Shard {
         if owed.bytes() <= light {
             return true;
         }
-        series.sending = Some((owed.homes.keys().copied().collect(), self.log.latest));
+        series.sending = Some((owed.homes.keys().copied().collect(), self.cx.log.latest));
         let (dir, cursor) = (offer.dir, series.cursor.next());
-        self.io.tell(to, Message::PrecopyChunk { dir, cursor, dirty: Arc::new(owed) });
+        self.cx.io.tell(to, Message::PrecopyChunk { dir, cursor, dirty: Arc::new(owed) });
         false
     }
 
@@ -116,33 +116,37 @@ impl Shard {
         cursor: PrecopyCursor,
         dirty: Arc<Dirty>,
     ) {
-        let has =
-            self.state.precopy_buffers.get(&from).map_or(PrecopyCursor::default(), |it| it.cursor);
+        let has = self
+            .cx
+            .state
+            .precopy_buffers
+            .get(&from)
+            .map_or(PrecopyCursor::default(), |it| it.cursor);
         let is_next = cursor == has.next() || cursor.count == 1 && cursor.series > has.series;
         let expected = self.handoff.expected.get_mut(&from).filter(|(it, _)| *it == dir);
         if let Some((_, until)) = expected.filter(|_| is_next) {
-            *until = self.now.tick + self.config.leases.read / 2;
-            self.log_edit(Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) });
-            self.handoff.precopy_acks.insert(from, (cursor, self.log.latest));
+            *until = self.cx.now() + self.cx.timing().acceptance_life();
+            self.cx.log(Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) });
+            self.handoff.precopy_acks.insert(from, (cursor, self.cx.log.latest));
         }
     }
 
     /// The answer waits for the log so that the import will not have to.
     pub(super) fn acknowledge_chunks(&mut self) {
-        let durable = self.log.durable;
+        let durable = self.cx.log.durable;
         for (exporter, (cursor, _)) in
             self.handoff.precopy_acks.extract_if(.., |_, it| it.1 <= durable)
         {
-            self.io.tell(exporter, Message::PrecopyAck(cursor));
+            self.cx.io.tell(exporter, Message::PrecopyAck(cursor));
         }
     }
 
     pub(crate) fn discard_unclaimed_precopies(&mut self) {
         let is_expected =
-            |from| self.handoff.expected.get(from).is_some_and(|(_, until)| self.now.tick < *until);
-        let unclaimed = self.state.precopy_buffers.keys().filter(|from| !is_expected(from));
+            |from| self.handoff.expected.get(from).is_some_and(|(_, until)| self.cx.now() < *until);
+        let unclaimed = self.cx.state.precopy_buffers.keys().filter(|from| !is_expected(from));
         for from in unclaimed.copied().collect::<Vec<_>>() {
-            self.log_edit(Edit::PrecopyBuffer { from, chunk: None });
+            self.cx.log(Edit::PrecopyBuffer { from, chunk: None });
         }
     }
 }

@@ -15,13 +15,13 @@ impl Shard {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
         let Request { answered_below, age, ref op, ref handled, .. } = admitted.request;
         let (call, id) = (admitted.call(), op.target());
-        match self.state.own.progress(call, None, answered_below) {
+        match self.cx.state.own.progress(call, None, answered_below) {
             Progress::Completed(record) => {
-                self.io.counters.repeats += 1;
+                self.cx.io.counters.repeats += 1;
                 return Ok(self.plainly(record.outcome.clone()));
             }
             Progress::Answered => return Err(Error::Forgotten.into()),
-            _ if self.state.own.transactions.contains_key(&(id, call)) => {
+            _ if self.cx.state.own.transactions.contains_key(&(id, call)) => {
                 return Err(Wait::File(id).into());
             }
             Progress::Hoarding => return Err(Error::TooLarge.into()),
@@ -30,7 +30,7 @@ impl Shard {
             {
                 return Err(Error::Forgotten.into());
             }
-            Progress::New => self.may_change()?,
+            Progress::New => self.cx.may_change()?,
         }
         let answered_below = answered_below.min(call.seq);
         let (outcome, written) = match self.draft_change(admitted) {
@@ -45,10 +45,10 @@ impl Shard {
             Err(Halt::Refuse(error)) => (Err(error), Written::new()),
             Err(Halt::Wait(wait)) => return Err(wait.into()),
         };
-        self.io.counters.changes += 1;
+        self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
-        self.log_edit(Edit::Completed { call, part: None, answered_below, record });
-        self.compaction.note(id, written, self.served);
+        self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+        self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
             self.born(op, outcome, admitted.reader);
         }
@@ -64,7 +64,7 @@ impl Shard {
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let new_token = Token(admitted.request.seq.0);
-        if self.store_is_full && takes_room(op) {
+        if self.cx.store_is_full() && takes_room(op) {
             return Err(Error::NoSpace.into());
         }
         if !admitted.rights.root {
@@ -72,7 +72,7 @@ impl Shard {
         }
         match *op {
             Op::SetAttr { id, ref change } => {
-                let buffer = self.state.own.buffering(id);
+                let buffer = self.cx.state.own.buffering(id);
                 let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
                 let a_write_could_undo_it =
                     change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
@@ -81,7 +81,7 @@ impl Shard {
                 }
             }
             Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
-                let is_taken = self.state.own.buffering(id).is_some_and(|(of, _)| of != session);
+                let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);
                 if is_taken || !id.is_subtree() || !self.readers.is_alone_in(id, admitted.reader) {
                     return Err(Error::Raced.into());
                 }
@@ -100,7 +100,7 @@ impl Shard {
                 if !dir.is_directory() {
                     return Err(Error::NotDirectory.into());
                 }
-                let ino = Ino::drawn(self.config.id, self.state.inos_drawn + 1);
+                let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
                 let entry = draft.create(dir, name, new, ino)?;
                 let mut hold = Hold::new(new_token);
                 if write && new.kind == Kind::File {
@@ -166,7 +166,7 @@ impl Shard {
                 if let (Op::Rename(rename), false) = (op, admitted.rights.root) {
                     plan.entry(rename.to_dir).or_default().push(Step::Unprivileged);
                 }
-                if !plan.keys().all(|id| self.state.ownership.owns(*id)) {
+                if !plan.keys().all(|id| self.cx.owns(*id)) {
                     self.begin(op.target(), admitted.call(), admitted.request.answered_below, plan);
                     return Err(Wait::File(op.target()).into());
                 }
@@ -185,11 +185,11 @@ impl Shard {
             Outcome::Held { grant, .. } => (op.target(), grant),
             _ => return,
         };
-        // The count needs no edit of its own, because every log record carries it.
+
         if id.is_directory() && grant.is_some() {
-            self.state.inos_drawn += 1 + Delegation::INOS;
+            self.cx.draw_inos(1 + Delegation::INOS);
         } else if let Op::Create { .. } = op {
-            self.state.inos_drawn += 1;
+            self.cx.draw_inos(1);
         }
         match outcome {
             Outcome::Created { .. } if id.is_directory() => self.cache.born(id),

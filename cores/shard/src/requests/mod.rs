@@ -51,23 +51,24 @@ impl Shard {
         let reader = self.readers.get_mut(id)?;
         let (session, rights, target) = (reader.session, reader.rights, request.op.target());
         // Even a repeat of a request that is waiting shows that the holder is alive.
+        let served = self.cx.served();
         if let Some(token) = request.op.token()
-            && let Some(hold) = self.state.own.holds.get_mut(&(target, session))
+            && let Some(hold) = self.cx.clocks_mut().holds.get_mut(&(target, session))
             && hold.token == token
         {
-            hold.renew(self.served);
+            hold.renew(served);
         }
         if reader.in_flight.len() >= IN_FLIGHT_MAX || reader.in_flight.contains(&request.seq) {
             return None;
         }
         reader.in_flight.push(request.seq);
         reader.requests += 1;
-        self.io.counters.requests += 1;
+        self.cx.io.counters.requests += 1;
         if self.load.len() < HOMES_COUNTED || self.load.contains_key(&target.home()) {
             *self.load.entry(target.home()).or_default() += 1;
         }
         self.callbacks.arrivals += 1;
-        let (arrived, since) = (self.callbacks.arrivals, self.now.tick);
+        let (arrived, since) = (self.callbacks.arrivals, self.cx.now());
         Some(Box::new(Admitted { reader: id, link, session, rights, request, arrived, since }))
     }
 
@@ -76,16 +77,16 @@ impl Shard {
             return Ok(());
         }
         // Past its own lease the shard may have been deposed, and a successor be changing things.
-        if !self.is_serving() {
+        if !self.cx.is_serving() {
             return Err(Wait::Log);
         }
         let Request { seq, ref op, .. } = admitted.request;
-        if !self.state.ownership.owns(op.target()) {
+        if !self.cx.owns(op.target()) {
             let (subtree, shard) = self.direct(admitted).ok_or(Wait::Move)?;
             let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
             reader.complete_request(seq);
-            reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.io);
-            self.io.counters.redirects += 1;
+            reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.cx.io);
+            self.cx.io.counters.redirects += 1;
             return Ok(());
         }
         let answer = match admitted.is_allowed() {
@@ -99,9 +100,9 @@ impl Shard {
             Err(Halt::Wait(wait)) => return Err(wait),
         };
         let reply = Reply { seq, outcome, facts, lease: Duration::ZERO };
-        if after <= self.log.durable {
-            let until = self.log.lease_until();
-            self.readers.reply(admitted.reader, reply, self.now.tick, until, &mut self.io);
+        if after <= self.cx.log.durable {
+            let until = self.cx.log.lease_until();
+            self.readers.reply(admitted.reader, reply, self.cx.now(), until, &mut self.cx.io);
         } else {
             self.readers.hold(admitted.reader, reply, after);
         }
@@ -110,20 +111,20 @@ impl Shard {
 
     /// An answer that may depend on anything done so far.
     fn plainly(&self, outcome: Result<Outcome, Error>) -> Answer {
-        Answer { outcome, facts: Vec::new(), after: self.log.latest }
+        Answer { outcome, facts: Vec::new(), after: self.cx.log.latest }
     }
 
     fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &Ownership) {
         let facts = Facts {
-            view: Draft::new(&self.state.own, &self.cache, self.now.wall),
+            view: Draft::new(&self.cx.state.own, &self.cache, self.cx.wall()),
             readers: &mut self.readers,
             listings: &mut self.listings,
             reader: admitted.reader,
             session: admitted.session,
-            now: self.now.tick,
+            now: self.cx.now(),
             told: Vec::new(),
             left_out: None,
         };
-        (facts, &self.state.ownership)
+        (facts, &self.cx.state.ownership)
     }
 }

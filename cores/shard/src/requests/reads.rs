@@ -21,9 +21,10 @@ impl Shard {
     pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let outcome = match *op {
-            Op::Locate { id } => {
-                Outcome::Owner { shard: self.config.id, subtree: self.state.ownership.boundary(id) }
-            }
+            Op::Locate { id } => Outcome::Owner {
+                shard: self.cx.config.id,
+                subtree: self.cx.state.ownership.boundary(id),
+            },
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
@@ -35,8 +36,8 @@ impl Shard {
             }
             Op::AwaitTurn { .. } => Outcome::Done,
             Op::Forgo { dir, ref name } => {
-                self.turns.leave((dir, name.hashed()), session, self.now.tick);
-                self.waiting.wake(Wait::File(dir));
+                self.turns.leave((dir, name.hashed()), session, self.cx.now());
+                self.cx.waiting.wake(Wait::File(dir));
                 Outcome::Done
             }
             Op::FindGarbage { id, ref blocks } => Outcome::Garbage(self.find_garbage(id, blocks)?),
@@ -65,7 +66,7 @@ impl Shard {
             }
             _ => {}
         }
-        let (latest, reads_await) = (self.log.latest, self.reads_await);
+        let (latest, reads_await) = (self.cx.log.latest, self.cx.read_barrier());
         let (mut facts, ownership) = self.facts(admitted);
         facts.view.saw(reads_await);
         let mut outcome = Outcome::Done;
@@ -110,7 +111,7 @@ impl Shard {
         }
         let (facts, after) = facts.grant();
         let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));
-        self.io.counters.listings += listings.count() as u64;
+        self.cx.io.counters.listings += listings.count() as u64;
         Ok(Answer { outcome: Ok(outcome), facts, after })
     }
 
@@ -123,7 +124,7 @@ impl Shard {
     }
 
     fn holders(&self, id: Id) -> Vec<Holder> {
-        let now = self.now.tick;
+        let now = self.cx.now();
         let mut holders = BTreeMap::new();
         fn of<'a>(
             holders: &'a mut BTreeMap<SessionId, Holder>,
@@ -139,10 +140,10 @@ impl Shard {
         for (reader, until) in self.readers.awaited(Cap::Inode(id)) {
             of(&mut holders, reader.session, Some(reader)).revoking_for = Some(until - now);
         }
-        for (session, hold) in self.state.own.holds_on(id) {
+        for (session, hold) in self.cx.state.own.holds_on(id) {
             let holder = of(&mut holders, session, self.readers.of(session));
-            let silence = self.served.since(hold.heard);
-            holder.holds_for = Some(self.config.leases.write.saturating_sub(silence));
+            let silence = self.cx.served().since(hold.heard);
+            holder.holds_for = Some(self.cx.timing().write_lease().saturating_sub(silence));
             (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());
         }
         for (waiter, since) in self.lock_waiters(id) {
@@ -150,7 +151,7 @@ impl Shard {
                 of(&mut holders, reader.session, Some(reader)).waited = Some(now - since);
             }
         }
-        for work in self.waiting.iter() {
+        for work in self.cx.waiting.iter() {
             if let Work::Request(waiter) = work
                 && waiter.request.op.target() == id
             {

@@ -16,11 +16,10 @@ use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Effect, LinkId};
 use crate::io::Io;
 use crate::state::{Lsn, ServiceTime};
+use crate::timing::Timing;
 
 /// Messages kept for an adopted reader that has not linked yet.
 const BACKLOG_MAX: usize = 256;
-/// How many read leases past the end of its own such a reader is waited for.
-const AWAITED_LEASES: u32 = 30;
 
 enum Link {
     Up(LinkId),
@@ -51,7 +50,7 @@ pub struct ClientSession {
 }
 
 pub struct Readers {
-    pub lease: Duration,
+    pub timing: Timing,
     made: u32,
     pub all: FxHashMap<ClientId, ClientSession>,
     by_link: FxHashMap<LinkId, ClientId>,
@@ -144,9 +143,9 @@ impl ClientSession {
 }
 
 impl Readers {
-    pub fn new(lease: Duration) -> Readers {
+    pub fn new(timing: Timing) -> Readers {
         Readers {
-            lease,
+            timing,
             made: 0,
             all: FxHashMap::default(),
             by_link: FxHashMap::default(),
@@ -304,13 +303,13 @@ impl Readers {
 
     /// Forgets readers that can no longer be caching anything, nor be owed a wait for their buffers.
     pub fn forget_departed(&mut self, now: Tick, served: ServiceTime) {
-        let patience = self.lease * AWAITED_LEASES;
+        let patience = self.timing.adopted_client_wait();
         self.all.retain(|_, reader| {
             let has_departed = match reader.link {
                 Link::Up(_) => false,
-                _ if served.since(reader.heard) < self.lease => false,
+                _ if served.since(reader.heard) < self.timing.writer_silence() => false,
                 Link::Awaited(_) => now >= reader.lease_until + patience,
-                Link::Broken => now >= reader.lease_until + self.lease,
+                Link::Broken => now >= reader.lease_until + self.timing.read_lease(),
             };
             if has_departed {
                 self.by_session.remove(&reader.session);
@@ -339,7 +338,10 @@ mod tests {
     #[test]
     fn a_client_that_keeps_dialling_a_shard_without_a_store_leaves_no_readers_behind() {
         let (lease, session) = (Duration::from_secs(2), SessionId(1));
-        let (mut readers, mut io) = (Readers::new(lease), Io::default());
+        let (mut readers, mut io) = (
+            Readers::new(Timing::new(baton_protocol::Leases { read: lease, write: lease })),
+            Io::default(),
+        );
         let mut dial = |readers: &mut Readers, link| {
             let greeting = ToClient::Renewed { nonce: 0, lease: Duration::ZERO };
             readers.link(LinkId(link), session, greeting, &mut io).heard = ServiceTime::START;

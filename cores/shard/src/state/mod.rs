@@ -163,6 +163,21 @@ impl State {
         State { ownership: Ownership::at_format(shard), ..State::default() }
     }
 
+    /// The state holds nothing about ids that the shard does not own, or from edits not yet made.
+    pub fn check_invariants(&self, latest: Lsn) {
+        let SubtreeState { dirty, holds, sessions: _, orphans, transactions, intents } = &self.own;
+        let filed = transactions.keys().chain(intents.keys()).map(|(id, _)| id);
+        let held = holds.keys().map(|(id, _)| id);
+        for id in dirty.homes.keys().chain(held).chain(orphans.keys()).chain(filed) {
+            assert!(self.ownership.owns(*id), "state is kept for {id}, which is not owned");
+        }
+        let buffered = holds.iter().filter(|(_, hold)| hold.buffers()).map(|((id, _), _)| id);
+        assert!(buffered.is_sorted_by(|a, b| a < b), "two sessions may buffer one file");
+        assert_eq!(dirty.bytes(), dirty.homes.values().map(|home| home.bytes).sum::<usize>());
+        assert!(dirty.homes.values().all(|home| home.latest <= latest));
+        assert!(self.outbox.values().all(|(number, _)| *number <= self.exports));
+    }
+
     pub fn apply(&mut self, edit: Edit, lsn: Lsn, now: ServiceTime) {
         let own = &mut self.own;
         match edit {

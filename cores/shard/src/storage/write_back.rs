@@ -58,8 +58,8 @@ impl WriteBack {
 
 impl Shard {
     pub(crate) fn write_back(&mut self, home: Id) -> Result<(), Halt> {
-        let as_of = self.log.durable;
-        let Some(dirty) = self.state.own.dirty.homes.get(&home) else { return Ok(()) };
+        let as_of = self.cx.log.durable;
+        let Some(dirty) = self.cx.state.own.dirty.homes.get(&home) else { return Ok(()) };
         let durable = |keys: Range<Key>| {
             let entries = dirty.entries.range(keys).filter(move |(_, entry)| entry.lsn <= as_of);
             entries.map(|(key, entry)| (*key, entry.value.as_deref()))
@@ -69,8 +69,8 @@ impl Shard {
             return Ok(());
         };
         let (head, version) = self.cache.head(home)?;
-        if head.epoch > self.log.durable_epoch {
-            self.io.stop(Stop::Deposed);
+        if head.epoch > self.cx.log.durable_epoch {
+            self.cx.io.stop(Stop::Deposed);
             return Ok(());
         }
 
@@ -94,14 +94,18 @@ impl Shard {
             let wanted: Vec<Halt> = pages.into_iter().filter_map(Result::err).collect();
             for halt in wanted {
                 if let Halt::Wait(Wait::Page(page)) = halt {
-                    self.cache.load(page, &mut self.io);
+                    self.cache.load(page, &mut self.cx.io);
                 }
             }
             return Err(halt);
         }
 
         let mut job = Job {
-            head: Head { epoch: self.log.durable_epoch, writes: head.writes + 1, ..head.clone() },
+            head: Head {
+                epoch: self.cx.log.durable_epoch,
+                writes: head.writes + 1,
+                ..head.clone()
+            },
             replaces: version.clone(),
             keys: keys_of(changed[0]).start..keys_of(changed[changed.len() - 1]).end,
             as_of,
@@ -112,7 +116,7 @@ impl Shard {
         job.head.page = Page::default();
         for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
             let entries: Vec<_> = merge(page.from(Key::default()), durable(keys_of(at))).collect();
-            let mut parts = split(&entries, self.config.limits.page_bytes);
+            let mut parts = split(&entries, self.cx.config.limits.page_bytes);
             if head.leaves.len() <= 1 && parts.len() <= 1 {
                 job.head.leaves.clear();
                 job.head.page = parts.pop().map_or_else(Page::default, |(_, page)| page);
@@ -121,7 +125,8 @@ impl Shard {
             let listed = parts.into_iter().map(|(least, page)| {
                 self.write_back.leaves_made += 1;
                 let (number, born) = (self.write_back.leaves_made, job.head.writes);
-                let leaf = LeafId { shard: self.config.id, term: self.log.term, number, born };
+                let leaf =
+                    LeafId { shard: self.cx.config.id, term: self.cx.log.term, number, born };
                 job.new.push((leaf, page));
                 (least, leaf)
             });
@@ -129,7 +134,7 @@ impl Shard {
             job.head.leaves.splice(at..head.leaves.len().min(at + 1), listed);
         }
         if job.head.leaves.len() > head.leaves.len() {
-            self.io.report(Event::Split { dir: home, pages: job.head.leaves.len() as u64 });
+            self.cx.io.report(Event::Split { dir: home, pages: job.head.leaves.len() as u64 });
         }
 
         // With no key left, not even the directory's own, nothing can ever be born here again.
@@ -139,13 +144,13 @@ impl Shard {
         for (leaf, page) in &job.new {
             let key = PageId::leaf(home, *leaf).key();
             let body = seal(&key, page);
-            self.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
+            self.cx.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
         }
         job.unwritten = job.new.len();
-        self.io.counters.pages_written += 1 + job.new.len() as u64;
+        self.cx.io.counters.pages_written += 1 + job.new.len() as u64;
         self.write_back.jobs.insert(home, job);
         if is_dead {
-            self.io.delete(Purpose::WriteHead(home), PageId::head(home).key());
+            self.cx.io.delete(Purpose::WriteHead(home), PageId::head(home).key());
         } else {
             self.write_head_once_ready(home);
         }
@@ -154,9 +159,14 @@ impl Shard {
 
     fn create_head(&mut self, home: Id) {
         self.write_back.heads_tried += 1;
-        let (epoch, attempt) = (self.log.durable_epoch, self.write_back.heads_tried);
+        let (epoch, attempt) = (self.cx.log.durable_epoch, self.write_back.heads_tried);
         let (key, head) = (PageId::head(home).key(), Head { epoch, attempt, ..Head::default() });
-        self.io.put(Purpose::CreateHead(home), key.clone(), seal(&key, &head), Condition::Absent);
+        self.cx.io.put(
+            Purpose::CreateHead(home),
+            key.clone(),
+            seal(&key, &head),
+            Condition::Absent,
+        );
         self.write_back.jobs.insert(home, Job { head, ..Job::default() });
     }
 
@@ -166,14 +176,14 @@ impl Shard {
             && let Answer::Won(version) = answer
         {
             self.cache.set_head(home, job.head, Some(version));
-            self.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+            self.cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
         }
     }
 
     fn end_job(&mut self, home: Id) -> Option<Job> {
         let job = self.write_back.jobs.remove(&home)?;
-        self.cache.drop_head(home, &mut self.io);
-        self.waiting.wake(Wait::Page(PageId::head(home)));
+        self.cache.drop_head(home, &mut self.cx.io);
+        self.cx.waiting.wake(Wait::Page(PageId::head(home)));
         Some(job)
     }
 
@@ -190,7 +200,7 @@ impl Shard {
             let key = PageId::head(home).key();
             let body = seal(&key, &job.head);
             let when = job.replaces.clone().map_or(Condition::Absent, Condition::Matches);
-            self.io.put(Purpose::WriteHead(home), key, body, when);
+            self.cx.io.put(Purpose::WriteHead(home), key, body, when);
         }
     }
 
@@ -203,13 +213,13 @@ impl Shard {
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
             _ => return,
         }
-        self.state.own.dirty.written(home, job.keys, job.as_of, self.served);
+        self.cx.forget_written(home, job.keys, job.as_of);
         for (leaf, page) in job.new {
             self.cache.set_leaf(home, leaf, page);
         }
         for leaf in job.old {
             self.cache.remove(PageId::leaf(home, leaf));
-            self.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
+            self.cx.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
         }
     }
 }

@@ -33,8 +33,7 @@ pub struct TxnQueue {
     outgoing: VecDeque<(Lsn, Id, TxnMessage)>,
     /// Messages to this shard itself.
     local: VecDeque<(Id, TxnMessage)>,
-    /// The last edit that a command may depend on.
-    pub decided: Lsn,
+
     /// Messages for a subtree that is on its way here.
     early: Vec<(Id, TxnMessage)>,
 }
@@ -42,29 +41,32 @@ pub struct TxnQueue {
 impl Shard {
     pub(crate) fn begin(&mut self, id: Id, call: Call, answered_below: Seq, plan: Plan) {
         let answered = Watermark::at(answered_below.min(call.seq));
-        self.state.own.session(call.session).advance(&answered, self.served);
+        self.cx.advance_watermark(call.session, &answered);
         let transaction = Transaction {
             parts: plan.into_iter().collect(),
             verdict: None,
             acknowledged: BTreeSet::new(),
             resend_at: Tick(0),
         };
-        self.log_edit(Edit::Transaction { id, call, transaction: Some(transaction) });
+        self.cx.log(Edit::Transaction { id, call, transaction: Some(transaction) });
         self.give_orders(id, call);
     }
 
     pub(crate) fn repeat_commands(&mut self) {
         let due =
-            self.state.own.transactions.iter().filter(|(_, it)| it.resend_at <= self.now.tick);
+            self.cx.state.own.transactions.iter().filter(|(_, it)| it.resend_at <= self.cx.now());
         for (id, call) in due.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.give_orders(id, call);
         }
     }
 
     fn give_orders(&mut self, coordinator: Id, call: Call) {
-        let answered = self.state.own.session(call.session).answered.clone();
-        let Some(it) = self.state.own.transactions.get_mut(&(coordinator, call)) else { return };
-        it.resend_at = self.now.tick + self.config.leases.read / 16;
+        let answered = self.cx.clocks_mut().session(call.session).answered.clone();
+        let resend_at = self.cx.now() + self.cx.timing().txn_resend();
+        let Some(it) = self.cx.clocks_mut().transactions.get_mut(&(coordinator, call)) else {
+            return;
+        };
+        it.resend_at = resend_at;
         let pending = (0..).zip(&it.parts).filter(|(part, _)| !it.acknowledged.contains(part));
         let mut commands = Vec::new();
         for (part, (id, steps)) in pending.take(if it.verdict.is_none() { 1 } else { usize::MAX }) {
@@ -80,14 +82,14 @@ impl Shard {
             ));
         }
         for (id, command) in commands {
-            self.txn_queue(self.txn_queue.decided, id, TxnMessage::TxnCommand(command));
+            self.txn_queue(self.cx.txn_barrier(), id, TxnMessage::TxnCommand(command));
         }
     }
 
     /// An intent that a stray command made has no coordinator to end it, unless it keeps asking.
     pub(crate) fn repeat_votes(&mut self) {
         let mut votes = Vec::new();
-        for (&(by, call), intent) in &mut self.state.own.intents {
+        for (&(by, call), intent) in &mut self.cx.clocks_mut().intents {
             if std::mem::replace(&mut intent.lingers, true) {
                 let (part, vote, goes_on) = (intent.part, Ok(()), false);
                 votes.push((
@@ -96,11 +98,11 @@ impl Shard {
                 ));
             }
         }
-        votes.into_iter().for_each(|(to, vote)| self.txn_queue(self.txn_queue.decided, to, vote));
+        votes.into_iter().for_each(|(to, vote)| self.txn_queue(self.cx.txn_barrier(), to, vote));
     }
 
     fn txn_queue(&mut self, after: Lsn, to: Id, txn_message: TxnMessage) {
-        if self.state.ownership.owns(to) {
+        if self.cx.owns(to) {
             self.txn_queue.local.push_back((to, txn_message));
         } else {
             let place = self.txn_queue.outgoing.partition_point(|it| it.0 <= after);
@@ -110,12 +112,12 @@ impl Shard {
 
     /// Sends the messages that no longer depend on anything that might be lost.
     pub(crate) fn send_txn_messages(&mut self) -> bool {
-        let durable = self.log.durable;
+        let durable = self.cx.log.durable;
         let mut any = false;
         while let Some((to, txn_message)) = self.txn_queue.local.pop_front() {
-            match self.state.ownership.owns(to) {
+            match self.cx.owns(to) {
                 true => self.deliver(to, txn_message, 0),
-                false => self.txn_queue(self.log.latest, to, txn_message),
+                false => self.txn_queue(self.cx.log.latest, to, txn_message),
             }
             any = true;
         }
@@ -140,10 +142,10 @@ impl Shard {
     }
 
     pub(crate) fn deliver(&mut self, to: Id, txn_message: TxnMessage, hops: u8) {
-        if !self.state.ownership.owns(to) {
+        if !self.cx.owns(to) {
             match (self.route(to), hops.checked_sub(1)) {
                 (Some((_, shard)), Some(hops)) => {
-                    self.io.tell(shard, Message::Txn { to, txn_message, hops });
+                    self.cx.io.tell(shard, Message::Txn { to, txn_message, hops });
                 }
                 (None, _) if self.txn_queue.early.len() < EARLY_MAX => {
                     self.txn_queue.early.push((to, txn_message))
@@ -156,7 +158,7 @@ impl Shard {
             TxnMessage::TxnCommand(command) => return self.take_order(to, command),
             // Only a stray command can have prepared a part of a transaction that is over.
             TxnMessage::Prepared { call, part, by, vote: Ok(()), .. }
-                if !self.state.own.transactions.contains_key(&(to, call)) =>
+                if !self.cx.state.own.transactions.contains_key(&(to, call)) =>
             {
                 let (answered, phase) = (Watermark::default(), Phase::Abort);
                 let abort = TxnMessage::TxnCommand(TxnCommand {
@@ -166,14 +168,14 @@ impl Shard {
                     answered,
                     phase,
                 });
-                return self.txn_queue(self.log.latest, by, abort);
+                return self.txn_queue(self.cx.log.latest, by, abort);
             }
             TxnMessage::Prepared { call, part, vote, goes_on, .. } => {
                 (call, part, Some(vote), goes_on)
             }
             TxnMessage::Finished { call, part } => (call, part, None, false),
         };
-        let Some(it) = self.state.own.transactions.get_mut(&(to, call)) else { return };
+        let Some(it) = self.cx.clocks_mut().transactions.get_mut(&(to, call)) else { return };
         if vote.is_none() == it.verdict.is_none() || !it.acknowledged.insert(part) {
             return;
         }
@@ -183,18 +185,18 @@ impl Shard {
             (Some(Ok(())), _) if !is_last => self.give_orders(to, call),
             (Some(verdict), _) => {
                 let decided = Transaction { verdict: Some(verdict), ..it.clone().resumed() };
-                self.log_edit(Edit::Transaction { id: to, call, transaction: Some(decided) });
+                self.cx.log(Edit::Transaction { id: to, call, transaction: Some(decided) });
                 self.give_orders(to, call);
             }
             // The client hears only now, so its watermark cannot pass a part that is unfinished.
             (None, Some(verdict)) if is_last => {
                 let record = Completion { id: to, outcome: verdict.map(|()| Outcome::Done) };
-                let answered_below = self.state.own.session(call.session).answered.floor();
-                self.log_edit(Edit::Transaction { id: to, call, transaction: None });
-                self.log_edit(Edit::Completed { call, part: None, answered_below, record });
-                self.io.counters.changes += 1;
-                self.io.report(Event::Transacted { committed: verdict.is_ok() });
-                self.waiting.wake(Wait::File(to));
+                let answered_below = self.cx.clocks_mut().session(call.session).answered.floor();
+                self.cx.log(Edit::Transaction { id: to, call, transaction: None });
+                self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+                self.cx.io.counters.changes += 1;
+                self.cx.io.report(Event::Transacted { committed: verdict.is_ok() });
+                self.cx.waiting.wake(Wait::File(to));
             }
             (None, _) => {}
         }
@@ -208,7 +210,7 @@ impl Shard {
             Some(waiting) => *waiting = (id, command),
             None if has_room => {
                 self.txn_queue.commands.insert(key, (id, command));
-                self.waiting.ready.push_back(Work::Part(key.0, key.1));
+                self.cx.waiting.ready.push_back(Work::Part(key.0, key.1));
             }
             None => {}
         }
@@ -218,13 +220,13 @@ impl Shard {
         let Some((id, command)) = self.txn_queue.commands.get(&(call, part)).cloned() else {
             return Ok(());
         };
-        if self.state.ownership.owns(id) {
-            self.state.own.session(call.session).advance(&command.answered, self.served);
+        if self.cx.owns(id) {
+            self.cx.advance_watermark(call.session, &command.answered);
             // A client can raise its watermark too soon. That must neither strand an intent, nor
             // leave the coordinator without a vote.
-            let progress = self.state.own.progress(call, Some(part), call.seq);
+            let progress = self.cx.state.own.progress(call, Some(part), call.seq);
             let is_over = !matches!(progress, Progress::New)
-                && !self.state.own.intents.contains_key(&(id, call));
+                && !self.cx.state.own.intents.contains_key(&(id, call));
             let vote = |vote, goes_on| TxnMessage::Prepared { call, part, by: id, vote, goes_on };
             let txn_message = match &command.phase {
                 Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
@@ -241,10 +243,10 @@ impl Shard {
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
             };
-            self.txn_queue(self.log.latest, command.coordinator, txn_message);
+            self.txn_queue(self.cx.log.latest, command.coordinator, txn_message);
         } else {
             // It may have come from this shard itself, and then nothing behind it is durable yet.
-            self.txn_queue(self.log.latest, id, TxnMessage::TxnCommand(command));
+            self.txn_queue(self.cx.log.latest, id, TxnMessage::TxnCommand(command));
         }
         self.txn_queue.commands.remove(&(call, part));
         Ok(())
@@ -252,7 +254,7 @@ impl Shard {
 
     /// Returns whether the next part is ours too, and has been taken up.
     fn go_on(&mut self, command: &TxnCommand, later: &[(Id, Vec<Step>)]) -> bool {
-        let next = later.split_first().filter(|((id, _), _)| self.state.ownership.owns(*id));
+        let next = later.split_first().filter(|((id, _), _)| self.cx.owns(*id));
         let Some(((id, steps), later)) = next else { return false };
         let phase = Phase::Prepare { steps: steps.clone(), later: later.to_vec() };
         self.take_order(*id, TxnCommand { part: command.part + 1, phase, ..command.clone() });
@@ -261,10 +263,10 @@ impl Shard {
 
     fn prepare(&mut self, id: Id, command: &TxnCommand, steps: &[Step]) -> Result<(), Halt> {
         let TxnCommand { coordinator, call, part, .. } = *command;
-        if self.state.own.intents.contains_key(&(id, call)) {
+        if self.cx.state.own.intents.contains_key(&(id, call)) {
             return Ok(());
         }
-        self.may_change()?;
+        self.cx.may_change()?;
         self.await_turn(id, steps, call.session, part > 0)?;
         let mut draft = self.draft();
         match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
@@ -281,11 +283,11 @@ impl Shard {
 
     fn finish(&mut self, id: Id, command: &TxnCommand) -> Result<(), Halt> {
         let (call, part, answered_below) = (command.call, command.part, command.answered.floor());
-        self.may_change()?;
+        self.cx.may_change()?;
         let mut draft = self.draft();
         draft.heeds_intents = false;
         if command.phase == Phase::Commit {
-            let intent = self.state.own.intents.get(&(id, call));
+            let intent = self.cx.state.own.intents.get(&(id, call));
             intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
         // Also for a part that was never prepared: a stray command to prepare it may yet arrive.
@@ -294,10 +296,10 @@ impl Shard {
         change.edits.push(Edit::Intent { id, call, intent: None });
         change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
         self.clear_and_apply(change, call.session, |_| None)?;
-        if command.phase == Phase::Abort && self.state.ownership.owns(command.coordinator) {
-            self.reads_await = self.log.latest;
+        if command.phase == Phase::Abort && self.cx.owns(command.coordinator) {
+            self.cx.raise_read_barrier();
         }
-        self.waiting.wake(Wait::File(id));
+        self.cx.waiting.wake(Wait::File(id));
         Ok(())
     }
 }

@@ -60,7 +60,7 @@ impl Draft<'_> {
 impl Shard {
     /// Its numbers follow the one that a create in the same request would draw.
     pub(crate) fn next_delegation(&self, root: bool) -> Delegation {
-        Delegation { first_ino: Ino::drawn(self.config.id, self.state.inos_drawn + 2), root }
+        Delegation { first_ino: Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 2), root }
     }
 
     /// `Ok` once no other session may have buffered a change to a directory that `ends` touch.

@@ -48,27 +48,27 @@ fn holders(subtree: &SubtreeState) -> impl Iterator<Item = SessionId> {
 
 impl Shard {
     pub(crate) fn evict(&mut self, session: SessionId, number: u64) {
-        if !self.is_serving() || self.evictions.unanswered.len() >= UNANSWERED_MAX {
-            return self.io.report(Event::Evicted { number, settled_for: None });
+        if !self.cx.is_serving() || self.evictions.unanswered.len() >= UNANSWERED_MAX {
+            return self.cx.io.report(Event::Evicted { number, settled_for: None });
         }
-        self.log_edit(Edit::Evict(session));
-        self.readers.close(session, &mut self.io);
+        self.cx.log(Edit::Evict(session));
+        self.readers.close(session, &mut self.cx.io);
         self.start_what_is_due();
 
         let Evictions { departures, known_since, unanswered } = &mut self.evictions;
-        let mut leaving = self.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
+        let mut leaving = self.cx.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
         let settled_for = match leaving.any(|holder| holder == session) {
             true => Duration::ZERO,
-            false => self.now.tick - *departures.get(&session).unwrap_or(known_since),
+            false => self.cx.now() - *departures.get(&session).unwrap_or(known_since),
         };
         let answer = Event::Evicted { number, settled_for: Some(settled_for) };
-        unanswered.push_back((self.log.latest, answer));
+        unanswered.push_back((self.cx.log.latest, answer));
     }
 
     pub(crate) fn answer_evictions(&mut self) {
-        let (unanswered, durable) = (&mut self.evictions.unanswered, self.log.durable);
+        let (unanswered, durable) = (&mut self.evictions.unanswered, self.cx.log.durable);
         while let Some((_, answer)) = unanswered.pop_front_if(|(lsn, _)| *lsn <= durable) {
-            self.io.report(answer);
+            self.cx.io.report(answer);
         }
     }
 }

@@ -96,24 +96,26 @@ impl Shard {
         id: Id,
         (session, arrived): (SessionId, u64),
     ) -> Result<(), Wait> {
-        let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
+        let writer = self.cx.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, hold)) = writer else { return Ok(()) };
-        let lease = self.config.leases.read;
+        let timing = self.cx.timing();
         let may_be_unnotified = self.may_be_unnotified(writer);
         let reader = self.readers.of_mut(writer);
         let heard = reader.as_ref().map_or(hold.heard, |reader| reader.heard.max(hold.heard));
         let flush_request = self.callbacks.flush_requests.entry((id, writer)).or_default();
         if flush_request.answered >= arrived
-            || self.served.since(heard) >= lease && !may_be_unnotified
+            || self.cx.served().since(heard) >= timing.writer_silence() && !may_be_unnotified
         {
             return Ok(());
         }
         if let Some(reader) = reader.filter(|reader| reader.is_linked())
-            && flush_request.asked.is_none_or(|(_, sent)| self.served.since(sent) >= lease / 8)
+            && flush_request
+                .asked
+                .is_none_or(|(_, sent)| self.cx.served().since(sent) >= timing.callback_resend())
         {
             let nonce = self.callbacks.arrivals;
-            flush_request.asked = Some((nonce, self.served));
-            reader.send(ToClient::FlushRequest { id, nonce }, &mut self.io);
+            flush_request.asked = Some((nonce, self.cx.served()));
+            reader.send(ToClient::FlushRequest { id, nonce }, &mut self.cx.io);
         }
         Err(Wait::File(id))
     }
@@ -122,13 +124,13 @@ impl Shard {
         if let Some(flush_request) = self.callbacks.flush_requests.get_mut(&(id, writer)) {
             flush_request.answered = flush_request.answered.max(nonce.min(self.callbacks.arrivals));
             flush_request.asked.take_if(|(asked, _)| *asked <= nonce);
-            self.waiting.wake(Wait::File(id));
+            self.cx.waiting.wake(Wait::File(id));
         }
     }
 
     /// `Ok` once no other session buffers. A silent one is waited for until its hold expires.
     pub(crate) fn recall_buffer(&mut self, id: Id, session: SessionId) -> Result<(), Wait> {
-        let writer = self.state.own.buffering(id).filter(|(writer, _)| *writer != session);
+        let writer = self.cx.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, _)) = writer else { return Ok(()) };
         if let Some(reader) = self.readers.of_mut(writer).filter(|reader| reader.is_linked())
             && !self.callbacks.recalls.contains_key(&id)
@@ -137,14 +139,14 @@ impl Shard {
             if reader.awaits_a_hold(id) {
                 return Err(Wait::Log);
             }
-            self.callbacks.recalls.insert(id, self.served);
-            reader.send(ToClient::Recall { id }, &mut self.io);
+            self.callbacks.recalls.insert(id, self.cx.served());
+            reader.send(ToClient::Recall { id }, &mut self.cx.io);
         }
         Err(Wait::File(id))
     }
 
     pub(crate) fn await_unlock(&mut self, id: Id, reader: ClientId) {
-        let (waiters, now) = (self.callbacks.lock_waiters.entry(id).or_default(), self.now.tick);
+        let (waiters, now) = (self.callbacks.lock_waiters.entry(id).or_default(), self.cx.now());
         waiters.entry(reader).or_insert((now, now)).1 = now;
     }
 
@@ -152,17 +154,17 @@ impl Shard {
     pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ClientId, Tick)> {
         let refused = self.callbacks.lock_waiters.get(&id).into_iter().flatten();
         refused.filter_map(|(reader, &(first, last))| {
-            (first < last && self.now.tick - last < self.config.leases.read)
+            (first < last && self.cx.now() - last < self.cx.timing().read_lease())
                 .then_some((*reader, first))
         })
     }
 
     pub(crate) fn hold_changed(&mut self, id: Id) {
         self.callbacks.recalls.remove(&id);
-        self.waiting.wake(Wait::File(id));
+        self.cx.waiting.wake(Wait::File(id));
         for (waiter, _) in self.callbacks.lock_waiters.remove(&id).into_iter().flatten() {
             if let Some(reader) = self.readers.get_mut(waiter) {
-                reader.send(ToClient::Unlocked { id }, &mut self.io);
+                reader.send(ToClient::Unlocked { id }, &mut self.cx.io);
             }
         }
     }
@@ -170,8 +172,9 @@ impl Shard {
     /// A client whose link is full of requests that we keep waiting has no room to renew its other
     /// holds. That is our doing, so whatever it says counts for all of them.
     pub(crate) fn renew_crowded_out(&mut self) {
-        for ((_, session), hold) in &mut self.state.own.holds {
-            if self.served.since(hold.heard) > self.config.leases.write / 4
+        let (served, age) = (self.cx.served(), self.cx.timing().crowded_renewal());
+        for ((_, session), hold) in &mut self.cx.clocks_mut().holds {
+            if served.since(hold.heard) > age
                 && let Some(reader) = self.readers.of(*session)
                 && reader.is_crowded()
             {
@@ -181,10 +184,12 @@ impl Shard {
     }
 
     pub(crate) fn forget_old_callbacks(&mut self) {
-        let (holds, served) = (&self.state.own, self.served);
+        let (holds, served) = (&self.cx.state.own, self.cx.served());
         let callbacks = &mut self.callbacks;
         callbacks.flush_requests.retain(|key, _| holds.holds.contains_key(key));
-        callbacks.recalls.retain(|_, sent| served.since(*sent) < self.config.leases.read / 8);
+        callbacks
+            .recalls
+            .retain(|_, sent| served.since(*sent) < self.cx.timing().callback_resend());
         callbacks.lock_waiters.retain(|id, waiters| {
             waiters.retain(|waiter, _| self.readers.get(*waiter).is_some());
             holds.holds_on(*id).next().is_some()

@@ -11,9 +11,6 @@ use baton_protocol::{Id, Region, SessionId, ShardId};
 use crate::shard::Shard;
 use crate::state::ServiceTime;
 
-/// Longer than any takeover. An exporter that is unheard for longer is merely cut off from us.
-const PATIENCE_LEASES: u32 = 2;
-
 pub struct UnnotifiedWriters {
     exporter: ShardId,
     since: ServiceTime,
@@ -22,11 +19,11 @@ pub struct UnnotifiedWriters {
 
 impl Shard {
     pub(crate) fn expect_unnotified(&mut self, exporter: ShardId, region: &Region) {
-        let holds = self.state.own.holds.range((region.root, SessionId(0))..);
+        let holds = self.cx.state.own.holds.range((region.root, SessionId(0))..);
         let mut writers = BTreeSet::new();
         for ((id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
             let heard = self.readers.of(*writer).map_or(hold.heard, |it| it.heard.max(hold.heard));
-            let was_answering = self.served.since(heard) < self.config.leases.read;
+            let was_answering = self.cx.served().since(heard) < self.cx.timing().writer_silence();
             if region.contains(id) && hold.buffers() && was_answering && !self.is_linked(*writer) {
                 writers.insert(*writer);
             }
@@ -34,7 +31,7 @@ impl Shard {
         if !writers.is_empty() {
             self.handoff.unnotified.push(UnnotifiedWriters {
                 exporter,
-                since: self.served,
+                since: self.cx.served(),
                 writers,
             });
         }
@@ -43,7 +40,7 @@ impl Shard {
     /// A replay does not tell which writers came with which move, or when.
     pub(crate) fn expect_any_unnotified(&mut self) {
         let all = Region { root: Id::ROOT, holes: Vec::new() };
-        for exporter in self.state.imported.keys().copied().collect::<Vec<_>>() {
+        for exporter in self.cx.state.imported.keys().copied().collect::<Vec<_>>() {
             self.expect_unnotified(exporter, &all);
         }
     }
@@ -54,28 +51,26 @@ impl Shard {
 
     /// If that is a successor, it has been sending its writers here only for as long as it has served.
     pub(crate) fn exporter_is_alive(&mut self, exporter: ShardId, served_for: Duration) {
-        let (served, lease) = (self.served, self.config.leases.read);
+        let (served, notice) = (self.cx.served(), self.cx.timing().move_notice());
         let began = served.earlier_by(served_for);
         let are_told = |it: &mut UnnotifiedWriters| {
-            it.exporter == exporter && served.since(it.since) >= lease / 4
+            it.exporter == exporter && served.since(it.since) >= notice
         };
         for unnotified in
             self.handoff.unnotified.extract_if(.., are_told).filter(|it| it.since < began)
         {
-            let holds = self.state.own.holds.iter_mut();
+            let holds = self.cx.clocks_mut().holds.iter_mut();
             let theirs = holds.filter(|((_, of), _)| unnotified.writers.contains(of));
             theirs.for_each(|(_, hold)| hold.renew(began));
         }
     }
 
     pub(crate) fn forget_unnotified(&mut self) {
-        let (mut all, patience) = (
-            std::mem::take(&mut self.handoff.unnotified),
-            self.config.leases.read * PATIENCE_LEASES,
-        );
+        let (mut all, patience) =
+            (std::mem::take(&mut self.handoff.unnotified), self.cx.timing().unnotified_wait());
         all.retain_mut(|unnotified| {
             unnotified.writers.retain(|writer| !self.is_linked(*writer));
-            !unnotified.writers.is_empty() && self.served.since(unnotified.since) < patience
+            !unnotified.writers.is_empty() && self.cx.served().since(unnotified.since) < patience
         });
         self.handoff.unnotified = all;
     }

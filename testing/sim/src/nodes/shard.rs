@@ -15,6 +15,9 @@ use super::link::LinkEnd;
 use crate::trace;
 use crate::world::{Net, Pid, Room, Store, Traffic, now, sleep, within, world};
 
+/// A shard with at most this many clients, capabilities, holds and dirty KiB is always checked.
+const ALWAYS_CHECKED: u64 = 500;
+
 pub struct Running {
     pub id: ShardId,
     pub server: usize,
@@ -24,6 +27,8 @@ pub struct Running {
     /// Every client has heard of its successor.
     pub(super) is_shunned: Cell<bool>,
     core: RefCell<Shard>,
+    /// How many more steps go by before its invariants are checked again.
+    unchecked_steps: Cell<u64>,
 }
 
 /// However its task ends, the shard can no longer be found, and its links close.
@@ -56,6 +61,7 @@ impl Running {
             links: RefCell::default(),
             is_shunned: Cell::new(false),
             core: core.into(),
+            unchecked_steps: Cell::new(0),
         });
         cluster.running.borrow_mut().push(running.clone());
         let listed = Listed(cluster.clone(), running.clone());
@@ -81,6 +87,7 @@ impl Running {
                 self.step(input, &mut effects);
             }
             let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);
+            self.check_invariants();
             for effect in effects.drain(..) {
                 cluster.before_effect(self, &effect);
                 if self.pid.is_paused() || !self.pid.is_alive() {
@@ -114,6 +121,19 @@ impl Running {
             other => trace!(machine, "s{id} <- {other:?}"),
         }
         self.core.borrow_mut().step(self.pid.now(), input, effects);
+        self.check_invariants();
+    }
+
+    /// A check takes time in proportion to the shard's state, so the few stories that build a large
+    /// one check it less often. Every other run checks after every step.
+    fn check_invariants(&self) {
+        if self.unchecked_steps.get() > 0 {
+            return self.unchecked_steps.set(self.unchecked_steps.get() - 1);
+        }
+        self.core.borrow().check_invariants();
+        let Status { clients, capabilities, holds, dirty_bytes, .. } = self.status();
+        let size = clients + capabilities + holds + dirty_bytes / 1024;
+        self.unchecked_steps.set(if size > ALWAYS_CHECKED { size } else { 0 });
     }
 
     fn carry_out(&self, cluster: &Cluster, effect: Effect) -> Option<Stop> {

@@ -1,0 +1,230 @@
+//! What every component works with: the time, the logged state, the log, and the ways out.
+//!
+//! The state and the log can be read through the context, but not changed. [`Context::log`] is the
+//! only way to change what the state says. The few things that may be dropped from the state without
+//! an edit are listed in [`unlogged`].
+
+mod unlogged;
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Id, Now, Tick, Timestamp};
+
+use crate::interface::{Config, Event, Limits};
+use crate::io::{Answer, Io, LogIo};
+use crate::log::{Log, Recovered, Recovery};
+use crate::state::{Edit, Lsn, ServiceTime, State};
+use crate::timing::Timing;
+use crate::waiting::{Wait, Waiting};
+
+/// How long a warning of a takeover lasts, unless it is repeated.
+const WARNING: Duration = Duration::from_millis(500);
+/// What a shard may keep dirty however full the store is.
+const DIRTY_BYTES_MIN: usize = 128 << 10;
+/// The smallest record takes a block of the disk, and a log may grow to four times its limit.
+const RECORD_ROOM: u64 = 16 << 10;
+
+/// A field that anybody may read, and that only the context can change. Unlike a getter, it leaves
+/// the context's other fields free to be borrowed.
+pub struct ReadOnly<T>(T);
+
+impl<T> Deref for ReadOnly<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+pub struct Context {
+    /// Its limits are the ones in force, which are lower while the store is short of room.
+    pub config: ReadOnly<Config>,
+    pub state: ReadOnly<State>,
+    pub log: ReadOnly<Log>,
+    pub io: Io,
+    pub waiting: Waiting,
+    configured: Limits,
+    store_is_full: bool,
+    now: Now,
+    served: ServiceTime,
+    started: Tick,
+    grace_until: Tick,
+    read_barrier: Lsn,
+    txn_barrier: Lsn,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Context {
+        config.timing().check_relations();
+        Context {
+            configured: config.limits,
+            config: ReadOnly(config),
+            state: ReadOnly(State::default()),
+            log: ReadOnly(Log::default()),
+            io: Io::default(),
+            waiting: Waiting::default(),
+            store_is_full: false,
+            now: Now::default(),
+            served: ServiceTime::START,
+            started: Tick(0),
+            grace_until: Tick(0),
+            read_barrier: Lsn::default(),
+            txn_barrier: Lsn::default(),
+        }
+    }
+
+    pub fn now(&self) -> Tick {
+        self.now.tick
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.now.wall
+    }
+
+    /// A clock that runs only while the shard serves, so that an outage expires nobody.
+    pub fn served(&self) -> ServiceTime {
+        self.served
+    }
+
+    /// When this start of the shard began its recovery.
+    pub fn started(&self) -> Tick {
+        self.started
+    }
+
+    /// Until then a predecessor's clients may be using what they cached, so nothing may change.
+    pub fn grace_until(&self) -> Tick {
+        self.grace_until
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.config.timing()
+    }
+
+    pub fn owns(&self, id: Id) -> bool {
+        self.state.ownership.owns(id)
+    }
+
+    /// Whether the shard is within its own lease. Past it, a successor may be changing things.
+    pub fn is_serving(&self) -> bool {
+        self.now.tick < self.log.promised_until
+    }
+
+    /// Whether changes that take room in the store are to be refused.
+    pub fn store_is_full(&self) -> bool {
+        self.store_is_full
+    }
+
+    /// `Ok` if the log can take a change now.
+    pub fn may_change(&self) -> Result<(), Wait> {
+        let is_full = self.state.own.dirty.bytes() >= self.config.limits.dirty_bytes;
+        if self.now.tick < self.grace_until {
+            Err(Wait::Grace)
+        } else if is_full || self.log.is_backed_up(&self.config) || !self.is_serving() {
+            Err(Wait::Log)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Applies an edit to the state, and queues it for the next append.
+    pub fn log(&mut self, edit: Edit) {
+        if let Edit::PrecopyBuffer { .. } | Edit::Export { .. } | Edit::Import { .. } = edit {
+            // Writing the state out holds the core, which would lengthen the move's pause.
+            let until = self.now.tick + self.timing().checkpoint_delay();
+            self.log.0.postpone_checkpoints(until);
+        }
+        let lsn = self.log.0.push(edit.clone());
+        if let Edit::Transaction { .. } | Edit::Intent { .. } | Edit::Import { .. } = edit {
+            self.txn_barrier = lsn;
+        }
+        self.state.0.apply(edit, lsn, self.served);
+    }
+
+    /// The last edit that a message of a transaction may depend on.
+    pub fn txn_barrier(&self) -> Lsn {
+        self.txn_barrier
+    }
+
+    /// The last edit that every read depends on, whichever keys it reads.
+    pub fn read_barrier(&self) -> Lsn {
+        self.read_barrier
+    }
+
+    /// Makes every read from now on depend on all edits so far. That is for an expiry or an abort,
+    /// which changes no key although readers rely on it: a successor that never saw the edit would
+    /// let the writer buffer again, or commit the transaction.
+    pub fn raise_read_barrier(&mut self) {
+        self.read_barrier = self.log.latest;
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.read_barrier.max(self.txn_barrier) <= self.log.latest);
+        assert!(self.log.durable_epoch <= self.state.epoch);
+        self.log.check_invariants();
+        self.state.check_invariants(self.log.latest);
+    }
+}
+
+/// What the shard's loop does to the clocks and the log.
+impl Context {
+    pub fn set_time(&mut self, now: Now) {
+        let before = std::mem::replace(&mut self.now, now).tick;
+        if self.is_serving() {
+            self.served.0 +=
+                (now.tick - before).min(self.timing().longest_step()).as_nanos() as u64;
+        }
+        if before < self.grace_until && self.grace_until <= now.tick {
+            self.waiting.wake(Wait::Grace);
+        }
+    }
+
+    /// Lowers the limits to this shard's share of the `room` that is left in the store.
+    pub fn set_room(&mut self, room: u64, shards: usize) {
+        let share = room / (4 * shards as u64 + 4);
+        let share = usize::try_from(share).unwrap_or(usize::MAX).max(DIRTY_BYTES_MIN);
+        let limits = &mut self.config.0.limits;
+        limits.dirty_bytes = share.min(self.configured.dirty_bytes);
+        limits.log_records = (share as u64 / RECORD_ROOM).min(self.configured.log_records);
+        self.store_is_full = room <= 2 * self.state.own.dirty.bytes() as u64;
+    }
+
+    pub fn begin_recovery(&mut self) -> Recovery {
+        self.started = self.now.tick;
+        Recovery::begin(self.now.tick, &self.config, &mut self.io)
+    }
+
+    pub fn recovered(
+        &mut self,
+        Recovered { mut state, log, leases_end, replayed, took }: Recovered,
+    ) {
+        // Clients that linked during the replay have sent their watermarks already.
+        for (id, session) in std::mem::take(&mut self.state.0.own.sessions) {
+            state.own.session(id).absorb(session);
+        }
+        self.io.report(Event::Serving { term: log.term, replayed, took });
+        (self.state.0, self.log.0) = (state, log);
+        self.grace_until =
+            leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
+    }
+
+    /// Starts an append, if one is due.
+    pub fn poll_log(&mut self) {
+        self.log.0.poll(self.now.tick, &self.config, &self.state, &mut self.io);
+    }
+
+    pub fn log_answered(&mut self, what: LogIo, answer: Answer) {
+        self.log.0.answered(self.now.tick, (what, answer), &self.config, &mut self.io);
+    }
+
+    /// Another server may be about to take the shard, so leases are kept short for a moment.
+    pub fn warn_of_takeover(&mut self) {
+        self.log.0.warned_until = self.now.tick + WARNING;
+    }
+
+    /// Caps the shard's own lease, and with it all its clients' leases.
+    pub fn promise_no_more_than(&mut self, until: Tick) {
+        self.log.0.promise_no_more_than(until);
+    }
+}

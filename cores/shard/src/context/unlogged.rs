@@ -1,0 +1,38 @@
+//! All that happens to the logged state without an edit. Each method says why a successor that
+//! replays the log, and so misses it, comes to no harm.
+
+use std::ops::Range;
+
+use baton_protocol::{BlockId, Id, SessionId, Watermark};
+
+use super::Context;
+use crate::format::Key;
+use crate::state::{Lsn, SubtreeState};
+
+impl Context {
+    /// Every log record carries the count of inode numbers drawn, so it needs no edit of its own.
+    pub fn draw_inos(&mut self, count: u64) {
+        self.state.0.inos_drawn += count;
+    }
+
+    /// Drops the completion records whose answers the client has. A successor only keeps more.
+    pub fn advance_watermark(&mut self, session: SessionId, answered: &Watermark) {
+        self.state.0.own.session(session).advance(answered, self.served);
+    }
+
+    /// Drops dirty keys that are in pages now, as they were at `as_of`. A successor writes them again.
+    pub fn forget_written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn) {
+        assert!(as_of <= self.log.durable, "a page knows more than the log");
+        self.state.0.own.dirty.written(home, keys, as_of, self.served);
+    }
+
+    /// Drops a block that has been deleted from the garbage. A successor deletes it again.
+    pub fn forget_collected(&mut self, file: Id, block: BlockId) {
+        self.state.0.garbage.remove(&(file, block));
+    }
+
+    /// For the clocks that are kept beside the logged records. A successor starts them afresh.
+    pub fn clocks_mut(&mut self) -> &mut SubtreeState {
+        &mut self.state.0.own
+    }
+}

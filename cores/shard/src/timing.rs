@@ -1,0 +1,218 @@
+//! Every interval of the shard that follows from the two leases, and how they must relate.
+
+use std::time::Duration;
+
+use baton_protocol::Leases;
+
+/// The shard's intervals. They scale with the leases, so that tests can shrink them all at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing(Leases);
+
+impl Timing {
+    pub fn new(leases: Leases) -> Timing {
+        Timing(leases)
+    }
+
+    /// Panics if an interval has been tuned so that a protocol which relies on it cannot work.
+    pub fn check_relations(self) {
+        let (lease, tick) = (self.read_lease(), self.tick());
+        assert!(self.claim_lease() <= lease, "a read of the claim promises no more than an append");
+        assert!(self.writer_silence() >= lease, "a writer may buffer until its read lease ends");
+        assert!(self.orphan_life() >= self.write_lease(), "an orphan outlasts a hold in transit");
+        assert!(tick <= self.longest_step(), "an idle shard's time counts as served");
+        assert!(4 * self.heartbeat() <= lease, "one slow append does not end the shard's lease");
+        assert!(2 * self.claim_poll() <= self.claim_lease(), "reads of the claim overlap");
+        assert!(4 * tick <= self.contention(), "waiting changes renew their marks in time");
+        assert!(2 * self.callback_resend() <= self.writer_silence(), "a writer is asked twice");
+        assert!(self.crowded_renewal() <= self.write_lease() / 2, "holds are renewed in time");
+        assert!(
+            self.move_notice() + self.announcement() <= self.unnotified_wait(),
+            "a live exporter is heard in time"
+        );
+        assert!(
+            self.precopy_limit() + tick <= self.offer_life(),
+            "a slow precopy ends in an export"
+        );
+        assert!(self.offer_life() <= self.acceptance_life(), "an importer outwaits the offer");
+        assert!(self.offer_life() <= self.operator_move_wait(), "an operator outwaits the offer");
+    }
+}
+
+/// Leases.
+impl Timing {
+    /// How long a client may use its capabilities after it last heard from the shard.
+    pub fn read_lease(self) -> Duration {
+        self.0.read
+    }
+
+    /// How long a hold lasts after the last request that named it.
+    pub fn write_lease(self) -> Duration {
+        self.0.write
+    }
+
+    /// What a read of the claim is good for. It is short, because a successor can claim only once
+    /// it has noticed the failure, whereas the last append was made before.
+    pub fn claim_lease(self) -> Duration {
+        self.0.read * 5 / 8
+    }
+}
+
+/// Housekeeping.
+impl Timing {
+    /// How often the shard looks at its timers.
+    pub fn tick(self) -> Duration {
+        self.0.read / 64
+    }
+
+    /// A longer gap between two steps means that the process was not running, and does not count as
+    /// time served.
+    pub fn longest_step(self) -> Duration {
+        self.0.read / 8
+    }
+}
+
+/// The log.
+impl Timing {
+    /// How often an idle shard appends, which renews its own lease.
+    pub fn heartbeat(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// How often the shard reads its claim, to see whether a successor wants it.
+    pub fn claim_poll(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// For how long each step of a move puts off a checkpoint.
+    pub fn checkpoint_delay(self) -> Duration {
+        self.0.read / 8
+    }
+}
+
+/// Readers.
+impl Timing {
+    /// For how long a capability is withheld after a change last wanted it, and a directory is not
+    /// listed whole after one of its names changed.
+    pub fn contention(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// How long past the end of its lease a client that came with a move may take to link.
+    pub fn adopted_client_wait(self) -> Duration {
+        self.0.read * 30
+    }
+}
+
+/// Writers.
+impl Timing {
+    /// A buffering writer that has been unheard for this long has stopped buffering, so readers
+    /// need not wait for it.
+    pub fn writer_silence(self) -> Duration {
+        self.0.read
+    }
+
+    /// How long a flush request or a recall stays unanswered before it is sent again.
+    pub fn callback_resend(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// The age at which the shard renews a hold by itself for a client whose link is too full to do
+    /// so.
+    pub fn crowded_renewal(self) -> Duration {
+        self.0.write / 4
+    }
+
+    /// How long a live exporter is given to tell a writer that its file has moved.
+    pub fn move_notice(self) -> Duration {
+        self.0.read / 4
+    }
+
+    /// How long a writer is excused while its exporter is unheard. It is longer than any takeover,
+    /// so an exporter that is unheard for longer is merely cut off from this shard.
+    pub fn unnotified_wait(self) -> Duration {
+        self.0.read * 2
+    }
+
+    /// How long an unlinked file without a hold is kept. Any client that has it open, and is within
+    /// its lease, has taken a hold by then.
+    pub fn orphan_life(self) -> Duration {
+        self.0.write + self.0.read
+    }
+
+    /// A window of a file is at rest, and may be compacted, once it has been unwritten for this
+    /// long.
+    pub fn window_rest(self) -> Duration {
+        self.0.read * 2
+    }
+}
+
+/// Transactions.
+impl Timing {
+    /// How long a coordinator waits for an answer before it sends its command again.
+    pub fn txn_resend(self) -> Duration {
+        self.0.read / 16
+    }
+
+    /// How long a name is kept for the next rename in its queue, besides the time for a few
+    /// appends.
+    pub fn rename_turn(self) -> Duration {
+        self.0.read / 4
+    }
+}
+
+/// Routing and moves.
+impl Timing {
+    /// How often a shard tells the others what it owns.
+    pub fn announcement(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// How long a request waits for news of its owner before it is sent to each shard in turn.
+    pub fn routing_wait(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// A shard whose append has taken longer than this accepts no subtree.
+    pub fn healthy_append(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// How long after its offer an exporter stops sending keys ahead, and exports the rest.
+    pub fn precopy_limit(self) -> Duration {
+        self.0.read / 8 * 3
+    }
+
+    /// How long after its offer an exporter drops a move that it has not committed.
+    pub fn offer_life(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// How long an importer expects a subtree after it last heard of the move.
+    pub fn acceptance_life(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// How long an exporter first waits before it sends a bundle again. The wait then doubles three
+    /// times.
+    pub fn bundle_resend(self) -> Duration {
+        self.0.read / 16
+    }
+
+    /// How long an operator's move may wait for an importer that is not ready.
+    pub fn operator_move_wait(self) -> Duration {
+        self.0.read * 8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_relations_hold_for_leases_of_any_length() {
+        for nanos in (0..1000).chain([1_000_003, 2_000_000_000, 3_600_000_000_000]) {
+            let read = Duration::from_nanos(nanos);
+            Timing::new(Leases { read, write: read * 10 }).check_relations();
+        }
+    }
+}
