@@ -71,6 +71,7 @@ pub enum Op {
         name: Name,
     },
     /// `Outcome::Garbage`: those of the blocks that no extent uses or ever can. They may be deleted.
+    /// For a directory it succeeds only if nothing is left in it, so that its leaves may be deleted.
     FindGarbage {
         id: Id,
         blocks: Vec<BlockId>,

@@ -242,6 +242,10 @@ pub struct Status {
     pub waiting: u64,
     pub cache_bytes: u64,
     pub dirty_bytes: u64,
+    /// Objects that were missing or corrupt when they were last read.
+    pub damaged_objects: u64,
+    /// The keys of the first few of them, each with what is wrong.
+    pub damage: Vec<(String, String)>,
     pub counters: Counters,
 }
 

@@ -32,7 +32,7 @@ mod txn;
 mod waiting;
 mod writers;
 
-pub use audit::{PREFIXES, Suspects, inodes_in};
+pub use audit::{Leftovers, PREFIXES, Suspects, inodes_in};
 pub use format::{Claim, format};
 pub use interface::*;
 pub use peer::PeerMessage;

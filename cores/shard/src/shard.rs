@@ -21,8 +21,11 @@ use crate::sessions::Readers;
 use crate::state::{Edit, Step};
 use crate::storage::{Cache, Loaded, WriteBack};
 use crate::txn::TxnQueue;
-use crate::waiting::{Wait, Work};
+use crate::waiting::{MaintenanceJob, Wait, Work};
 use crate::writers::{Callbacks, Evictions};
+
+/// The most damaged objects that a status names.
+const DAMAGE_LISTED: usize = 64;
 
 pub struct Shard {
     pub(crate) cx: Context,
@@ -195,8 +198,13 @@ impl Shard {
         match purpose {
             Purpose::Log(what) => self.logged(what, answer),
             Purpose::Load(page) => {
-                if let Loaded::Also(other) = self.cache.loaded(page, answer, &mut self.cx.io) {
-                    self.cx.waiting.wake(Wait::Page(other));
+                match self.cache.loaded(page, answer, &self.cx.state.own.dirty, &mut self.cx.io) {
+                    Loaded::Settled => {}
+                    Loaded::Also(other) => self.cx.waiting.wake(Wait::Page(other)),
+                    Loaded::Absent => {
+                        let job = MaintenanceJob::ExplainAbsence(page.home);
+                        self.cx.waiting.ready.push_back(Work::Maintenance(job));
+                    }
                 }
                 self.cx.waiting.wake(Wait::Page(page));
                 self.cx.waiting.wake_some(Wait::AnyPage, 2);
@@ -233,9 +241,7 @@ impl Shard {
         }
         self.answer_evictions();
         // Changes wait for this, and only what is durable can be written back.
-        if self.cx.state.own.dirty.bytes() >= self.cx.config.limits.dirty_bytes
-            && self.cx.is_serving()
-        {
+        if self.cx.writable_bytes() >= self.cx.config.limits.dirty_bytes && self.cx.is_serving() {
             self.write_back_some();
         }
         self.cx.waiting.wake(Wait::Log);
@@ -266,6 +272,7 @@ impl Shard {
         }
         if self.ticks.is_multiple_of(8) {
             self.start_what_is_due();
+            self.cache.recheck_damage(&mut self.cx.io);
             self.forget_old_callbacks();
             self.forget_unnotified();
             self.forget_early_txn_messages();
@@ -292,6 +299,7 @@ impl Shard {
 
     /// Tries everything that is ready, and whatever that makes ready.
     fn run(&mut self) {
+        self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
         while !self.cx.io.stopped && (!self.cx.waiting.ready.is_empty() || self.send_txn_messages())
         {
             let Some(work) = self.cx.waiting.ready.pop_front() else { continue };
@@ -385,6 +393,8 @@ impl Shard {
             waiting: self.cx.waiting.iter().count() as u64,
             cache_bytes: self.cache.bytes() as u64,
             dirty_bytes: self.cx.state.own.dirty.bytes() as u64,
+            damaged_objects: self.cache.damaged().count() as u64,
+            damage: self.cache.damaged().list().take(DAMAGE_LISTED).collect(),
             counters: self.cx.io.counters,
         }
     }

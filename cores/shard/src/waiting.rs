@@ -80,6 +80,7 @@ impl Admitted {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MaintenanceJob {
     WriteBack(Id),
+    ExplainAbsence(Id),
     Expire(Id, SessionId),
     Reap(Id),
     Compact(Window),

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::bail;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::{BlockId, Error, Id, Op, Outcome};
-use baton_shard::Suspects;
+use baton_shard::{Leftovers, Suspects};
 use baton_store::{Listed, Store, StoreOp, StoreReply};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -74,20 +74,35 @@ pub async fn sweep(
         let mut batches = store.list(prefix).map_ok(|listed| listed.key).try_chunks(BATCH);
         while let Some(keys) = batches.try_next().await? {
             for suspects in Suspects::among(keys) {
-                total.leftovers_deleted += sweep_leftovers(store, suspects).await?;
+                total.leftovers_deleted +=
+                    sweep_leftovers(&mut admin_clients[0], store, suspects).await?;
             }
         }
     }
     Ok(total)
 }
 
-async fn sweep_leftovers(store: &dyn Store, suspects: Suspects) -> anyhow::Result<u64> {
+async fn sweep_leftovers(
+    admin_client: &mut AdminClient,
+    store: &dyn Store,
+    suspects: Suspects,
+) -> anyhow::Result<u64> {
     let judge = match objects::execute(store, StoreOp::Get { key: suspects.judge() }).await? {
         StoreReply::Found { body, .. } => Some(body),
         _ => None,
     };
     // A damaged head condemns nothing. Its shard reports it, and so does fsck.
-    let leftovers = suspects.leftovers(judge.as_deref()).unwrap_or_default();
+    let leftovers = match suspects.leftovers(judge.as_deref()) {
+        Ok(Leftovers::Certain(keys)) => keys,
+        Ok(Leftovers::IfDead(id, keys)) => {
+            match admin_client.ask(Op::FindGarbage { id, blocks: Vec::new() }).await {
+                Ok(_) => keys,
+                Err(AdminError::Refused(_)) => Vec::new(),
+                Err(error) => bail!("cannot ask whether {id} has been removed: {error}"),
+            }
+        }
+        Err(_) => Vec::new(),
+    };
     for key in &leftovers {
         objects::execute(store, StoreOp::Delete { key: key.clone() }).await?;
     }

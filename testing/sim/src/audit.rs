@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_client::Access;
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{BlockId, Error, Id, Kind, codec};
-use baton_shard::Suspects;
+use baton_shard::{Leftovers, Suspects};
 
 use crate::check;
 use crate::history::{Ask, Attr, Call, NEVER, Told, Victim};
@@ -23,7 +23,14 @@ pub async fn sweep(sweeper: &Actor) {
             Ok(_) => None,
             Err(_) => continue,
         };
-        for key in suspects.leftovers(judge.as_deref()).expect("nothing rots here") {
+        let leftovers = match suspects.leftovers(judge.as_deref()) {
+            Ok(Leftovers::Certain(keys)) => keys,
+            Ok(Leftovers::IfDead(home, keys)) => {
+                sweeper.client.find_garbage(home, Vec::new()).await.map_or(Vec::new(), |_| keys)
+            }
+            Err(why) => panic!("the sweep met a damaged object: {why}"),
+        };
+        for key in leftovers {
             world().trace.count(match key.starts_with("leaf/") {
                 true => "garbage: leaves swept",
                 false => "garbage: checkpoints swept",

@@ -2,7 +2,8 @@
 //! or replaced by one whose writer did not live to delete them.
 //!
 //! Age proves nothing. Each is judged by the one object that could list it, which must be read
-//! after the suspect was seen. No shard need be asked.
+//! after the suspect was seen. A missing object proves nothing either, since the store may have lost
+//! it: the leaves of a directory without a head go only if its shard says that it is dead.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,13 @@ enum Owner {
 pub struct Suspects {
     owner: Owner,
     keys: Vec<String>,
+}
+
+/// Keys that may be deleted.
+pub enum Leftovers {
+    Certain(Vec<String>),
+    /// Only if `Op::FindGarbage` succeeds for this directory, which means that it is dead.
+    IfDead(Id, Vec<String>),
 }
 
 impl Suspects {
@@ -50,18 +58,18 @@ impl Suspects {
         }
     }
 
-    /// The keys that may be deleted, given what the store has under [`Suspects::judge`].
-    pub fn leftovers(self, judge: Option<&[u8]>) -> Result<Vec<String>, Damaged> {
+    /// What may be deleted, given what the store has under [`Suspects::judge`].
+    pub fn leftovers(self, judge: Option<&[u8]>) -> Result<Leftovers, Damaged> {
         let key = self.judge();
         Ok(match (self.owner, judge) {
-            (Owner::Home(home), _) => {
-                let head: Option<Head> = judge.map(|head| open(&key, head)).transpose()?;
-                spent_leaves(home, head.as_ref(), self.keys)
+            (Owner::Home(home), Some(head)) => {
+                Leftovers::Certain(spent_leaves(home, &open::<Head>(&key, head)?, self.keys))
             }
+            (Owner::Home(home), None) => Leftovers::IfDead(home, self.keys),
             (Owner::Shard(shard), Some(claim)) => {
-                spent_checkpoints(shard, &open(&key, claim)?, self.keys)
+                Leftovers::Certain(spent_checkpoints(shard, &open(&key, claim)?, self.keys))
             }
-            (Owner::Shard(_), None) => Vec::new(),
+            (Owner::Shard(_), None) => Leftovers::Certain(Vec::new()),
         })
     }
 }

@@ -5,7 +5,7 @@ mod leftovers;
 use baton_protocol::codec::{Damaged, decode};
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
-pub use self::leftovers::Suspects;
+pub use self::leftovers::{Leftovers, Suspects};
 use crate::format::{Claim, Head, Key, Page, open};
 use crate::log::Record;
 use crate::state::State;
@@ -36,7 +36,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
             }
             Key::File { .. } => _ = decode::<Extent>(value)?,
             Key::Name(_) => _ = decode::<(Name, Entry)>(value)?,
-            Key::DirAllocator => {}
+            Key::DirAllocator | Key::AllDirty | Key::Child(_) => {}
         }
     }
     Ok(inodes)

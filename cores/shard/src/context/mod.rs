@@ -47,6 +47,7 @@ pub struct Context {
     pub waiting: Waiting,
     configured: Limits,
     store_is_full: bool,
+    stranded_bytes: usize,
     now: Now,
     served: ServiceTime,
     started: Tick,
@@ -66,6 +67,7 @@ impl Context {
             io: Io::default(),
             waiting: Waiting::default(),
             store_is_full: false,
+            stranded_bytes: 0,
             now: Now::default(),
             served: ServiceTime::START,
             started: Tick(0),
@@ -116,9 +118,19 @@ impl Context {
         self.store_is_full
     }
 
+    /// The dirty bytes that write-back can clean. Those of damaged pages must not hold up the rest.
+    pub fn writable_bytes(&self) -> usize {
+        self.state.own.dirty.bytes().saturating_sub(self.stranded_bytes)
+    }
+
+    /// So many dirty bytes wait for pages that are damaged.
+    pub fn set_stranded_bytes(&mut self, bytes: usize) {
+        self.stranded_bytes = bytes;
+    }
+
     /// `Ok` if the log can take a change now.
     pub fn may_change(&self) -> Result<(), Wait> {
-        let is_full = self.state.own.dirty.bytes() >= self.config.limits.dirty_bytes;
+        let is_full = self.writable_bytes() >= self.config.limits.dirty_bytes;
         if self.now.tick < self.grace_until {
             Err(Wait::Grace)
         } else if is_full || self.log.is_backed_up(&self.config) || !self.is_serving() {

@@ -26,6 +26,15 @@ impl Context {
         self.state.0.own.dirty.written(home, keys, as_of, self.served);
     }
 
+    /// Drops the dirty keys of a home whose head has been deleted, except the evidence of that if
+    /// its birthplace has yet to be told. A successor finds the home dead again.
+    pub fn forget_dead(&mut self, home: Id, keeps_evidence: bool) {
+        match keeps_evidence {
+            true => self.state.0.own.dirty.keep_only_evidence(home, self.served),
+            false => self.state.0.own.dirty.forget(home),
+        }
+    }
+
     /// Drops a block that has been deleted from the garbage. A successor deletes it again.
     pub fn forget_collected(&mut self, file: Id, block: BlockId) {
         self.state.0.garbage.remove(&(file, block));

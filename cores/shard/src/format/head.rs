@@ -6,6 +6,7 @@
 //! page, and it does not matter which of the last owner's page writes landed.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use baton_protocol::codec::{encode, seal};
 use baton_protocol::store::{Condition, StoreOp};
@@ -65,6 +66,18 @@ pub struct Head {
 }
 
 impl Head {
+    /// Whether it holds nothing, as when it has only just been created. That says no more about
+    /// the directory than a missing head does.
+    pub fn is_blank(&self) -> bool {
+        self.page.bytes() == 0 && self.leaves.is_empty()
+    }
+
+    /// The keys that belong to the leaf at this position, or to the head if it has no leaves.
+    pub fn keys_of(&self, at: usize) -> Range<Key> {
+        let bound = |at: usize| self.leaves.get(at).map_or(Key::END, |(least, _)| *least);
+        (if at == 0 { Key::default() } else { bound(at) })..bound(at + 1)
+    }
+
     /// The position of the leaf that a key belongs to.
     pub fn leaf_of(&self, key: Key) -> usize {
         self.leaves.partition_point(|(least, _)| *least <= key).saturating_sub(1)
@@ -72,9 +85,7 @@ impl Head {
 }
 
 /// Those of a home's leaves that its head does not list, and that no write on its way can list.
-/// A head is there before its first leaf, so one that is missing has been deleted.
-pub fn spent_leaves(home: Id, head: Option<&Head>, mut keys: Vec<String>) -> Vec<String> {
-    let Some(head) = head else { return keys };
+pub fn spent_leaves(home: Id, head: &Head, mut keys: Vec<String>) -> Vec<String> {
     let listed: BTreeSet<_> =
         head.leaves.iter().map(|(_, leaf)| PageId::leaf(home, *leaf).key()).collect();
     let born = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();

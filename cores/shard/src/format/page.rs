@@ -14,6 +14,11 @@ pub enum Key {
     Directory,
     /// What it needs to give ids to its subdirectories.
     DirAllocator,
+    /// Only ever dirty, and without a value, so it never reaches a page. While it is dirty, the
+    /// dirty keys are all that the home holds, and the store need not have its head.
+    AllDirty,
+    /// A directory that was born here, and whose own head has not been deleted.
+    Child(u64),
     Name(NameHash),
     /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.
     /// The first extent that overlaps an offset is then simply the next key.
@@ -31,6 +36,11 @@ impl Key {
         if id.is_directory() { Key::Directory } else { Key::extent(id, 0) }
     }
 
+    /// The key that stands for `dir` in its birthplace.
+    pub fn child(dir: Id) -> Key {
+        Key::Child(dir.serial() << 1 | u64::from(dir.is_subtree()))
+    }
+
     pub fn extent(file: Id, end: u64) -> Key {
         Key::File { serial: file.serial(), end }
     }
@@ -39,6 +49,8 @@ impl Key {
         match self {
             Key::Directory => 0,
             Key::DirAllocator => 1,
+            Key::AllDirty => 2,
+            Key::Child(number) => u128::from(number.saturating_add(3)),
             Key::Name(hash) => 1 << 64 | u128::from(hash.0),
             Key::File { serial, end } => {
                 u128::from(serial.saturating_add(2)) << 64 | u128::from(end)
@@ -49,7 +61,9 @@ impl Key {
     fn unpack(packed: u128) -> Key {
         match ((packed >> 64) as u64, packed as u64) {
             (0, 0) => Key::Directory,
-            (0, _) => Key::DirAllocator,
+            (0, 1) => Key::DirAllocator,
+            (0, 2) => Key::AllDirty,
+            (0, number) => Key::Child(number - 3),
             (1, hash) => Key::Name(NameHash(hash)),
             (serial, end) => Key::File { serial: serial - 2, end },
         }

@@ -24,6 +24,7 @@ impl MaintenanceJob {
     fn subject(&self) -> Id {
         match *self {
             MaintenanceJob::WriteBack(id)
+            | MaintenanceJob::ExplainAbsence(id)
             | MaintenanceJob::Expire(id, _)
             | MaintenanceJob::Reap(id) => id,
             MaintenanceJob::Compact(window) => window.file,
@@ -35,6 +36,8 @@ impl MaintenanceJob {
         match self {
             MaintenanceJob::WriteBack(_) => 16,
             MaintenanceJob::Compact(_) => 16,
+            // One follows each load that finds nothing, so the work that asks for pages bounds them.
+            MaintenanceJob::ExplainAbsence(_) => usize::MAX,
             MaintenanceJob::Expire(..) | MaintenanceJob::Reap(_) => 4 * ROUND,
         }
     }
@@ -74,6 +77,7 @@ impl Shard {
             _ if !self.cx.is_serving() => Err(Wait::Log.into()),
             MaintenanceJob::WriteBack(home) if !self.may_write_back(home) => Ok(()),
             MaintenanceJob::WriteBack(home) => self.write_back(home),
+            MaintenanceJob::ExplainAbsence(home) => self.explain_absence(home),
             MaintenanceJob::Expire(id, session) => self.expire(id, session),
             MaintenanceJob::Reap(id) => self.reap(id),
             MaintenanceJob::Compact(window) => self.compact(window),
@@ -94,8 +98,9 @@ impl Shard {
         let (dirty, limits) = (&self.cx.state.own.dirty, &self.cx.config.limits);
         // Writing a directory costs about the same however little of it has changed. So in a hurry,
         // those with less than their share wait for more.
-        let is_hurried = dirty.bytes() > limits.dirty_bytes / 2;
-        let share = if is_hurried { dirty.bytes() / dirty.homes.len() } else { usize::MAX };
+        let is_hurried = self.cx.writable_bytes() > limits.dirty_bytes / 2;
+        let share =
+            if is_hurried { self.cx.writable_bytes() / dirty.homes.len() } else { usize::MAX };
         let mut room =
             MaintenanceJob::WriteBack(Id::ROOT).limit().saturating_sub(self.write_back.in_flight());
         let mut round = dirty.homes.range(self.maintenance.next_dirty.unwrap_or(Id::ROOT)..);

@@ -27,6 +27,8 @@ use crate::writers::UnnotifiedWriters;
 
 /// A bundle that counts on a precopy buffer is sent this often before it is sent whole.
 const SHORT_BUNDLES: u32 = 2;
+/// The dirty bytes that fit in one message between shards, with room for the rest of a bundle.
+const BUNDLE_DIRTY_MAX: usize = 56 << 20;
 
 struct Offer {
     dir: Id,
@@ -146,6 +148,8 @@ impl Shard {
             let offer = Offer { dir, made: self.cx.now(), is_accepted: false, series: None };
             self.handoff.offers.insert(to, offer);
             self.cx.io.tell(to, Message::Offer { dir });
+            // Starts any read that this needs while the offer is on its way.
+            self.may_part_from_birthplace(dir);
         }
     }
 
@@ -156,6 +160,13 @@ impl Shard {
             && self.cx.owns(dir)
             && to != self.cx.config.id
             && !self.cx.state.outbox.contains_key(&to)
+            && self.fits_in_a_bundle(dir)
+    }
+
+    /// Only keys that wait for damaged pages can take a region far past the limit of dirty bytes.
+    fn fits_in_a_bundle(&self, dir: Id) -> bool {
+        let bytes = || self.cx.state.own.dirty.bytes_in(&self.cx.state.ownership.region(dir));
+        self.cache.damaged().stranded_bytes() == 0 || bytes() <= BUNDLE_DIRTY_MAX
     }
 
     pub(crate) fn hear(&mut self, from: ShardId, message: Message) {
@@ -172,7 +183,7 @@ impl Shard {
                 let precopy_buffers: usize =
                     self.cx.state.precopy_buffers.values().map(|it| it.dirty.bytes()).sum();
                 let has_room = self.resignation == Resignation::None
-                    && self.cx.state.own.dirty.bytes() + precopy_buffers
+                    && self.cx.writable_bytes() + precopy_buffers
                         < self.cx.config.limits.dirty_bytes / 4 * 3;
                 if has_room
                     && now >= self.cx.grace_until()
@@ -245,8 +256,9 @@ impl Shard {
                 self.cx.io.tell(to, Message::Withdraw { dir });
             } else if !is_accepted {
                 self.cx.io.tell(to, Message::Offer { dir });
-            } else if waited > timing.precopy_limit()
-                || self.precopy_next_chunk(to, &self.cx.state.ownership.region(dir))
+            } else if self.may_part_from_birthplace(dir)
+                && (waited > timing.precopy_limit()
+                    || self.precopy_next_chunk(to, &self.cx.state.ownership.region(dir)))
             {
                 let series = self.handoff.offers.remove(&to).and_then(|offer| offer.series);
                 self.export(dir, to, series);

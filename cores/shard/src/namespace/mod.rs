@@ -26,8 +26,6 @@ const SYMLINK_MAX: usize = 4095;
 #[derive(Default, Serialize, Deserialize)]
 struct DirAllocator {
     subdirectories: u64,
-    /// Directories past the depth cap bear their files here, even after this one is removed.
-    has_deep_directories: bool,
 }
 
 impl Draft<'_> {
@@ -49,19 +47,25 @@ impl Draft<'_> {
             Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
         self.step(dir, &step)?;
         self.put(id.home(), Key::inode(id), Some(&new.born(ino, dir, self.wall)));
+        if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
+            self.put(birthplace, Key::child(id), Some(&()));
+            self.remove(id, Key::AllDirty);
+        }
         Ok(entry)
     }
 
     fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
-        let home = dir.alloc_dir();
-        let mut alloc_dir: DirAllocator = self.get(home, Key::DirAllocator)?.unwrap_or_default();
-        if !are_counts([alloc_dir.subdirectories]) {
+        if !dir.is_subtree() {
+            // Past the depth cap, directories are numbered by their inodes.
+            return Ok(dir.subdirectory(0, ino));
+        }
+        let mut allocator: DirAllocator = self.get(dir, Key::DirAllocator)?.unwrap_or_default();
+        if !are_counts([allocator.subdirectories]) {
             return Err(Error::Corrupt.into());
         }
-        alloc_dir.subdirectories += 1;
-        let id = dir.subdirectory(alloc_dir.subdirectories, ino);
-        alloc_dir.has_deep_directories |= !id.is_subtree();
-        self.put(home, Key::DirAllocator, Some(&alloc_dir));
+        allocator.subdirectories += 1;
+        let id = dir.subdirectory(allocator.subdirectories, ino);
+        self.put(dir, Key::DirAllocator, Some(&allocator));
         Ok(id)
     }
 
@@ -89,12 +93,7 @@ impl Draft<'_> {
     /// Removes an orphan. A large file takes several turns, and is out of reach after the first.
     pub fn reap(&mut self, id: Id) -> Result<bool, Halt> {
         let is_gone = if id.is_directory() {
-            if self
-                .get::<DirAllocator>(id, Key::DirAllocator)?
-                .is_some_and(|it| !it.has_deep_directories)
-            {
-                self.remove(id, Key::DirAllocator);
-            }
+            self.remove(id, Key::DirAllocator);
             true
         } else {
             self.discard_some_data(id)?

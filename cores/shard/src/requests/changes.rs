@@ -176,6 +176,7 @@ impl Shard {
                 draft.steps(&plan)?;
             }
         }
+        self.check_writable(&draft.change)?;
         Ok((draft.change, outcome, written))
     }
 

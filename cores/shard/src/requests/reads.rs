@@ -116,6 +116,9 @@ impl Shard {
     }
 
     fn find_garbage(&self, id: Id, blocks: &[BlockId]) -> Result<Vec<BlockId>, Halt> {
+        if id.is_directory() {
+            return self.check_dead(id).map(|()| blocks.to_vec());
+        }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
             view.hold(id, block.session, block.token).is_err() && !self.compaction.is_writing(block)

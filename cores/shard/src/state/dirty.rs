@@ -87,6 +87,31 @@ impl Dirty {
         self.homes.get(&home)?.entries.get(&key)
     }
 
+    /// Whether the dirty keys are all that the home holds. See [`Key::AllDirty`].
+    pub fn is_all_dirty(&self, home: Id) -> bool {
+        self.get(home, Key::AllDirty).is_some()
+    }
+
+    pub fn bytes_of(&self, home: Id, keys: Range<Key>) -> usize {
+        match self.homes.get(&home) {
+            None => 0,
+            Some(dirty) if keys == (Key::default()..Key::END) => dirty.bytes,
+            Some(dirty) => dirty.entries.range(keys).map(|(_, entry)| entry.cost()).sum(),
+        }
+    }
+
+    /// Drops the keys of a dead home, except [`Key::AllDirty`], whose wait begins afresh.
+    pub fn keep_only_evidence(&mut self, home: Id, now: ServiceTime) {
+        let Some(&Entry { lsn, .. }) = self.get(home, Key::AllDirty) else { return };
+        self.forget(home);
+        self.put(home, Key::AllDirty, None, lsn, now);
+    }
+
+    /// Drops the keys of a home that no longer exists.
+    pub fn forget(&mut self, home: Id) {
+        self.bytes -= self.homes.remove(&home).map_or(0, |dirty| dirty.bytes);
+    }
+
     pub fn range(&self, home: Id, keys: Range<Key>) -> impl Iterator<Item = (Key, Option<&[u8]>)> {
         let entries = self.homes.get(&home).map(|dirty| dirty.entries.range(keys));
         entries.into_iter().flatten().map(|(key, entry)| (*key, entry.value.as_deref()))
@@ -107,7 +132,8 @@ impl Dirty {
     pub fn written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn, now: ServiceTime) {
         let Some(dirty) = self.homes.get_mut(&home) else { return };
         let clean = dirty.entries.extract_if(keys.clone(), |_, entry| entry.lsn <= as_of);
-        let freed: usize = clean.map(|(_, entry)| entry.cost()).sum();
+        let mut freed: usize = clean.map(|(_, entry)| entry.cost()).sum();
+        freed += dirty.entries.remove(&Key::AllDirty).map_or(0, |entry| entry.cost());
         dirty.bytes -= freed;
         self.bytes -= freed;
         dirty.resume = keys.end;

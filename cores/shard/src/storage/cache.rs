@@ -3,21 +3,21 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
+use super::damage::DamagedPages;
 use crate::format::{Head, Key, LeafId, Page, PageId, open};
 use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
-use crate::state::ids_in;
+use crate::state::{Dirty, ids_in};
 use crate::waiting::{Halt, Wait};
 
 const LOADS_IN_FLIGHT: usize = 256;
-/// After this a damaged page is read again, in case somebody has repaired it.
-const DAMAGE_REMEMBERED: Duration = Duration::from_secs(1);
+/// Damaged pages that are read again unasked, in one round of housekeeping.
+const RECHECKS: usize = 16;
 /// How far pages that waiting work still needs may push the cache over its limit.
 const OVERDRAFT: usize = 64 << 20;
 
@@ -34,6 +34,8 @@ pub enum Loaded {
     Settled,
     /// So can those who waited for this one.
     Also(PageId),
+    /// The head is missing or blank. Its users wait on until [`Cache::explain`] has said why.
+    Absent,
 }
 
 #[derive(Default)]
@@ -48,7 +50,11 @@ pub struct Cache {
     loading: BTreeMap<PageId, Tick>,
     /// Leaves found missing, whose heads are being read again.
     vanished: BTreeMap<Id, LeafId>,
-    damaged: BTreeMap<PageId, Tick>,
+    /// Heads found missing or blank, with any version, and since when they await an explanation.
+    unexplained: BTreeMap<Id, (Head, Option<Version>, Tick)>,
+    /// For a head that is being read again after a lost swap, the writes that it had before.
+    least_writes: BTreeMap<Id, u64>,
+    damaged: DamagedPages,
     /// The leaf that the last scan stopped at, and those that it may want after that.
     expected: Cell<Vec<PageId>>,
 }
@@ -84,7 +90,7 @@ impl Cache {
                 cached.used.set(self.now);
                 Ok(&cached.item)
             }
-            None if self.damaged.contains_key(&page) => Err(Error::Corrupt.into()),
+            None if self.damaged.is_believed(page, self.now) => Err(Error::Corrupt.into()),
             None => Err(Wait::Page(page).into()),
         }
     }
@@ -97,7 +103,8 @@ impl Cache {
         let wanted = leaves.take_while(|(least, _)| *least < keys.end).map(|(_, leaf)| leaf);
         let missing = wanted.filter(|leaf| !self.leaves.contains_key(leaf));
         let pages = missing.map(|leaf| PageId::leaf(home, *leaf));
-        self.expected.set(pages.filter(|page| !self.damaged.contains_key(page)).collect());
+        self.expected
+            .set(pages.filter(|page| !self.damaged.is_believed(*page, self.now)).collect());
     }
 
     /// Whether the page is on its way. If not, too many others are.
@@ -110,6 +117,9 @@ impl Cache {
     }
 
     fn load_one(&mut self, page: PageId, io: &mut Io) -> bool {
+        if page.leaf.is_none() && self.is_unexplained(page.home) {
+            return true;
+        }
         if self.loading.len() < LOADS_IN_FLIGHT && !self.loading.contains_key(&page) {
             self.loading.insert(page, self.now);
             io.counters.pages_loaded += 1;
@@ -118,20 +128,30 @@ impl Cache {
         self.loading.contains_key(&page)
     }
 
-    pub fn loaded(&mut self, page: PageId, answer: Answer, io: &mut Io) -> Loaded {
+    pub fn loaded(&mut self, page: PageId, answer: Answer, dirty: &Dirty, io: &mut Io) -> Loaded {
         self.loading.remove(&page);
         let (home, key) = (page.home, page.key());
-        let outcome = match (page.leaf, answer) {
-            (None, Answer::Found(body, version)) => {
-                open(&key, &body).map(|head| self.set_head(home, head, Some(version)))
-            }
-            (None, _) => {
-                self.set_head(home, Head::default(), None);
-                Ok(())
-            }
-            (Some(leaf), Answer::Found(body, _)) => {
-                open(&key, &body).map(|page| self.set_leaf(home, leaf, page))
-            }
+        match (page.leaf, answer) {
+            (None, Answer::Found(body, version)) => match open::<Head>(&key, &body) {
+                Ok(head) if head.is_blank() => return self.found_absent(home, head, Some(version)),
+                Ok(head) if self.least_writes.get(&home).is_some_and(|it| head.writes < *it) => {
+                    self.damage(page, "it is older than it was before".into(), dirty, io);
+                }
+                Ok(head) => {
+                    let vanished = self.vanished.remove(&home);
+                    let lost = vanished.filter(|leaf| head.leaves.iter().any(|it| it.1 == *leaf));
+                    self.set_head(home, head, Some(version));
+                    if let Some(leaf) = lost {
+                        self.damage(PageId::leaf(home, leaf), "it is missing".into(), dirty, io);
+                    }
+                }
+                Err(why) => self.damage(page, why.to_string(), dirty, io),
+            },
+            (None, _) => return self.found_absent(home, Head::default(), None),
+            (Some(leaf), Answer::Found(body, _)) => match open(&key, &body) {
+                Ok(page) => self.set_leaf(home, leaf, page),
+                Err(why) => self.damage(page, why.to_string(), dirty, io),
+            },
             (Some(leaf), _) => {
                 // The last owner's final write may have replaced it. Only a head that is read
                 // from now on can tell.
@@ -139,21 +159,62 @@ impl Cache {
                 self.vanished.insert(home, leaf);
                 return Loaded::Also(PageId::head(home));
             }
-        };
-        if let Err(why) = outcome {
-            self.damage(page, why.to_string(), io);
-        } else if page.leaf.is_none()
-            && let Some(leaf) = self.vanished.remove(&home)
-            && self.heads[&home].item.0.leaves.iter().any(|(_, listed)| *listed == leaf)
-        {
-            self.damage(PageId::leaf(home, leaf), "it is missing".into(), io);
         }
         Loaded::Settled
     }
 
-    fn damage(&mut self, page: PageId, why: String, io: &mut Io) {
-        self.damaged.insert(page, self.now + DAMAGE_REMEMBERED);
-        io.report(Event::Damaged { key: page.key(), why });
+    fn found_absent(&mut self, home: Id, head: Head, version: Option<Version>) -> Loaded {
+        self.vanished.remove(&home);
+        self.unexplained.insert(home, (head, version, self.now));
+        Loaded::Absent
+    }
+
+    pub(super) fn is_unexplained(&self, home: Id) -> bool {
+        self.unexplained.contains_key(&home)
+    }
+
+    /// With `Ok`, the absent head counts as empty. Otherwise it is damaged, for the reason given.
+    pub(super) fn explain(
+        &mut self,
+        home: Id,
+        explained: Result<(), &str>,
+        dirty: &Dirty,
+        io: &mut Io,
+    ) {
+        let Some((head, version, _)) = self.unexplained.remove(&home) else { return };
+        match explained {
+            Ok(()) => self.set_head(home, head, version),
+            Err(why) => self.damage(PageId::head(home), why.into(), dirty, io),
+        }
+    }
+
+    /// The head has changed under a swap. Whatever is read next must have had as many writes.
+    pub(super) fn expect_writes(&mut self, home: Id, writes: u64) {
+        self.least_writes.insert(home, writes);
+    }
+
+    fn damage(&mut self, page: PageId, why: String, dirty: &Dirty, io: &mut Io) {
+        let keys = match (page.leaf, self.heads.get(&page.home)) {
+            (None, _) => Some(Key::default()..Key::END),
+            (Some(leaf), head) => head.map(|cached| &cached.item.0).and_then(|head| {
+                Some(head.keys_of(head.leaves.iter().position(|it| it.1 == leaf)?))
+            }),
+        };
+        let keys = keys.unwrap_or_default();
+        if self.damaged.insert((page, keys), why.clone(), dirty, self.now) {
+            io.report(Event::Damaged { key: page.key(), why });
+        }
+    }
+
+    pub fn damaged(&self) -> &DamagedPages {
+        &self.damaged
+    }
+
+    /// Notices pages that have been put back, even if no work is asking for them.
+    pub fn recheck_damage(&mut self, io: &mut Io) {
+        for page in self.damaged.due_for_recheck(self.now).take(RECHECKS).collect::<Vec<_>>() {
+            self.load_one(page, io);
+        }
     }
 
     /// Spares a new directory the read that would find nothing.
@@ -162,12 +223,17 @@ impl Cache {
     }
 
     pub(super) fn set_head(&mut self, home: Id, head: Head, version: Option<Version>) {
+        let is_listed = |leaf| head.leaves.iter().any(|(_, listed)| *listed == leaf);
+        self.damaged.remove_in(home, |page| !page.leaf.is_some_and(is_listed));
+        self.unexplained.remove(&home);
+        self.least_writes.remove(&home);
         let bytes = head.page.bytes() + head.leaves.len() * size_of::<(Key, LeafId)>();
         let cached = self.admit(PageId::head(home), (head, version), bytes);
         self.bytes -= self.heads.insert(home, cached).map_or(0, |old| old.bytes);
     }
 
     pub(super) fn set_leaf(&mut self, home: Id, leaf: LeafId, page: Page) {
+        self.damaged.remove_in(home, |page| page.leaf == Some(leaf));
         let bytes = page.bytes();
         let cached = self.admit(PageId::leaf(home, leaf), page, bytes);
         self.bytes -= self.leaves.insert(leaf, cached).map_or(0, |old| old.bytes);
@@ -185,6 +251,7 @@ impl Cache {
     pub(super) fn drop_head(&mut self, home: Id, io: &mut Io) {
         let page = PageId::head(home);
         self.remove(page);
+        self.unexplained.remove(&home);
         if self.loading.remove(&page).is_some() {
             io.cancel(|purpose| *purpose == Purpose::Load(page));
         }
@@ -207,14 +274,17 @@ impl Cache {
         }
         self.loading.retain(|page, _| !region.contains(&page.home));
         self.vanished.retain(|home, _| !region.contains(home));
+        self.unexplained.retain(|home, _| !region.contains(home));
+        self.least_writes.retain(|home, _| !region.contains(home));
+        self.damaged.forget(region);
     }
 
     /// Requests that have waited for the log `since` then will want their pages again.
     pub fn evict(&mut self, limit: usize, since: Option<Tick>) {
         let now = self.now;
-        self.damaged.retain(|_, until| now < *until);
         // Work that waits for one page has just used its others, and must find them still here.
-        let needed_since = self.loading.values().copied().chain(since).min().unwrap_or(now);
+        let awaited = self.loading.values().chain(self.unexplained.values().map(|it| &it.2));
+        let needed_since = awaited.copied().chain(since).min().unwrap_or(now);
         // Twice round, since the first may only use up second chances.
         for _ in 0..2 * self.queue.len() {
             let pages = self.heads.len() + self.leaves.len();
@@ -239,6 +309,8 @@ impl Cache {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use baton_protocol::Ino;
 
     use super::*;

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
-use baton_protocol::{Id, Region};
+use baton_protocol::{Error, Id, Region};
 
 use crate::format::{Head, Key, LeafId, Page, PageId, merge};
 use crate::interface::{Event, Stop};
@@ -65,9 +65,9 @@ impl Shard {
             entries.map(|(key, entry)| (*key, entry.value.as_deref()))
         };
         let first_from = |key: Key| durable(key..Key::END).next().map(|(key, _)| key);
-        let Some(first) = first_from(dirty.resume).or(first_from(Key::default())) else {
+        if first_from(Key::default()).is_none() {
             return Ok(());
-        };
+        }
         let (head, version) = self.cache.head(home)?;
         if head.epoch > self.cx.log.durable_epoch {
             self.cx.io.stop(Stop::Deposed);
@@ -79,14 +79,21 @@ impl Shard {
             return Ok(());
         }
 
-        // Each old page with a change in it, and the keys that belong to it.
-        let bound = |at: usize| head.leaves.get(at).map_or(Key::END, |(least, _)| *least);
-        let keys_of = |at: usize| if at == 0 { Key::default() } else { bound(at) }..bound(at + 1);
-        let changed: Vec<usize> = std::iter::successors(Some(head.leaf_of(first)), |at| {
-            first_from(keys_of(*at).end).map(|key| head.leaf_of(key))
-        })
-        .take(LEAVES_PER_TURN)
-        .collect();
+        // Each old page with a change in it. One turn covers one range of keys, so it starts after
+        // any damaged leaves and ends before the next. Their keys stay dirty.
+        let keys_of = |at: usize| head.keys_of(at);
+        let is_damaged = |at: &usize| {
+            let leaf = head.leaves.get(*at).map(|(_, leaf)| self.cache.leaf(home, *leaf));
+            matches!(leaf, Some(Err(Halt::Refuse(_))))
+        };
+        let changed_from = |key: Key| -> Vec<usize> {
+            let leaf_from = |key| first_from(key).map(|key| head.leaf_of(key));
+            let changed = std::iter::successors(leaf_from(key), |at| leaf_from(keys_of(*at).end));
+            let sound = changed.skip_while(is_damaged).take_while(|at| !is_damaged(at));
+            sound.take(LEAVES_PER_TURN).collect()
+        };
+        let mut turns = [dirty.resume, Key::default()].into_iter().map(changed_from);
+        let changed = turns.find(|changed| !changed.is_empty()).ok_or(Error::Corrupt)?;
         let pages: Vec<_> = (changed.iter().map(|at| head.leaves.get(*at)))
             .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| self.cache.leaf(home, *leaf)))
             .collect();
@@ -138,9 +145,21 @@ impl Shard {
         }
 
         // With no key left, not even the directory's own, nothing can ever be born here again.
-        let is_dead = job.head.page.bytes() == 0
-            && job.head.leaves.is_empty()
-            && durable(job.keys.clone()).count() == dirty.entries.len();
+        let is_dead = job.head.is_blank();
+        if is_dead {
+            // A predecessor that is still within its lease would take the deletion for a loss.
+            let is_settled = durable(job.keys.clone()).count() == dirty.entries.len()
+                && self.cx.now() >= self.cx.grace_until();
+            if !is_settled {
+                return Ok(());
+            } else if !dirty.entries.contains_key(&Key::AllDirty) {
+                self.declare_dead(home);
+                return Ok(());
+            } else if version.is_none() {
+                self.forget_dead(home);
+                return Ok(());
+            }
+        }
         for (leaf, page) in &job.new {
             let key = PageId::leaf(home, *leaf).key();
             let body = seal(&key, page);
@@ -207,13 +226,19 @@ impl Shard {
     pub(crate) fn head_written(&mut self, home: Id, answer: Answer) {
         let Some(job) = self.end_job(home) else { return };
         match answer {
-            Answer::Won(version) => self.cache.set_head(home, job.head, Some(version)),
-            Answer::Deleted => {}
+            Answer::Won(version) => {
+                self.cache.set_head(home, job.head, Some(version));
+                self.cx.forget_written(home, job.keys, job.as_of);
+            }
+            Answer::Deleted => {
+                // The keys stay dirty until the next turn has told the birthplace.
+                self.cache.set_head(home, Head::default(), None);
+                self.cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+            }
             // The last owner's final write came late. The next turn starts from that. The new
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
-            _ => return,
+            _ => return self.cache.expect_writes(home, job.head.writes - 1),
         }
-        self.cx.forget_written(home, job.keys, job.as_of);
         for (leaf, page) in job.new {
             self.cache.set_leaf(home, leaf, page);
         }

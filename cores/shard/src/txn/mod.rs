@@ -274,6 +274,7 @@ impl Shard {
             (Err(Halt::Refuse(Error::Raced)), [Step::Relink { by: -1, .. }]) => return Ok(()),
             (tried, _) => tried?,
         }
+        self.check_writable(&draft.change)?;
         let mut ends = draft.change.ends;
         ends.retain(|cap| !matches!(cap, Cap::Times(_)));
         let intent = Intent { steps: steps.to_vec(), coordinator, part, lingers: false };

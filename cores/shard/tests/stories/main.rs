@@ -1,5 +1,6 @@
 //! The shard core, told as conversations. The simulator covers what these cannot foresee.
 
+mod damage;
 mod handoff;
 mod leases;
 mod rights;

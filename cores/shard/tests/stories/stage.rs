@@ -169,6 +169,10 @@ impl Stage {
         self.tell(to, Input::Unlinked(LinkId(link as u64)));
     }
 
+    pub fn status(&self, at: usize) -> baton_shard::Status {
+        self.starts[at].1.status(self.now)
+    }
+
     pub fn keys(&self, prefix: &str) -> usize {
         self.store.keys().filter(|key| key.starts_with(prefix)).count()
     }

@@ -1,0 +1,176 @@
+//! Objects that the store has lost, corrupted or rolled back.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+use baton_shard::{Event, Limits};
+
+use crate::stage::*;
+
+const WRITER: Client = Client(2);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Pages are written back soon, and none stays in the cache.
+fn forgetful() -> Limits {
+    let dirty_age = Duration::from_millis(100);
+    Limits { cache_bytes: 0, page_bytes: 500, dirty_age, log_records: 10, ..Limits::default() }
+}
+
+fn head_of(dir: Id) -> String {
+    format!("dir/{dir}")
+}
+
+fn damaged_keys(stage: &Stage, at: usize) -> Vec<String> {
+    stage.status(at).damage.into_iter().map(|(key, _)| key).collect()
+}
+
+fn find_garbage(stage: &mut Stage, at: usize, id: Id) -> Result<Outcome, Error> {
+    let blocks = vec![BlockId { session: SessionId(9), token: Token(9), number: 9 }];
+    stage.call_once(at, Op::FindGarbage { id, blocks }).outcome
+}
+
+#[test]
+fn a_lost_head_is_an_error_until_it_is_put_back_wherever_its_directory_is_served() {
+    for at in [A, B] {
+        let mut stage = Stage::with(forgetful());
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        let take = stage.make(A, shot, "take", Kind::Directory).id;
+        let frame = stage.make(A, shot, "frame", Kind::File).id;
+        stage.pass(SECOND);
+        let head = stage.store.remove(&head_of(shot)).unwrap();
+        stage.hand_over(shot, A, at);
+        stage.pass(SECOND);
+
+        assert_eq!(stage.inode(at, frame), Err(Error::Corrupt));
+        assert_eq!(find_garbage(&mut stage, at, frame), Err(Error::Corrupt));
+        assert_eq!(find_garbage(&mut stage, at, shot), Err(Error::Corrupt));
+        let mkdir = create(shot, "other", Kind::Directory, false);
+        assert_eq!(stage.call_once(at, mkdir).outcome, Err(Error::Corrupt));
+        assert_eq!(damaged_keys(&stage, at), [head_of(shot)]);
+        stage.make(at, take, "unharmed", Kind::File);
+
+        stage.store.insert(head_of(shot), head);
+        stage.pass(6 * SECOND);
+        assert_eq!(stage.status(at).damaged_objects, 0);
+        assert_eq!(stage.names(at, shot), ["frame", "take"]);
+        assert_ne!(stage.make(at, shot, "other", Kind::Directory).id, take);
+    }
+}
+
+#[test]
+fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
+    for (dies_at, then_moves_to) in [(A, A), (A, B), (B, A)] {
+        let mut stage = Stage::with(forgetful());
+        let entry = stage.make(A, Id::ROOT, "shot", Kind::Directory);
+        let take = stage.make(A, entry.id, "take", Kind::Directory);
+        stage.call_once(A, Op::Unlink { dir: entry.id, name: name("take"), entry: take });
+        stage.hand_over(entry.id, A, dies_at);
+        stage.pass(SECOND);
+        stage.losing = Some("offer");
+        stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
+        stage.pass(LEASES.write * 2);
+        assert_eq!(stage.keys("dir/"), 1);
+        assert_eq!(stage.inode(dies_at, take.id), Err(Error::Stale));
+
+        stage.losing = None;
+        stage.hand_over(entry.id, dies_at, then_moves_to);
+        stage.pass(5 * SECOND);
+        // It has found its own way back to its birthplace, and has left nothing behind.
+        assert_eq!(stage.inode(A, take.id), Err(Error::Stale));
+        assert!(find_garbage(&mut stage, A, entry.id).is_ok());
+        assert_eq!((stage.status(A).dirty_bytes, stage.status(B).dirty_bytes), (0, 0));
+        assert!(!stage.events.iter().any(|event| matches!(event, Event::Damaged { .. })));
+    }
+}
+
+#[test]
+fn changes_to_a_damaged_directory_are_kept_and_hold_up_nothing_else() {
+    let limits = Limits { dirty_bytes: 16 << 10, log_records: 10, ..Limits::default() };
+    let mut stage = Stage::with(limits);
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let reply = stage.call(WRITER, A, create(shot, "log", Kind::File, true));
+    let (token, log) = (Token(reply.seq.0), created(reply).id);
+    stage.pass(11 * SECOND);
+    let head = stage.store[&head_of(shot)].clone();
+    stage.store.insert(head_of(shot), (head.0.slice(1..), store::Version("rotten".into())));
+
+    // The cached head hides the damage until a write-back, by when the shard is full.
+    let append = |stage: &mut Stage| {
+        let extents = vec![Extent::inline(0, vec![7; 16_000].into())];
+        let append = Op::Flush(Flush { append: true, ..flush(log, token, extents) });
+        let request = stage.ask_handling(WRITER, A, append, vec![message::Cap::Inode(log)]);
+        stage.await_reply(WRITER, A, &request).0.outcome
+    };
+    let accepted = (0..5).take_while(|_| append(&mut stage).is_ok()).count() as u64;
+    assert!(accepted > 0);
+    assert_eq!(append(&mut stage), Err(Error::Corrupt));
+    stage.call(WRITER, A, Op::Release { id: log, token, release: Release::Hold });
+
+    let sound = stage.make(A, Id::ROOT, "sound", Kind::Directory).id;
+    (0..300).for_each(|frame| _ = stage.make(A, sound, &frame.to_string(), Kind::File));
+    assert!(stage.keys("log/0/") < 100, "the log is trimmed");
+    stage.hand_over(shot, A, B);
+    stage.pass(SECOND);
+    let successor = stage.start(ShardId(1));
+    stage.pass(3 * SECOND);
+    stage.hand_over(sound, A, successor);
+    stage.pass(SECOND);
+    stage.make(successor, sound, "moved", Kind::File);
+
+    stage.store.insert(head_of(shot), head);
+    stage.pass(15 * SECOND);
+    assert_eq!(stage.inode(successor, log).unwrap().size, accepted * 16_000);
+    assert_eq!(stage.status(successor).dirty_bytes, 0);
+}
+
+#[test]
+fn a_lost_leaf_fails_only_the_keys_that_it_held() {
+    let mut stage = Stage::with(forgetful());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let files: Vec<_> =
+        (0..60).map(|frame| stage.make(A, shot, &frame.to_string(), Kind::File).id).collect();
+    stage.pass(SECOND);
+    let holds_middle_file = |(key, (body, _)): &(&String, &(bytes::Bytes, _))| {
+        key.starts_with("leaf/")
+            && baton_shard::inodes_in(key, body).unwrap().iter().any(|(id, _)| *id == files[30])
+    };
+    let leaf = stage.store.iter().find(holds_middle_file).unwrap().0.clone();
+    // This change is acknowledged, and cannot be written back.
+    stage.call_once(A, chmod(files[30], 0o600)).outcome.unwrap();
+    let object = stage.store.remove(&leaf).unwrap();
+    stage.paused = vec![A];
+    let at = stage.start(ShardId(0));
+    stage.pass(3 * SECOND);
+    assert_eq!(damaged_keys(&stage, at), std::slice::from_ref(&leaf));
+    let stranded = stage.status(at).dirty_bytes;
+
+    assert_eq!(stage.call_once(at, chmod(files[30], 0o640)).outcome, Err(Error::Corrupt));
+    for sound in [files[0], files[59]] {
+        stage.call_once(at, chmod(sound, 0o600)).outcome.unwrap();
+    }
+    stage.pass(SECOND);
+    assert_eq!(stage.status(at).dirty_bytes, stranded);
+
+    stage.store.insert(leaf, object);
+    stage.pass(2 * SECOND);
+    assert_eq!(stage.status(at).dirty_bytes, 0);
+    assert_eq!(stage.inode(at, files[30]).unwrap().mode, 0o600);
+}
+
+#[test]
+fn a_head_that_goes_back_in_time_under_its_shard_is_not_built_upon() {
+    let mut stage = Stage::with(Limits { cache_bytes: 1 << 20, ..forgetful() });
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.pass(SECOND);
+    let older = stage.store[&head_of(shot)].clone();
+    stage.make(A, shot, "first", Kind::File);
+    stage.pass(SECOND);
+    let newer = stage.store.insert(head_of(shot), older).unwrap();
+    stage.make(A, shot, "second", Kind::File);
+    stage.pass(SECOND);
+    assert_eq!(damaged_keys(&stage, A), [head_of(shot)]);
+
+    stage.store.insert(head_of(shot), newer);
+    stage.pass(2 * SECOND);
+    assert_eq!(stage.names(A, shot), ["first", "second"]);
+}
