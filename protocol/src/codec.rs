@@ -1,8 +1,10 @@
 //! One encoding for messages and stored records, and a seal for whatever goes to the store.
 
+use std::marker::PhantomData;
+
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Raise with any change to a message. Both ends of a connection must agree on it.
@@ -64,6 +66,37 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     }
 }
 
+/// For `deserialize_with`: a list of at most `MAX` items. An item can take fifty times as much room
+/// in memory as on the wire, so the length of a message is not bound enough.
+pub fn at_most<'de, D, T, const MAX: usize>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    struct List<T, const MAX: usize>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>, const MAX: usize> Visitor<'de> for List<T, MAX> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "a list of at most {MAX} items")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX));
+            while let Some(item) = items.next_element()? {
+                if list.len() == MAX {
+                    return Err(A::Error::invalid_length(MAX + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    deserializer.deserialize_seq(List::<T, MAX>(PhantomData))
+}
+
 /// The object to store under `key`: the value, the format version, and a checksum of all three.
 pub fn seal<T: Serialize + ?Sized>(key: &str, value: &T) -> Bytes {
     seal_bytes(key, encode(value))
@@ -98,6 +131,18 @@ fn checksum(key: &str, bytes: &[u8]) -> [u8; 8] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_with_too_long_a_list_is_malformed() {
+        use crate::message::{Cap, HANDLED_MAX, Request};
+        use crate::{Id, Op, Seq};
+        let handling = |count| {
+            let (handled, op) = (vec![Cap::Home(Id::ROOT); count], Op::Locate { id: Id::ROOT });
+            encode(&Request { seq: Seq(1), answered_below: Seq(1), age: 0, handled, op })
+        };
+        assert!(decode::<Request>(&handling(HANDLED_MAX)).is_ok());
+        assert_eq!(decode::<Request>(&handling(HANDLED_MAX + 1)), Err(Damaged::Malformed));
+    }
 
     #[test]
     fn any_flipped_bit_or_a_wrong_key_breaks_the_seal() {

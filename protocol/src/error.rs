@@ -33,6 +33,12 @@ pub enum Error {
     Locked,
     #[error("a name is no longer what the request expected; look again and retry")]
     Raced,
+    #[error(
+        "another client must first give up its delegation of a directory; await that and retry"
+    )]
+    Delegated,
+    #[error("the directories are too many levels apart")]
+    TooDeep,
     #[error("the write lease ran out, and unsynced writes and locks were lost")]
     Expired,
     #[error("the write passes the size that its writer was granted")]

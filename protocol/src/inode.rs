@@ -5,6 +5,8 @@ use crate::{Id, Ino, Timestamp};
 
 /// The most that the names and values of one inode's extended attributes may add up to.
 pub const XATTR_BYTES_MAX: usize = 128 << 10;
+/// The most extended attributes that an inode can be created with.
+pub const NEW_XATTRS_MAX: usize = 1024;
 /// The extended attribute that gives a program some of root's powers.
 pub const FILE_CAPABILITIES: &[u8] = b"security.capability";
 
@@ -74,6 +76,7 @@ pub struct NewInode {
     pub gid: u32,
     pub rdev: u32,
     pub target: Bytes,
+    #[serde(deserialize_with = "crate::codec::at_most::<_, _, NEW_XATTRS_MAX>")]
     pub xattrs: Vec<(Bytes, Bytes)>,
 }
 

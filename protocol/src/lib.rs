@@ -5,6 +5,7 @@
 pub mod block;
 pub mod codec;
 mod error;
+pub mod flow;
 mod id;
 mod inode;
 mod layout;
@@ -21,14 +22,15 @@ mod watermark;
 pub use error::Error;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use inode::{
-    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NewInode, XATTR_BYTES_MAX, XattrMode,
+    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, XATTR_BYTES_MAX,
+    XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Grant, Holder, Op,
-    Outcome, Release, Rename,
+    ANCESTRY_MAX, AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
+    GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
 };
 pub use region::Region;
 pub use time::{

@@ -30,12 +30,15 @@
 //!    answer may come from a new owner while the old owner's grant is still on its way.
 //! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
 //!    change up, even if its caller has gone. Follow redirects, with backoff after the first few.
+//! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::at_most;
+pub use crate::flow::IN_FLIGHT_MAX;
 use crate::{
     Entry, Error, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq, ShardId,
     Watermark,
@@ -43,8 +46,8 @@ use crate::{
 
 /// The largest encoded message between a client and a shard.
 pub const MESSAGE_MAX: usize = 4 << 20;
-/// The most unanswered requests on one link. A shard drops the excess, to be sent again.
-pub const IN_FLIGHT_MAX: usize = 128;
+/// The most capabilities in [`Request::handled`]. A rename, which has the most, has six.
+pub const HANDLED_MAX: usize = 16;
 
 /// A right to cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,6 +107,10 @@ pub enum ToShard {
     Visiting,
     /// Sent ahead of a request whose own watermark is held far back by others that are waiting.
     Answered(Watermark),
+    /// Answers [`ToClient::AckRequest`].
+    Ack {
+        bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +123,7 @@ pub struct Request {
     /// Capabilities that this change ends, and that the client sees to itself, so that the shard
     /// need not revoke them from it. It drops them before it sends, except that a buffering
     /// writer keeps its `Cap::Inode` across a flush and applies the flush to its own copy.
+    #[serde(deserialize_with = "at_most::<_, _, HANDLED_MAX>")]
     pub handled: Vec<Cap>,
     pub op: Op,
 }
@@ -151,9 +159,10 @@ pub enum ToClient {
     Recall {
         id: Id,
     },
-    /// A lock that this client was refused may be free.
+    /// It is this owner's turn to take the lock for which it has queued.
     Unlocked {
         id: Id,
+        owner: u64,
     },
     Moved {
         id: MoveId,
@@ -163,6 +172,16 @@ pub enum ToClient {
     Adopted {
         id: MoveId,
         region: Region,
+    },
+    /// The request cannot be answered yet, and has left the window so that others can be sent. If
+    /// it is `kept`, its reply follows. Otherwise the shard has forgotten it: send it again later.
+    Parked {
+        seq: Seq,
+        kept: bool,
+    },
+    /// So many bytes of bulk replies have gone before on this link. Answer with [`ToShard::Ack`].
+    AckRequest {
+        bytes: u64,
     },
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::at_most;
 use crate::{
     AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, Name, NameHash, NewInode, SessionId,
     ShardId, Timestamp, Token,
@@ -11,6 +12,10 @@ use crate::{
 
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
 pub const FLUSH_INLINE_MAX: u64 = 1 << 20;
+/// The most steps in [`Rename::ancestry`].
+pub const ANCESTRY_MAX: usize = 4096;
+/// The most blocks in one [`Op::FindGarbage`].
+pub const GARBAGE_BLOCKS_MAX: usize = 4096;
 
 /// Attributes, names and layouts come back as [`Fact`](crate::message::Fact)s beside the outcome.
 ///
@@ -60,6 +65,22 @@ pub enum Op {
         id: Id,
         lock: Lock,
     },
+    /// Joins the queue for a lock, or keeps a place in it. `Outcome::Done` if it is this waiter's
+    /// turn to send `Op::Lock`. After `Error::Locked`, wait for `ToClient::Unlocked`, and ask again
+    /// within a read lease or lose the place. Nothing is logged.
+    QueueForLock {
+        id: Id,
+        lock: Lock,
+    },
+    /// Gives up a place in the queue for a lock.
+    LeaveLockQueue {
+        id: Id,
+        lock: Lock,
+    },
+    /// Answered once no other session has a [`Delegation`] of the directory. See `Error::Delegated`.
+    AwaitRecall {
+        dir: Id,
+    },
     /// A rename onto this name lost a race. Answered once nobody who lost before is still ahead.
     AwaitTurn {
         dir: Id,
@@ -74,6 +95,7 @@ pub enum Op {
     /// For a directory it succeeds only if nothing is left in it, so that its leaves may be deleted.
     FindGarbage {
         id: Id,
+        #[serde(deserialize_with = "at_most::<_, _, GARBAGE_BLOCKS_MAX>")]
         blocks: Vec<BlockId>,
     },
     /// `Outcome::Owner`.
@@ -136,7 +158,7 @@ pub enum Op {
     },
     /// `Outcome::Flushed`. Facts: the `Inode`, without a layout unless the flush releases something.
     Flush(Flush),
-    /// Never waits: after `Error::Locked`, try again on `ToClient::Unlocked` and on a timer.
+    /// Never waits, and takes no notice of the queue. Whoever waits sends `QueueForLock` first.
     Lock {
         id: Id,
         token: Token,
@@ -158,6 +180,10 @@ pub struct Rename {
     /// When a directory gets a new parent: (directory, its parent) for each step from `from_dir`
     /// and from `to_dir` up to their lowest common ancestor. The shards hold these steps still
     /// while the rename commits, which is what rules out a cycle.
+    ///
+    /// The steps from the directory's new parent up to the root will do as well. That is how a
+    /// directory is moved out of a tree of any depth.
+    #[serde(deserialize_with = "at_most::<_, _, ANCESTRY_MAX>")]
     pub ancestry: Vec<(Id, Id)>,
 }
 
@@ -181,6 +207,7 @@ pub struct Flush {
     pub id: Id,
     pub token: Token,
     /// Applied in order. All but holes extend the file as needed.
+    #[serde(deserialize_with = "at_most::<_, _, FLUSH_EXTENTS_MAX>")]
     pub extents: Vec<Extent>,
     /// The extents are inline, and their offsets count from the end of the file.
     pub append: bool,
@@ -305,6 +332,7 @@ impl Op {
             | Op::Move { dir, .. }
             | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }
+            | Op::AwaitRecall { dir }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }
             | Op::Unlink { dir, .. } => *dir,
@@ -312,6 +340,8 @@ impl Op {
             | Op::Layout { id, .. }
             | Op::RenewHold { id, .. }
             | Op::TestLock { id, .. }
+            | Op::QueueForLock { id, .. }
+            | Op::LeaveLockQueue { id, .. }
             | Op::FindGarbage { id, .. }
             | Op::Locate { id }
             | Op::Holders { id }

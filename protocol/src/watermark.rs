@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Seq;
+use crate::codec::at_most;
 
 /// Every change before `below` has been answered, except the stragglers.
 ///
@@ -12,6 +13,7 @@ use crate::Seq;
 pub struct Watermark {
     pub below: Seq,
     /// In order.
+    #[serde(deserialize_with = "at_most::<_, _, { Watermark::STRAGGLERS_MAX }>")]
     pub stragglers: Vec<Seq>,
 }
 

@@ -41,14 +41,14 @@ impl Error {
                 Refusal::NotEmpty => libc::ENOTEMPTY,
                 Refusal::Stale => libc::ESTALE,
                 Refusal::Invalid | Refusal::NameCollides => libc::EINVAL,
-                Refusal::NameTooLong => libc::ENAMETOOLONG,
+                Refusal::NameTooLong | Refusal::TooDeep => libc::ENAMETOOLONG,
                 Refusal::NoAttribute => libc::ENODATA,
                 Refusal::TooLarge => libc::EFBIG,
                 Refusal::NoSpace => libc::ENOSPC,
                 Refusal::ReadOnly => libc::EROFS,
                 Refusal::Denied => libc::EPERM,
                 Refusal::Locked => libc::EAGAIN,
-                Refusal::Raced | Refusal::MoveRefused => libc::EBUSY,
+                Refusal::Raced | Refusal::Delegated | Refusal::MoveRefused => libc::EBUSY,
                 Refusal::Expired | Refusal::PastGrant | Refusal::Corrupt | Refusal::Forgotten => {
                     libc::EIO
                 }

@@ -103,8 +103,11 @@ pub enum Effect {
         number: u64,
         stale: Vec<Stale>,
     },
-    /// A lock that was refused may be free.
-    Unlocked(Id),
+    /// It is this owner's turn to take the lock for which it has queued.
+    Unlocked {
+        id: Id,
+        owner: u64,
+    },
 }
 
 /// Since the client began.

@@ -18,6 +18,7 @@ mod error;
 mod extents;
 mod files;
 mod interface;
+mod lane;
 mod links;
 mod requests;
 mod route;

@@ -1,19 +1,17 @@
 //! What has been asked and not yet answered. Nothing is ever given up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, IN_FLIGHT_MAX, Request, ToShard};
+use baton_protocol::message::{Cap, Request, ToShard};
 use baton_protocol::{Id, Op, Seq, ShardId, Tick, Watermark};
 
 use crate::interface::Turn;
+use crate::lane::{Lane, Size};
 use crate::links::Links;
 use crate::route::SubtreeMap;
 use crate::{Handle, LinkId, Stale, Ticket};
 
-/// Room on a link that only flushes and their kin may use. Other clients' reads wait for our
-/// flushes, so our own waiting reads must never keep those from being sent.
-const RESERVED: usize = 32;
 const PROMPT_REDIRECTS: u32 = 3;
 const REDIRECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -50,25 +48,14 @@ pub(crate) struct Pending {
     due: Tick,
     timeouts: u32,
     redirects: u32,
+    /// How often a shard has had no room to keep it.
+    refusals: u32,
 }
 
 impl Pending {
     pub fn went_only_by(&self, link: LinkId) -> bool {
         self.only_link == Some(link)
     }
-
-    fn is_ordinary(&self) -> bool {
-        !matches!(self.op, Op::Flush(_) | Op::Release { .. } | Op::RenewHold { .. })
-    }
-}
-
-#[derive(Default)]
-struct Lane {
-    sent: BTreeSet<Seq>,
-    /// (whether it is ordinary, request), so that the urgent go first.
-    queued: BTreeSet<(bool, Seq)>,
-    /// How far the last [`ToShard::Answered`] on its link went.
-    told_below: Seq,
 }
 
 pub(crate) struct Requests {
@@ -108,6 +95,7 @@ impl Requests {
             due: Tick(0),
             timeouts: 0,
             redirects: 0,
+            refusals: 0,
         };
         self.pending.insert(self.last, pending);
         self.last
@@ -137,16 +125,16 @@ impl Requests {
 
     /// Sends it to its probable owner, as soon as there is a link with room.
     pub fn dispatch(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
-        let left = self.leave_lane(seq);
         let Some(pending) = self.pending.get_mut(&seq) else { return };
         let shard = self.map.owner(pending.op.target());
-        pending.lane = Some(shard);
+        let left = pending.lane.replace(shard).filter(|left| *left != shard);
         pending.due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
         turn.wake_by(pending.due);
-        self.lanes.entry(shard).or_default().queued.insert((pending.is_ordinary(), seq));
+        self.lanes.entry(shard).or_default().enqueue(seq, Size::of(&pending.op), self.last);
         links.use_shard(turn, shard);
         self.pump(turn, links, shard);
-        if let Some(left) = left.filter(|left| *left != shard) {
+        if let Some(left) = left {
+            self.lanes.entry(left).or_default().remove(seq);
             self.pump(turn, links, left);
         }
     }
@@ -154,10 +142,7 @@ impl Requests {
     fn leave_lane(&mut self, seq: Seq) -> Option<ShardId> {
         let pending = self.pending.get_mut(&seq)?;
         let shard = pending.lane.take()?;
-        let lane = self.lanes.get_mut(&shard)?;
-        if !lane.sent.remove(&seq) {
-            lane.queued.remove(&(pending.is_ordinary(), seq));
-        }
+        self.lanes.get_mut(&shard)?.remove(seq);
         Some(shard)
     }
 
@@ -165,11 +150,7 @@ impl Requests {
         let (Some(link), Some(lane)) = (links.current(shard), self.lanes.get_mut(&shard)) else {
             return;
         };
-        while let Some(&(ordinary, seq)) = lane.queued.first()
-            && lane.sent.len() + if ordinary { RESERVED } else { 0 } < IN_FLIGHT_MAX
-        {
-            lane.queued.pop_first();
-            lane.sent.insert(seq);
+        while let Some(seq) = lane.next_to_send() {
             let answered_below = *self.pending.keys().next().expect("this one is pending");
             if seq.0 > answered_below.max(lane.told_below).0 + Watermark::LAG_MAX {
                 lane.told_below = seq;
@@ -190,13 +171,30 @@ impl Requests {
     }
 
     /// The shard has a new link, so whatever went by the old one goes again.
-    pub fn relinked(&mut self, turn: &mut Turn, links: &Links, shard: ShardId) {
+    pub fn relinked(&mut self, turn: &mut Turn, links: &mut Links, shard: ShardId) {
         let lane = self.lanes.entry(shard).or_default();
-        lane.told_below = Seq(0);
-        for seq in std::mem::take(&mut lane.sent) {
-            lane.queued.insert((self.pending[&seq].is_ordinary(), seq));
+        lane.relinked();
+        // A link that is slow to give its first lease is given up, so that must not wait for data.
+        if lane.has_bulk_queued() {
+            links.renew(turn, shard);
         }
         self.pump(turn, links, shard);
+    }
+
+    /// The request has left the shard's window. It is sent again soon if the shard has not `kept`
+    /// it, and otherwise only as a precaution.
+    pub fn parked(&mut self, turn: &mut Turn, links: &Links, by: ShardId, seq: Seq, kept: bool) {
+        let Some(pending) = self.pending.get_mut(&seq) else { return };
+        if !self.lanes.get_mut(&by).is_some_and(|lane| lane.park(seq)) {
+            return;
+        }
+        let step = (self.read_lease / 64).as_nanos().max(1) as u64;
+        let steps = if kept { 64 } else { 1 << pending.refusals.min(5) };
+        pending.refusals += u32::from(!kept);
+        // Rounded, so that thousands of parked requests share a few wake-ups.
+        pending.due = Tick((turn.now.0 + step * steps).next_multiple_of(step));
+        turn.wake_by(pending.due);
+        self.pump(turn, links, by);
     }
 
     pub fn answered(&mut self, turn: &mut Turn, links: &Links, seq: Seq) -> Option<Pending> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Listing, Reply, ToClient};
+use baton_protocol::message::{Cap, Listing, Reply, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
@@ -192,7 +192,9 @@ impl Core {
                 self.files.flush_requested(&mut self.session, id, link, nonce);
             }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
-            ToClient::Unlocked { id } => turn.effects.push(Effect::Unlocked(id)),
+            ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
+            ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
+            ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
             ToClient::Moved { id, region, to } => {
                 requests.map.moved(&region, to);

@@ -136,6 +136,8 @@ impl Shard {
             self.cx.io.retry(now.tick);
             if matches!(self.stage, Stage::Running) {
                 self.keep_house();
+            } else {
+                self.forget_old_links();
             }
         }
         if matches!(self.stage, Stage::Running) && !self.cx.io.stopped {
@@ -189,6 +191,10 @@ impl Shard {
                 self.cx.advance_watermark(session, &watermark);
             }
             ToShard::Answered(_) => self.readers.close(session, &mut self.cx.io),
+            ToShard::Ack { bytes } => {
+                reader.window.acknowledge(bytes);
+                self.cx.waiting.wake(Wait::Ack(id));
+            }
             ToShard::Goodbye => self.readers.say_goodbye(session, &mut self.cx.io),
             ToShard::Visiting => reader.is_visiting = true,
         }
@@ -254,6 +260,17 @@ impl Shard {
         self.expect_any_unnotified();
     }
 
+    /// A replay lasts as long as the store is away, and clients go on dialling all that time.
+    fn forget_old_links(&mut self) {
+        // Trying a request again drops it if its link has gone.
+        self.cx.waiting.wake_all();
+        self.run();
+        // Nobody has been promised anything yet, so nobody need be remembered for a lease.
+        let lease = self.cx.timing().read_lease().as_nanos() as u64;
+        self.readers
+            .forget_departed(self.cx.now(), crate::state::ServiceTime(self.cx.served().0 + lease));
+    }
+
     fn keep_house(&mut self) {
         let now = self.cx.now();
         self.ticks += 1;
@@ -284,6 +301,7 @@ impl Shard {
         if self.ticks.is_multiple_of(4) {
             // Coming back takes a few appends. If nobody could do it in time, nobody would ever win.
             self.turns.skip_absent(self.cx.timing().rename_turn() + 8 * self.cx.log.latency, now);
+            self.pass_over_absent_lock_waiters();
             self.cx.waiting.wake_all();
         }
         for _ in 0..16 {
@@ -351,6 +369,7 @@ impl Shard {
         self.readers.changed(&ends, session, self.cx.now());
         let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
         for edit in puts.chain(edits) {
+            let relocked = if let Edit::Hold { id, .. } = edit { Some(id) } else { None };
             match edit {
                 Edit::Put { home, .. } => self.listings.forget(home),
                 Edit::Hold { id, .. } => {
@@ -360,6 +379,7 @@ impl Shard {
                 _ => {}
             }
             self.cx.log(edit);
+            relocked.into_iter().for_each(|id| self.give_lock_turns(id));
         }
         for cap in ends {
             match cap {

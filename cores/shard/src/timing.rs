@@ -122,6 +122,12 @@ impl Timing {
         self.0.write / 4
     }
 
+    /// How long a lock is kept for the waiter whose turn it is, besides the time for a few appends.
+    /// The waiter may have to flush and to take a hold first.
+    pub fn lock_turn(self) -> Duration {
+        self.0.read / 4
+    }
+
     /// How long a live exporter is given to tell a writer that its file has moved.
     pub fn move_notice(self) -> Duration {
         self.0.read / 4

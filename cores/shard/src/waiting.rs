@@ -3,7 +3,7 @@
 //! Waking is only a hint: woken work starts again from the top, and all of it is woken now and then
 //! anyway. A missed wake-up therefore costs time, and can never hang a call.
 //!
-//! It is bounded by its sources: so many requests per link, one message per part of a transaction,
+//! It is bounded by its sources: so many requests and bytes per link, one message per part of a transaction,
 //! and a few maintenance jobs of each kind.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,6 +32,8 @@ pub enum Wait {
     Move,
     /// For the readers that a predecessor may have had.
     Grace,
+    /// For the client to acknowledge the replies that fill its window.
+    Ack(ClientId),
 }
 
 /// Why a piece of work stopped short.

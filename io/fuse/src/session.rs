@@ -15,8 +15,9 @@ use crate::{InodeProbe, Kernel, Operation, Reply, Request};
 const MAX_TRANSFER: u32 = 1 << 20;
 const BUFFER: usize = MAX_TRANSFER as usize + 4096;
 const PROTOCOL: (u32, u32) = (7, 38);
-/// Read-ahead, write-back and `Release` requests that the kernel may have under way.
-const MAX_BACKGROUND: u16 = 256;
+/// Read-ahead, write-back and `Release` requests that the kernel may have under way. More wait there,
+/// whatever their file. Some can wait a write lease for another mount, so this is far more than speed needs.
+const MAX_BACKGROUND: u16 = 8192;
 /// There is work for two after this many requests without a pause, or with a read this long.
 const BACKLOG: u64 = 16;
 const LONG_READ: u32 = 256 << 10;

@@ -9,25 +9,27 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
-use baton_protocol::codec;
+use baton_protocol::{Tick, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::Error;
 use crate::dialer::Silence;
 use crate::transport::Transport;
+use crate::{Error, clock};
 
 const LENGTH: usize = 4;
 /// What an idle buffer may keep. A process holds up to 20,000 connections.
 const IDLE_BYTES: usize = 1024;
 /// A stranger gets to send this much, until [`Connection::limit`] allows more.
 const GREETING_MAX: usize = 256 << 10;
-/// The other end has stopped reading if this many of the largest messages wait for it.
-const BACKLOG_MESSAGES: usize = 4;
-const BACKLOG_MIN: usize = 16 << 20;
+/// Senders bound their own backlogs. The connection is broken only if the other end has stopped
+/// reading: more than this waits for it, and it has taken nothing for [`STALL`].
+const BACKLOG_MAX: usize = 16 << 20;
+const STALL: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     /// `None` once closed.
@@ -36,6 +38,8 @@ pub struct Connection {
     last_length: usize,
     inbox: Buffer,
     outbox: Buffer,
+    /// Since when the backlog has been over [`BACKLOG_MAX`] with none of it taken.
+    stalled_since: Option<Tick>,
     /// The receiver's.
     waker: Waker,
     pub(crate) silence: Option<Arc<Silence>>,
@@ -72,6 +76,7 @@ impl Connection {
             last_length: 0,
             inbox: Buffer::default(),
             outbox: Buffer::default(),
+            stalled_since: None,
             waker: Waker::noop().clone(),
             silence: None,
         }
@@ -105,8 +110,11 @@ impl Connection {
     }
 
     fn queue<T: Serialize>(&mut self, message: &T) {
-        if self.outbox.unread().len() > BACKLOG_MIN.max(BACKLOG_MESSAGES * self.message_max) {
-            self.close();
+        if self.outbox.unread().len() > BACKLOG_MAX {
+            let now = clock::tick();
+            if now - *self.stalled_since.get_or_insert(now) > STALL {
+                self.close();
+            }
         }
         if self.transport.is_none() {
             return;
@@ -128,6 +136,7 @@ impl Connection {
                 0 => return Poll::Ready(Err(Error::Closed)),
                 written => self.outbox.consume(written),
             }
+            self.stalled_since = None;
         }
         transport.poll_flush(cx).map_err(Error::Io)
     }
@@ -187,7 +196,7 @@ impl<T: Serialize> Sender<T> {
     }
 
     /// Holds the message back until [`Sender::flush`], so that many share one system call. Breaks
-    /// the connection if the other end has fallen too far behind.
+    /// the connection if the other end is far behind and has stopped reading.
     pub fn queue(&self, message: &T) {
         self.0.lock().queue(message);
     }

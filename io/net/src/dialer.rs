@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::greeting::{self, Hello, Purpose, Welcome};
@@ -46,8 +46,13 @@ struct Shared {
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<Path, Links>>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
-    /// When the last survey ended. Held while one is under way.
-    surveyed: tokio::sync::Mutex<Tick>,
+    surveys: watch::Sender<Surveys>,
+}
+
+#[derive(Default)]
+struct Surveys {
+    is_under_way: bool,
+    last_ended: Tick,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +117,7 @@ impl Dialer {
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             sessions: Mutex::default(),
-            surveyed: tokio::sync::Mutex::default(),
+            surveys: watch::Sender::default(),
         });
         tokio::spawn(watch_for_silence(Arc::downgrade(&shared)));
         Dialer(shared)
@@ -207,13 +212,26 @@ impl Dialer {
     }
 
     /// Asks some server for news. All who call at about the same time share one answer.
+    ///
+    /// The survey is a task of its own, and wakes all of its callers at once. So a caller that is
+    /// slow to run, or is not run at all, holds up no other.
     pub async fn refresh(&self) {
-        let asked = clock::tick();
-        let mut surveyed = self.0.surveyed.lock().await;
-        if *surveyed > asked {
-            return;
+        let mut surveys = self.0.surveys.subscribe();
+        let mut begins_at = None;
+        self.0.surveys.send_if_modified(|it| {
+            if !std::mem::replace(&mut it.is_under_way, true) {
+                begins_at = Some(it.last_ended + SURVEY_GAP);
+            }
+            false
+        });
+        if let Some(begins_at) = begins_at {
+            tokio::spawn(self.clone().survey_at(begins_at));
         }
-        sleep((*surveyed + SURVEY_GAP) - clock::tick()).await;
+        surveys.changed().await.expect("this dialer has the sender");
+    }
+
+    async fn survey_at(self, begins_at: Tick) {
+        sleep(begins_at - clock::tick()).await;
         let cluster = self.cluster();
         let mut addresses: Vec<_> = cluster.servers.iter().map(|s| s.address.clone()).collect();
         addresses.extend(self.0.seeds.iter().cloned());
@@ -222,7 +240,7 @@ impl Dialer {
         if let Ok(news) = survey(addresses, Some(cluster.id), self.credential()).await {
             self.learn(news);
         }
-        *surveyed = clock::tick();
+        self.0.surveys.send_replace(Surveys { is_under_way: false, last_ended: clock::tick() });
     }
 
     /// No takeover tells of a way that has broken, since the shard at its end is well.

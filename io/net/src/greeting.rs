@@ -74,6 +74,7 @@ pub enum Welcome {
 }
 
 /// What a server finds on a new connection.
+#[allow(clippy::large_enum_variant, reason = "it is taken apart as soon as it is made")]
 pub enum Arrival {
     Caller { connection: Connection, hello: Hello, rights: Rights },
     Relay(Relay),

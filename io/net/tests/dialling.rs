@@ -212,3 +212,31 @@ async fn a_server_waits_a_moment_for_the_port_of_one_that_is_dying() {
     };
     tokio::join!(baton_net::listen(&address), death).0.unwrap();
 }
+
+#[tokio::test]
+async fn a_client_that_freezes_while_it_asks_for_news_holds_up_no_other() {
+    let farm = Farm::start().await;
+    let dialer = farm.dialer().await;
+    let mut frozen = pin!(dialer.refresh());
+    assert!(futures::poll!(frozen.as_mut()).is_pending());
+
+    farm.host_on(1, 2);
+    assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
+    farm.host_on(0, 3);
+    timeout(Duration::from_secs(30), dialer.refresh()).await.expect("it needs no other caller");
+    assert_eq!(dialer.cluster().term_of(ShardId(0)), 3);
+}
+
+#[tokio::test]
+async fn a_large_backlog_does_not_close_a_link_whose_other_end_reads() {
+    let farm = Farm::start().await;
+    let mut link = dial(&farm.dialer().await).await;
+    let stragglers: Vec<_> = (0..20_000).map(|it| baton_protocol::Seq((1 << 60) + it)).collect();
+    let bulk = ToShard::Answered(baton_protocol::Watermark { stragglers, ..Default::default() });
+    while link.0.backlog() < 24 << 20 {
+        let before = link.0.backlog();
+        link.0.queue(&bulk);
+        assert!(link.0.backlog() > before, "the link was closed");
+    }
+    assert_eq!(term_behind(&mut link).await, 1);
+}

@@ -27,6 +27,9 @@ impl Client {
 
     /// Those of a file's `blocks` that no extent uses or ever can.
     pub async fn find_garbage(&self, id: Id, blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+        if blocks.len() > baton_protocol::GARBAGE_BLOCKS_MAX {
+            return Err(baton_protocol::Error::TooLarge.into());
+        }
         match self.driver().ask(Op::FindGarbage { id, blocks }).await?.outcome {
             Outcome::Garbage(blocks) => Ok(blocks),
             _ => Err(Error::BadAnswer),

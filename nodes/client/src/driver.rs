@@ -44,7 +44,7 @@ struct State {
     links: FxHashMap<LinkId, LinkEnd>,
     callers: FxHashMap<Ticket, oneshot::Sender<Result<Answer>>>,
     last_ticket: u64,
-    lock_waiters: FxHashMap<Id, Weak<Notify>>,
+    lock_waiters: FxHashMap<(Id, u64), Weak<Notify>>,
     /// Whoever waits for the session to end.
     ending: Vec<oneshot::Sender<()>>,
     timer_set_for: Option<Tick>,
@@ -127,12 +127,14 @@ impl Driver {
         self.begin(|core, ticket| core.flush_and_wait(ticket, id)).1.await.map(drop)
     }
 
-    /// Notified whenever a lock on the file may have come free.
-    pub fn unlocks_of(&self, id: Id) -> Arc<Notify> {
+    /// Notified when it is the owner's turn to take a lock on the file.
+    pub fn unlocks_of(&self, id: Id, owner: u64) -> Arc<Notify> {
         let waiters = &mut self.state.lock().lock_waiters;
-        waiters.retain(|_, notify| notify.strong_count() > 0);
-        let notify = waiters.get(&id).and_then(Weak::upgrade).unwrap_or_default();
-        waiters.insert(id, Arc::downgrade(&notify));
+        if waiters.len() == waiters.capacity() {
+            waiters.retain(|_, notify| notify.strong_count() > 0);
+        }
+        let notify = waiters.get(&(id, owner)).and_then(Weak::upgrade).unwrap_or_default();
+        waiters.insert((id, owner), Arc::downgrade(&notify));
         notify
     }
 
@@ -213,8 +215,8 @@ impl Driver {
                     driver.with(|core| core.forgotten(number));
                 }));
             }
-            Effect::Unlocked(id) => {
-                if let Some(notify) = state.lock_waiters.get(&id).and_then(Weak::upgrade) {
+            Effect::Unlocked { id, owner } => {
+                if let Some(notify) = state.lock_waiters.get(&(id, owner)).and_then(Weak::upgrade) {
                     notify.notify_waiters();
                 }
             }

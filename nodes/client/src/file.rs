@@ -3,9 +3,9 @@
 use std::pin::pin;
 
 use baton_client_core::{Handle, Ticket, Write};
-use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, Op, Outcome};
+use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome};
 use bytes::Bytes;
-use futures::future::select;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
@@ -100,19 +100,30 @@ impl File {
     /// Without `wait`, a conflict is `Refused(Locked)`. If the future is dropped, the lock is not
     /// taken. All of a client's locks on a file go when it closes its last handle.
     pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
-        if !wait {
+        if !wait || lock.mode == LockMode::Unlock {
             return self.try_lock(lock).await;
         }
         let driver = self.client.driver();
-        let unlocks = driver.unlocks_of(self.id);
+        let unlocks = driver.unlocks_of(self.id, lock.owner);
+        let mut place = PlaceInQueue { file: self, lock: Some(lock) };
         loop {
             let unlocked = pin!(unlocks.notified());
-            match self.try_lock(lock).await {
-                Err(Error::Refused(Refusal::Locked)) => {}
-                outcome => return outcome,
+            let is_our_turn = match driver.ask(Op::QueueForLock { id: self.id, lock }).await {
+                Ok(_) => true,
+                // Asking again keeps the place, and finds the new queue after a move or a takeover.
+                Err(Error::Refused(Refusal::Locked)) => {
+                    let again = driver.host.sleep(driver.host.leases().read / 4);
+                    matches!(select(unlocked, again).await, Either::Left(_))
+                }
+                Err(error) => return Err(error),
+            };
+            if is_our_turn {
+                match self.try_lock(lock).await {
+                    // Somebody who does not wait, and so does not queue, was quicker.
+                    Err(Error::Refused(Refusal::Locked)) => {}
+                    outcome => return outcome.inspect(|()| place.lock = None),
+                }
             }
-            // The notice does not survive a takeover.
-            select(unlocked, driver.host.sleep(driver.host.leases().read / 4)).await;
         }
     }
 
@@ -132,6 +143,21 @@ impl File {
         match self.client.driver().ask(Op::TestLock { id: self.id, lock }).await?.outcome {
             Outcome::Conflict(conflict) => Ok(conflict),
             _ => Err(Error::BadAnswer),
+        }
+    }
+}
+
+/// Leaves the queue for a lock if the caller goes without it, so that nobody waits for its turn.
+struct PlaceInQueue<'a> {
+    file: &'a File,
+    lock: Option<Lock>,
+}
+
+impl Drop for PlaceInQueue<'_> {
+    fn drop(&mut self) {
+        if let Some(lock) = self.lock {
+            let leave = Op::LeaveLockQueue { id: self.file.id, lock };
+            drop(self.file.client.driver().begin(|core, ticket| core.call(ticket, leave)));
         }
     }
 }

@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use baton_client_core::Answer;
 use baton_protocol::{
-    Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
+    ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
+use rustc_hash::FxHashMap;
 
 use crate::{Attr, Client, Error, File, Leased, Result};
 
+/// A climb that is longer than this is left out of a rename's ancestry if the other one will do.
+const LONG_CLIMB: usize = 16;
 const PROMPT_RETRIES: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
@@ -42,7 +45,7 @@ struct Turn<'a> {
 
 impl Turn<'_> {
     async fn ask(&self, rename: Rename) -> Result<()> {
-        let outcome = self.client.driver().ask(Op::Rename(Box::new(rename))).await.map(drop);
+        let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await.map(drop);
         match outcome {
             Ok(()) => self.is_kept.store(false, Relaxed),
             Err(Error::Refused(Refusal::Raced)) => {
@@ -110,7 +113,7 @@ impl Client {
             return Err(Refusal::Denied.into());
         }
         self.driver().flush_and_wait(entry.id).await?;
-        let answer = self.driver().ask(Op::Link { dir, name: name.clone(), entry }).await?;
+        let answer = self.change_names(Op::Link { dir, name: name.clone(), entry }).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
 
@@ -146,7 +149,7 @@ impl Client {
     async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
         let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
         check_kind(entry, directory)?;
-        self.driver().ask(Op::Unlink { dir, name: name.clone(), entry }).await.map(drop)
+        self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await.map(drop)
     }
 
     /// Atomic to every observer. What this client has written to the file is committed first.
@@ -202,10 +205,11 @@ impl Client {
         let (entry, replaced) = (entry?, replaced?.value);
         let exchange = mode == RenameMode::Exchange;
 
-        let moves_directory =
-            entry.id.is_directory() || exchange && replaced.is_some_and(|it| it.id.is_directory());
-        let ancestry = match from_dir != to_dir && moves_directory {
-            true => self.ancestry(from_dir, to_dir).await?,
+        let returning = replaced.filter(|_| exchange);
+        let gains_directory =
+            [returning, Some(entry)].map(|it| it.is_some_and(|it| it.id.is_directory()));
+        let ancestry = match from_dir != to_dir && gains_directory.contains(&true) {
+            true => self.ancestry([from_dir, to_dir], gains_directory).await?,
             false => Vec::new(),
         };
         let is_above = |entry: Entry| ancestry.iter().any(|(dir, _)| *dir == entry.id);
@@ -234,30 +238,62 @@ impl Client {
         turn.ask(rename).await
     }
 
-    /// (directory, parent) for each step from either up to their lowest common ancestor.
-    async fn ancestry(&self, one: Id, other: Id) -> Result<Vec<(Id, Id)>> {
-        // By turns, so that neighbours deep in a tree ask nothing of the shards above them.
-        let mut climbs = [vec![one], vec![other]];
-        for turn in [0, 1].into_iter().cycle() {
-            let top = *climbs[turn].last().expect("a climb has a start");
-            let meeting = climbs[0].iter().find(|dir| climbs[1].contains(dir)).copied();
-            if let Some(ancestor) = meeting {
-                for climb in &mut climbs {
-                    climb.truncate(1 + climb.iter().take_while(|dir| **dir != ancestor).count());
-                }
-                break;
+    /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
+    /// delegation, because it would keep others from all that it has prepared. So that wait is here.
+    async fn change_names(&self, op: Op) -> Result<Answer> {
+        loop {
+            match self.driver().ask(op.clone()).await {
+                Err(Error::Refused(Refusal::Delegated)) => {}
+                outcome => return outcome,
             }
-            if top != Id::ROOT {
-                let gone = if climbs[turn].len() == 1 { Refusal::NotFound } else { Refusal::Raced };
-                let parent = self.parent(top).await?.ok_or(gone)?;
-                if climbs[turn].contains(&parent) {
-                    return Err(Refusal::Raced.into());
+            let touched = match &op {
+                Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
+                Op::Rename(it) => {
+                    let replaced = it.replaced.map(|entry| entry.id);
+                    [it.from_dir, it.to_dir, it.entry.id].into_iter().chain(replaced).collect()
                 }
-                climbs[turn].push(parent);
+                _ => return Err(Error::BadAnswer),
+            };
+            let directories = touched.into_iter().filter(Id::is_directory);
+            let recalls = directories.map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
+            futures::future::try_join_all(recalls).await?;
+        }
+    }
+
+    /// A rename's [`Rename::ancestry`], given its two directories and which of them gain another.
+    async fn ancestry(&self, dirs: [Id; 2], gains_directory: [bool; 2]) -> Result<Vec<(Id, Id)>> {
+        let mut climbs = dirs.map(|dir| vec![dir]);
+        // Which climb has passed each directory, and at which step.
+        let mut passed = FxHashMap::from_iter([(dirs[0], (0, 0)), (dirs[1], (1, 0))]);
+        // By turns, so that neighbours deep in a tree ask nothing of the shards above them.
+        for (this, other) in [(0, 1), (1, 0)].into_iter().cycle() {
+            let top = *climbs[this].last().expect("a climb has a start");
+            if top == Id::ROOT {
+                if climbs[other].len() > LONG_CLIMB && !gains_directory[other] {
+                    climbs[other].clear();
+                    break;
+                }
+                continue;
+            }
+            if climbs[this].len() > ANCESTRY_MAX {
+                return Err(Refusal::TooDeep.into());
+            }
+            let gone = if climbs[this].len() == 1 { Refusal::NotFound } else { Refusal::Raced };
+            let parent = self.parent(top).await?.ok_or(gone)?;
+            let earlier = passed.insert(parent, (this, climbs[this].len()));
+            climbs[this].push(parent);
+            match earlier {
+                Some((climb, _)) if climb == this => return Err(Refusal::Raced.into()),
+                Some((_, step)) => {
+                    climbs[other].truncate(step + 1);
+                    break;
+                }
+                None => {}
             }
         }
         let steps = climbs.iter().flat_map(|climb| climb.windows(2));
-        Ok(steps.map(|step| (step[0], step[1])).collect())
+        let steps: Vec<_> = steps.map(|step| (step[0], step[1])).collect();
+        if steps.len() > ANCESTRY_MAX { Err(Refusal::TooDeep.into()) } else { Ok(steps) }
     }
 
     /// `None` once the directory has been removed.

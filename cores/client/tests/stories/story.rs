@@ -110,7 +110,7 @@ impl Story {
                 Effect::Upload { block, .. } => self.uploads.push(block),
                 Effect::Discard { block, .. } => self.discards.push(block),
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
-                Effect::Close(_) | Effect::Unlocked(_) => {}
+                Effect::Close(_) | Effect::Unlocked { .. } => {}
             }
         }
         result

@@ -194,18 +194,20 @@ impl Shard {
 
     fn reap(&mut self, id: Id) -> Result<(), Halt> {
         if self.may_reap(id) {
+            // Nobody can name a removed directory, so it would stay a subtree root for ever. It goes
+            // back to its birthplace first: while it is an orphan, a failed offer is made again.
+            if self.cx.state.ownership.boundary(id) == id
+                && let Some(parent) = id.birthplace()
+            {
+                self.route(parent).into_iter().for_each(|(_, shard)| self.offer(id, shard));
+                return Ok(());
+            }
             self.cx.may_change()?;
             let mut draft = self.draft();
             let is_gone = draft.reap(id)?;
             self.commit(draft.change, SessionId(0), |_| None)?;
             if is_gone {
                 self.cx.io.report(Event::Reaped { id });
-            }
-            // Nobody can name it any more, so only this keeps it from staying in the map for ever.
-            if self.cx.state.ownership.boundary(id) == id
-                && let Some((_, shard)) = id.birthplace().and_then(|parent| self.route(parent))
-            {
-                self.offer(id, shard);
             }
         }
         Ok(())

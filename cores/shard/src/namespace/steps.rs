@@ -4,15 +4,13 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
+use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
 
 use super::draft::Draft;
 use super::squash::only_root_may_write;
 use crate::format::Key;
 use crate::state::{Edit, Step};
 use crate::waiting::Halt;
-
-const ANCESTRY_MAX: usize = 4096;
 
 /// In order of id, which is the order in which transactions take their intents.
 pub type Plan = BTreeMap<Id, Vec<Step>>;
@@ -76,13 +74,19 @@ fn check_rename(rename: &Rename) -> Result<Vec<(Id, Step)>, Error> {
     if rename.from_dir == rename.to_dir || !(moves_directory || returning.is_some()) {
         return Ok(Vec::new());
     }
-    let parents: BTreeMap<Id, Id> = rename.ancestry.iter().copied().take(ANCESTRY_MAX).collect();
+    if rename.ancestry.len() > ANCESTRY_MAX {
+        return Err(Error::TooDeep);
+    }
+    let parents: BTreeMap<Id, Id> = rename.ancestry.iter().copied().collect();
     let climb = |from: Id| -> Vec<Id> {
         let upward = std::iter::successors(Some(from), |dir| parents.get(dir).copied());
         upward.take(parents.len() + 2).collect()
     };
     let (from, to) = (climb(rename.from_dir), climb(rename.to_dir));
-    let is_sound = from.last() == to.last() && from.len() <= parents.len() + 1;
+    // A directory that is not on the way from its new parent to the root is not above that parent.
+    let is_rooted = |climb: &[Id]| climb.last() == Some(&Id::ROOT);
+    let is_sound = from.last() == to.last() && from.len() <= parents.len() + 1
+        || (!moves_directory || is_rooted(&to)) && (returning.is_none() || is_rooted(&from));
     if !is_sound {
         return Err(Error::Raced);
     }

@@ -53,10 +53,11 @@ impl Shard {
             self.born(op, outcome, admitted.reader);
         }
         let mut answer = self.plainly(outcome);
-        match &answer.outcome {
-            Ok(outcome) => answer.facts = self.facts_after(admitted, outcome),
-            Err(Error::Locked) => self.await_unlock(id, admitted.reader),
-            Err(_) => {}
+        if let Ok(outcome) = &answer.outcome {
+            answer.facts = self.facts_after(admitted, outcome);
+            if let Op::Lock { lock, .. } = *op {
+                self.leave_lock_queue(id, (call.session, lock));
+            }
         }
         Ok(answer)
     }

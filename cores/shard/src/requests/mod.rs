@@ -5,13 +5,14 @@ mod reads;
 
 use std::time::Duration;
 
-use baton_protocol::message::{Fact, IN_FLIGHT_MAX, Reply, Request, ToClient};
+use baton_protocol::message::{Fact, Reply, Request, ToClient};
 use baton_protocol::{Error, LockMode, Op, Outcome};
 
 use crate::caps::Facts;
 use crate::ids::ClientId;
 use crate::interface::LinkId;
 use crate::namespace::Draft;
+use crate::sessions::Admission;
 use crate::shard::Shard;
 use crate::state::{Lsn, Ownership};
 use crate::waiting::{Admitted, Halt, Wait};
@@ -26,7 +27,9 @@ impl Admitted {
                 return Err(Error::Denied);
             }
             Op::Acquire { write_to, .. } => write_to.is_some(),
-            Op::Lock { lock, .. } => lock.mode == LockMode::Exclusive,
+            Op::Lock { lock, .. } | Op::QueueForLock { lock, .. } => {
+                lock.mode == LockMode::Exclusive
+            }
             Op::Release { .. } => false,
             op => op.is_change(),
         };
@@ -58,10 +61,14 @@ impl Shard {
         {
             hold.renew(served);
         }
-        if reader.in_flight.len() >= IN_FLIGHT_MAX || reader.in_flight.contains(&request.seq) {
-            return None;
+        match reader.window.admit(request.seq, request.op.bulk_bytes()) {
+            Admission::Taken => {}
+            Admission::Repeat => return None,
+            Admission::Parked { kept } => {
+                reader.send(ToClient::Parked { seq: request.seq, kept }, &mut self.cx.io);
+                return None;
+            }
         }
-        reader.in_flight.push(request.seq);
         reader.requests += 1;
         self.cx.io.counters.requests += 1;
         if self.load.len() < HOMES_COUNTED || self.load.contains_key(&target.home()) {
@@ -73,8 +80,34 @@ impl Shard {
     }
 
     pub(crate) fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
-        if !self.readers.get(admitted.reader).is_some_and(|reader| reader.is_on(admitted.link)) {
+        match self.try_request(admitted) {
+            Err(wait @ (Wait::File(_) | Wait::Revocation(_))) => self.park(admitted, wait),
+            tried => tried,
+        }
+    }
+
+    /// A request that waits for other clients may wait a whole write lease, and must not keep its
+    /// session's other requests out meanwhile. Returns `Ok` if the request is forgotten.
+    fn park(&mut self, admitted: &Admitted, wait: Wait) -> Result<(), Wait> {
+        let Request { seq, ref op, .. } = admitted.request;
+        // Keeping these is what bounds the transactions that one session can have.
+        let has_begun =
+            self.cx.state.own.transactions.contains_key(&(op.target(), admitted.call()));
+        let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
+        let Some(kept) = reader.window.park(seq, op.is_change(), has_begun) else {
+            return Err(wait);
+        };
+        reader.send(ToClient::Parked { seq, kept }, &mut self.cx.io);
+        if kept { Err(wait) } else { Ok(()) }
+    }
+
+    fn try_request(&mut self, admitted: &Admitted) -> Result<(), Wait> {
+        let reader = self.readers.get(admitted.reader);
+        let Some(reader) = reader.filter(|reader| reader.is_on(admitted.link)) else {
             return Ok(());
+        };
+        if !reader.window.has_room_for_replies() && !admitted.request.op.is_urgent() {
+            return Err(Wait::Ack(admitted.reader));
         }
         // Past its own lease the shard may have been deposed, and a successor be changing things.
         if !self.cx.is_serving() {
@@ -84,7 +117,7 @@ impl Shard {
         if !self.cx.owns(op.target()) {
             let (subtree, shard) = self.direct(admitted).ok_or(Wait::Move)?;
             let reader = self.readers.get_mut(admitted.reader).expect("it is linked");
-            reader.complete_request(seq);
+            reader.window.complete(seq);
             reader.send(ToClient::Redirect { seq, subtree, shard }, &mut self.cx.io);
             self.cx.io.counters.redirects += 1;
             return Ok(());

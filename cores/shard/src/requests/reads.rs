@@ -9,7 +9,7 @@ use super::Answer;
 use crate::caps::Facts;
 use crate::sessions::ClientSession;
 use crate::shard::Shard;
-use crate::state::Ownership;
+use crate::state::{Lsn, Ownership};
 use crate::waiting::{Admitted, Halt, Wait, Work};
 
 const NAMES_PER_REPLY: usize = 1024;
@@ -28,6 +28,19 @@ impl Shard {
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
+            }
+            Op::QueueForLock { id, lock } => {
+                // The answer is only advice, so it need not wait for the log.
+                let outcome = self.queue_for_lock(id, (session, lock)).map(|()| Outcome::Done);
+                return Ok(Answer { outcome, facts: Vec::new(), after: Lsn::default() });
+            }
+            Op::LeaveLockQueue { id, lock } => {
+                self.leave_lock_queue(id, (session, lock));
+                Outcome::Done
+            }
+            Op::AwaitRecall { dir } => {
+                self.recall_directories(&[Cap::Inode(dir)], session)?;
+                Outcome::Done
             }
             Op::AwaitTurn { dir, ref name }
                 if self.turns.is_behind((dir, name.hashed()), session) =>
@@ -149,10 +162,9 @@ impl Shard {
             holder.holds_for = Some(self.cx.timing().write_lease().saturating_sub(silence));
             (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());
         }
-        for (waiter, since) in self.lock_waiters(id) {
-            if let Some(reader) = self.readers.get(waiter) {
-                of(&mut holders, reader.session, Some(reader)).waited = Some(now - since);
-            }
+        for (session, since) in self.callbacks.lock_queues.waiters(id) {
+            let holder = of(&mut holders, session, self.readers.of(session));
+            holder.waited = holder.waited.max(Some(now - since));
         }
         for work in self.cx.waiting.iter() {
             if let Work::Request(waiter) = work

@@ -4,13 +4,17 @@
 //! A reader is one session, whatever its link. When a link breaks, nobody can tell what it
 //! delivered, so the reader keeps its capabilities and its lease, and is asked again on its next.
 
+mod window;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Fact, IN_FLIGHT_MAX, Reply, Rights, ToClient};
-use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
+use baton_protocol::message::{Cap, Fact, Reply, Rights, ToClient};
+use baton_protocol::{Id, Outcome, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
+pub use self::window::Admission;
+use self::window::Window;
 use crate::caps::{CapTable, Contention, Revocation};
 use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Effect, LinkId};
@@ -34,8 +38,8 @@ pub struct ClientSession {
     pub rights: Rights,
     pub heard: ServiceTime,
     pub requests: u64,
-    /// Its requests that are waiting, or whose replies are.
-    pub in_flight: Vec<Seq>,
+    /// Flow control on its present link.
+    pub window: Window,
     /// It caches nothing, so nobody is to wait for it, here or after a move.
     pub is_visiting: bool,
     link: Link,
@@ -86,7 +90,7 @@ impl ClientSession {
 
     /// So many of its requests are waiting here that it may have no room to send others.
     pub fn is_crowded(&self) -> bool {
-        self.in_flight.len() >= IN_FLIGHT_MAX / 2
+        self.window.is_crowded()
     }
 
     /// Whether a reply that may give it a hold on `id` is waiting for the log.
@@ -98,11 +102,6 @@ impl ClientSession {
         })
     }
 
-    /// Answers a request, one way or another.
-    pub fn complete_request(&mut self, seq: Seq) {
-        self.in_flight.retain(|waiting| *waiting != seq);
-    }
-
     fn renew(&mut self, now: Tick, until: Tick) -> Duration {
         if self.is_visiting {
             return Duration::ZERO;
@@ -112,10 +111,14 @@ impl ClientSession {
     }
 
     fn reply(&mut self, mut reply: Reply, now: Tick, promised_until: Tick, io: &mut Io) {
-        self.complete_request(reply.seq);
+        self.window.complete(reply.seq);
         if self.is_linked() {
             reply.lease = self.renew(now, promised_until);
+            let unacknowledged = self.window.reply_sent(reply.bulk_bytes());
             self.send(ToClient::Reply(reply), io);
+            if let Some(bytes) = unacknowledged {
+                self.send(ToClient::AckRequest { bytes }, io);
+            }
         }
     }
 
@@ -204,7 +207,7 @@ impl Readers {
             rights: Rights { write: false, root: false, admin: false },
             heard: ServiceTime::default(),
             requests: 0,
-            in_flight: Vec::new(),
+            window: Window::default(),
             is_visiting: false,
             carried_to: Vec::new(),
             link: Link::Awaited(Vec::new()),
@@ -255,7 +258,7 @@ impl Readers {
         if let Some(reader) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
             (reader.link, reader.owed) = (Link::Broken, None);
             reader.held.clear();
-            reader.in_flight.clear();
+            reader.window = Window::default();
         }
     }
 
@@ -277,6 +280,7 @@ impl Readers {
     /// Sends the reply at the next [`Readers::release`] that finds the log durable up to `after`.
     pub fn hold(&mut self, id: ClientId, reply: Reply, after: Lsn) {
         if let Some(reader) = self.all.get_mut(&id) {
+            reader.window.reply_made(reply.bulk_bytes());
             reader.held.push((after, reply));
             self.held.insert((after, id));
         }
@@ -284,6 +288,7 @@ impl Readers {
 
     pub fn reply(&mut self, id: ClientId, reply: Reply, now: Tick, until: Tick, io: &mut Io) {
         if let Some(reader) = self.all.get_mut(&id) {
+            reader.window.reply_made(reply.bulk_bytes());
             reader.reply(reply, now, until, io);
         }
     }

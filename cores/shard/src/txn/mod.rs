@@ -277,6 +277,8 @@ impl Shard {
         self.check_writable(&draft.change)?;
         let mut ends = draft.change.ends;
         ends.retain(|cap| !matches!(cap, Cap::Times(_)));
+        // A recall can take a write lease, and the earlier parts' intents would stay all that time.
+        self.recall_directories(&ends, call.session).map_err(|_| Error::Delegated)?;
         let intent = Intent { steps: steps.to_vec(), coordinator, part, lingers: false };
         let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
         Ok(self.commit(Change { edits, ends, ..Change::default() }, call.session, |_| None)?)

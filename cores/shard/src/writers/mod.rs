@@ -3,18 +3,17 @@
 
 mod delegations;
 mod eviction;
+mod lock_queue;
 mod unnotified;
 
 use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, ToClient};
-use baton_protocol::{
-    Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, LockMode, SessionId, Tick, Token,
-};
+use baton_protocol::{Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, SessionId, Token};
 
 pub use self::eviction::Evictions;
+use self::lock_queue::{Claim, LockQueues, are_in_conflict};
 pub use self::unnotified::UnnotifiedWriters;
-use crate::ids::ClientId;
 use crate::namespace::Draft;
 use crate::shard::Shard;
 use crate::state::{Edit, Hold, ServiceTime};
@@ -57,15 +56,12 @@ impl Draft<'_> {
     }
 
     pub fn conflict(&self, id: Id, session: SessionId, wanted: &Lock) -> Option<Lock> {
-        let held = self.own.holds_on(id).flat_map(|(of, it)| it.locks.iter().map(move |l| (of, l)));
-        let mut rivals = held.filter(|(of, lock)| (*of, lock.owner) != (session, wanted.owner));
-        let (_, lock) = rivals.find(|(_, lock)| {
-            lock.kind == wanted.kind
-                && (lock.first <= wanted.last && wanted.first <= lock.last)
-                && wanted.mode != LockMode::Unlock
-                && (lock.mode == LockMode::Exclusive || wanted.mode == LockMode::Exclusive)
-        })?;
-        Some(*lock)
+        let rival = self.locks_on(id).find(|held| are_in_conflict(held, &(session, *wanted)));
+        rival.map(|(_, lock)| lock)
+    }
+
+    fn locks_on(&self, id: Id) -> impl Iterator<Item = Claim> {
+        self.own.holds_on(id).flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)))
     }
 }
 
@@ -84,8 +80,7 @@ pub struct Callbacks {
     pub arrivals: u64,
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
     recalls: BTreeMap<Id, ServiceTime>,
-    /// With when each was first and last refused.
-    lock_waiters: BTreeMap<Id, BTreeMap<ClientId, (Tick, Tick)>>,
+    pub lock_queues: LockQueues,
 }
 
 impl Shard {
@@ -145,28 +140,41 @@ impl Shard {
         Err(Wait::File(id))
     }
 
-    pub(crate) fn await_unlock(&mut self, id: Id, reader: ClientId) {
-        let (waiters, now) = (self.callbacks.lock_waiters.entry(id).or_default(), self.cx.now());
-        waiters.entry(reader).or_insert((now, now)).1 = now;
+    /// `Ok` if it is the waiter's turn to ask for the lock.
+    pub(crate) fn queue_for_lock(&mut self, id: Id, claim: Claim) -> Result<(), Error> {
+        let held: Vec<_> = self.draft().locks_on(id).collect();
+        let is_its_turn = self.callbacks.lock_queues.join(id, claim, &held, self.cx.now());
+        if is_its_turn { Ok(()) } else { Err(Error::Locked) }
     }
 
-    /// Those who have kept asking for a lock, and since when. One refusal may be of a mere try.
-    pub(crate) fn lock_waiters(&self, id: Id) -> impl Iterator<Item = (ClientId, Tick)> {
-        let refused = self.callbacks.lock_waiters.get(&id).into_iter().flatten();
-        refused.filter_map(|(reader, &(first, last))| {
-            (first < last && self.cx.now() - last < self.cx.timing().read_lease())
-                .then_some((*reader, first))
-        })
+    pub(crate) fn leave_lock_queue(&mut self, id: Id, claim: Claim) {
+        self.callbacks.lock_queues.leave(id, claim);
+        self.give_lock_turns(id);
+    }
+
+    /// The notice does not wait for the log. The waiter's own request is logged behind the unlock.
+    pub(crate) fn give_lock_turns(&mut self, id: Id) {
+        if self.callbacks.lock_queues.waiters(id).next().is_none() {
+            return;
+        }
+        let held = self.draft().locks_on(id).collect();
+        for (session, lock) in self.callbacks.lock_queues.give_turns(id, held, self.cx.now()) {
+            if let Some(reader) = self.readers.of_mut(session) {
+                reader.send(ToClient::Unlocked { id, owner: lock.owner }, &mut self.cx.io);
+            }
+        }
+    }
+
+    pub(crate) fn pass_over_absent_lock_waiters(&mut self) {
+        let lease = self.cx.timing().read_lease();
+        let patience = self.cx.timing().lock_turn() + 8 * self.cx.log.latency;
+        let changed = self.callbacks.lock_queues.drop_absent(lease, patience, self.cx.now());
+        changed.into_iter().for_each(|id| self.give_lock_turns(id));
     }
 
     pub(crate) fn hold_changed(&mut self, id: Id) {
         self.callbacks.recalls.remove(&id);
         self.cx.waiting.wake(Wait::File(id));
-        for (waiter, _) in self.callbacks.lock_waiters.remove(&id).into_iter().flatten() {
-            if let Some(reader) = self.readers.get_mut(waiter) {
-                reader.send(ToClient::Unlocked { id }, &mut self.cx.io);
-            }
-        }
     }
 
     /// A client whose link is full of requests that we keep waiting has no room to renew its other
@@ -190,9 +198,5 @@ impl Shard {
         callbacks
             .recalls
             .retain(|_, sent| served.since(*sent) < self.cx.timing().callback_resend());
-        callbacks.lock_waiters.retain(|id, waiters| {
-            waiters.retain(|waiter, _| self.readers.get(*waiter).is_some());
-            holds.holds_on(*id).next().is_some()
-        });
     }
 }

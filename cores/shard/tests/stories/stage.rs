@@ -28,6 +28,8 @@ pub struct Stage {
     /// Messages of this kind between shards are lost.
     pub losing: Option<&'static str>,
     pub paused: Vec<usize>,
+    /// These clients acknowledge bulk replies only when the story does it for them.
+    pub behind: Vec<Client>,
     /// The first message of each kind that one shard has sent to another.
     pub overheard: BTreeMap<&'static str, PeerMessage>,
     pub limits: Limits,
@@ -109,6 +111,11 @@ impl Stage {
 
     fn carry_out(&mut self, at: usize, effect: Effect) {
         match effect {
+            Effect::Send { link, message: ToClient::AckRequest { bytes } }
+                if !self.behind.contains(&self.links[link.0 as usize].0) =>
+            {
+                self.queue.push_back((at, Input::Client { link, message: ToShard::Ack { bytes } }));
+            }
             Effect::Send { link, message } => {
                 self.inboxes.entry(self.links[link.0 as usize]).or_default().push(message);
             }

@@ -1,6 +1,6 @@
 //! What one client has sent and its shard has yet to take.
 //!
-//! A link is read only a little ahead, and not at all while its client is behind with the answers.
+//! A link is read only a little ahead, and not at all while its client is far behind with the answers.
 //! A client that sends too much therefore fills its own socket, and slows down.
 
 use std::collections::VecDeque;
@@ -9,11 +9,13 @@ use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
 
 use baton_net::{Error, Receiver, Sender};
-use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
+use baton_protocol::flow::{IN_FLIGHT_MAX, REPLY_WINDOW_BYTES};
+use baton_protocol::message::{MESSAGE_MAX, ToClient, ToShard};
 use baton_shard::LinkId;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
-const BACKLOG_BYTES: usize = 256 << 10;
+/// The window for replies keeps an honest client's backlog below this, so its renewals are always read.
+const BACKLOG_BYTES: usize = 2 * REPLY_WINDOW_BYTES + MESSAGE_MAX;
 /// Room for this many messages is kept while the link is idle.
 const IDLE_ROOM: usize = 4;
 /// Fewer links than this are not worth a thread.
@@ -88,7 +90,7 @@ impl Inbox {
     fn push(&mut self, message: ToShard) {
         let bytes = self.receiver.last_length();
         self.queued_bytes += bytes;
-        if let ToShard::Renew { .. } | ToShard::Revoked { .. } = message {
+        if let ToShard::Renew { .. } | ToShard::Revoked { .. } | ToShard::Ack { .. } = message {
             self.queue.insert(self.lease_traffic, (message, bytes));
             self.lease_traffic += 1;
         } else {

@@ -1,0 +1,127 @@
+//! The requests that are meant for one shard: which are queued, which are in the link's window, and
+//! which the shard has parked. [`baton_protocol::flow`] has the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::flow::{IN_FLIGHT_MAX, REQUEST_WINDOW_BYTES};
+use baton_protocol::{Op, Seq};
+
+/// Room in the window that only urgent requests may use. Other clients' reads wait for our flushes,
+/// so our own waiting reads must never keep those from being sent.
+const RESERVED: usize = 32;
+
+/// What a request needs of the window.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    is_urgent: bool,
+    bulk_bytes: usize,
+}
+
+impl Size {
+    pub fn of(op: &Op) -> Size {
+        Size { is_urgent: op.is_urgent(), bulk_bytes: op.bulk_bytes() }
+    }
+
+    /// Each class has a queue of its own, so one that has no room holds up no other.
+    fn class(self) -> usize {
+        2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// With its place in the queue.
+    Queued(Seq),
+    Sent,
+    Parked,
+}
+
+#[derive(Default)]
+pub(crate) struct Lane {
+    requests: BTreeMap<Seq, (Size, Stage)>,
+    /// (place, request), by class.
+    queues: [BTreeSet<(Seq, Seq)>; 4],
+    sent: usize,
+    sent_bytes: usize,
+    /// How far the last `ToShard::Answered` on its link went.
+    pub told_below: Seq,
+}
+
+impl Lane {
+    /// Has the request sent, or sent again. `newest` is the last number that was given out.
+    pub fn enqueue(&mut self, seq: Seq, size: Size, newest: Seq) {
+        let place = match self.requests.get(&seq) {
+            Some((_, Stage::Queued(_))) => return,
+            // A link loses nothing, so a copy could only pile up behind the original.
+            Some((_, Stage::Sent)) if size.bulk_bytes > 0 => return,
+            // It has had its turn, and goes behind those that have not.
+            Some((_, Stage::Parked)) => newest,
+            Some((_, Stage::Sent)) | None => seq,
+        };
+        self.set(seq, size, Stage::Queued(place));
+    }
+
+    /// The next request for which the window has room. It counts as sent.
+    pub fn next_to_send(&mut self) -> Option<Seq> {
+        let has_room = |size: Size| {
+            self.sent + if size.is_urgent { 0 } else { RESERVED } < IN_FLIGHT_MAX
+                && (size.bulk_bytes == 0 || self.sent_bytes < REQUEST_WINDOW_BYTES)
+        };
+        let heads = self.queues.iter().filter_map(BTreeSet::first);
+        let (seq, size) = heads
+            .map(|&(place, seq)| (place, seq, self.requests[&seq].0))
+            .filter(|(.., size)| has_room(*size))
+            .min_by_key(|(place, seq, size)| (!size.is_urgent, *place, *seq))
+            .map(|(_, seq, size)| (seq, size))?;
+        self.set(seq, size, Stage::Sent);
+        Some(seq)
+    }
+
+    /// Takes the request out of the window. Returns whether it was in it.
+    pub fn park(&mut self, seq: Seq) -> bool {
+        let Some(&(size, Stage::Sent)) = self.requests.get(&seq) else { return false };
+        self.set(seq, size, Stage::Parked);
+        true
+    }
+
+    /// The shard has forgotten whatever went by the old link.
+    pub fn relinked(&mut self) {
+        self.told_below = Seq(0);
+        let gone =
+            self.requests.iter().filter(|(_, (_, stage))| !matches!(stage, Stage::Queued(_)));
+        for (seq, size) in gone.map(|(seq, (size, _))| (*seq, *size)).collect::<Vec<_>>() {
+            self.set(seq, size, Stage::Queued(seq));
+        }
+    }
+
+    pub fn has_bulk_queued(&self) -> bool {
+        let mut heads = self.queues.iter().filter_map(BTreeSet::first);
+        heads.any(|(_, seq)| self.requests[seq].0.bulk_bytes > 0)
+    }
+
+    pub fn remove(&mut self, seq: Seq) {
+        match self.requests.remove(&seq) {
+            Some((size, Stage::Queued(place))) => {
+                _ = self.queues[size.class()].remove(&(place, seq))
+            }
+            Some((size, Stage::Sent)) => {
+                self.sent -= 1;
+                self.sent_bytes -= size.bulk_bytes;
+            }
+            Some((_, Stage::Parked)) | None => {}
+        }
+    }
+
+    fn set(&mut self, seq: Seq, size: Size, stage: Stage) {
+        self.remove(seq);
+        self.requests.insert(seq, (size, stage));
+        match stage {
+            Stage::Queued(place) => _ = self.queues[size.class()].insert((place, seq)),
+            Stage::Sent => {
+                self.sent += 1;
+                self.sent_bytes += size.bulk_bytes;
+            }
+            Stage::Parked => {}
+        }
+    }
+}

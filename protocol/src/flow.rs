@@ -1,0 +1,99 @@
+//! Flow control on a link between a client and a shard.
+//!
+//! Each direction has a window, counted in bytes. A renewal, a revocation or an acknowledgement
+//! therefore never has more than one window of data ahead of it, and neither end can make the other
+//! hold more than that.
+//!
+//! - **Requests.** A request is in the window from when it is sent until the shard answers it with
+//!   a reply, a redirect or [`ToClient::Parked`](crate::message::ToClient::Parked).
+//! - **Replies.** A reply is in the window until the client has acknowledged it. The shard asks for
+//!   that with [`ToClient::AckRequest`](crate::message::ToClient::AckRequest).
+//!
+//! Only **bulk** messages count, which are those that weigh more than [`SMALL_BYTES`]. The small
+//! ones are bounded by their number, and a full window does not stop them. A window that is not yet
+//! full takes one more message of any size, so a large message cannot starve.
+
+use bytes::Bytes;
+
+use crate::message::{Fact, Reply};
+use crate::{Extent, NewInode, Op, Outcome, Source};
+
+/// The most requests in the window of one link.
+pub const IN_FLIGHT_MAX: usize = 128;
+/// The window for bulk requests. It must cover the time that the log takes to commit them.
+pub const REQUEST_WINDOW_BYTES: usize = 4 << 20;
+/// The window for bulk replies. It need only cover a round trip, and a shard has thousands.
+pub const REPLY_WINDOW_BYTES: usize = 1 << 20;
+/// The weight of the largest message that is not bulk.
+pub const SMALL_BYTES: usize = 8 << 10;
+
+impl Op {
+    /// The memory that its lists and data take once decoded, or zero if that is small.
+    pub fn bulk_bytes(&self) -> usize {
+        let new_inode = |new: &NewInode| new.target.len() + weigh_xattrs(&new.xattrs);
+        let xattr = |xattr: &Option<(Bytes, Option<Bytes>, _)>| {
+            xattr
+                .as_ref()
+                .map_or(0, |(name, value, _)| name.len() + value.as_ref().map_or(0, Bytes::len))
+        };
+        if_bulk(match self {
+            Op::Create { new, .. } => new_inode(new),
+            Op::Register(create) => new_inode(&create.new),
+            Op::SetAttr { change, .. } => xattr(&change.xattr),
+            Op::Flush(flush) => {
+                weigh_extents(&flush.extents)
+                    + flush.attrs.as_ref().map_or(0, |it| xattr(&it.xattr))
+            }
+            Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
+            Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
+            _ => 0,
+        })
+    }
+
+    /// Whether other clients may be waiting for it, or a write lease depends on it. Both ends keep
+    /// room for such requests, however many of the ordinary kind there are.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Op::Flush(_) | Op::Release { .. } | Op::RenewHold { .. })
+    }
+}
+
+impl Reply {
+    /// The memory that its lists and data take, or zero if that is small.
+    pub fn bulk_bytes(&self) -> usize {
+        let outcome = match &self.outcome {
+            Ok(Outcome::Names { names, .. }) => {
+                names.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
+            }
+            Ok(Outcome::Garbage(blocks)) => size_of_val(&blocks[..]),
+            Ok(Outcome::Holders(holders)) => {
+                holders.iter().map(|it| size_of_val(it) + size_of_val(&it.locks[..])).sum()
+            }
+            _ => 0,
+        };
+        let facts = self.facts.iter().map(|fact| match fact {
+            Fact::Name { name, .. } => name.as_bytes().len(),
+            Fact::Inode { inode, layout, .. } => {
+                let layout = layout.as_ref().map_or(0, |layout| weigh_extents(&layout.extents));
+                inode.target.len() + weigh_xattrs(&inode.xattrs) + layout
+            }
+            Fact::Listing { listing, .. } => listing.len(),
+        });
+        if_bulk(outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>())
+    }
+}
+
+fn if_bulk(bytes: usize) -> usize {
+    if bytes > SMALL_BYTES { bytes } else { 0 }
+}
+
+fn weigh_extents(extents: &[Extent]) -> usize {
+    let inline = |extent: &Extent| match &extent.source {
+        Source::Inline(bytes) => bytes.len(),
+        _ => 0,
+    };
+    size_of_val(extents) + extents.iter().map(inline).sum::<usize>()
+}
+
+fn weigh_xattrs(xattrs: &[(Bytes, Bytes)]) -> usize {
+    size_of_val(xattrs) + xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+}
