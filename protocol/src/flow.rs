@@ -64,7 +64,7 @@ impl Reply {
             Ok(Outcome::Names { names, .. }) => {
                 names.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
             }
-            Ok(Outcome::Garbage(blocks)) => size_of_val(&blocks[..]),
+            Ok(Outcome::Garbage { blocks, .. }) => size_of_val(&blocks[..]),
             Ok(Outcome::Holders(holders)) => {
                 holders.iter().map(|it| size_of_val(it) + size_of_val(&it.locks[..])).sum()
             }

@@ -48,6 +48,9 @@ pub struct Inode {
     pub size: u64,
     /// Bytes that are not holes.
     pub stored: u64,
+    /// More extents were removed than a shard can count at once, and it is still freeing them.
+    /// Until it has, `stored` may be too high. It is never too low.
+    pub is_freeing: bool,
     pub atime: Timestamp,
     pub mtime: Timestamp,
     pub ctime: Timestamp,

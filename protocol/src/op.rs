@@ -91,12 +91,14 @@ pub enum Op {
         dir: Id,
         name: Name,
     },
-    /// `Outcome::Garbage`: those of the blocks that no extent uses or ever can. They may be deleted.
+    /// `Outcome::Garbage`. The search through the file starts at `offset`, which is zero unless an
+    /// earlier answer gave it.
     /// For a directory it succeeds only if nothing is left in it, so that its leaves may be deleted.
     FindGarbage {
         id: Id,
         #[serde(deserialize_with = "at_most::<_, _, GARBAGE_BLOCKS_MAX>")]
         blocks: Vec<BlockId>,
+        offset: u64,
     },
     /// `Outcome::Owner`.
     Locate {
@@ -298,7 +300,12 @@ pub enum Outcome {
         more: bool,
     },
     Conflict(Option<Lock>),
-    Garbage(Vec<BlockId>),
+    /// Those of the blocks that no extent uses or ever can, which may be deleted. But if the search
+    /// stopped short, nothing may be deleted yet: ask again about these blocks, from `resume_at`.
+    Garbage {
+        blocks: Vec<BlockId>,
+        resume_at: Option<u64>,
+    },
     Owner {
         shard: ShardId,
         subtree: Id,

@@ -45,5 +45,6 @@ impl Slot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Window {
     pub file: Id,
-    pub number: u64,
+    /// Where it starts, or where the next part starts of one that is compacted in parts.
+    pub offset: u64,
 }

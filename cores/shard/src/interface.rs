@@ -58,6 +58,11 @@ pub struct Limits {
     pub capabilities: usize,
     /// Extents in one window that make it worth compacting.
     pub fragments: usize,
+    /// The keys that one request, or one step of a background job, may step over. A turn takes on
+    /// no more work once it has done about this much.
+    pub keys_per_turn: usize,
+    /// No log record is longer. A group commit that would be is spread over several records.
+    pub record_bytes: usize,
 }
 
 impl Default for Limits {
@@ -70,6 +75,8 @@ impl Default for Limits {
             log_records: 1000,
             capabilities: 4 << 20,
             fragments: 128,
+            keys_per_turn: 1 << 16,
+            record_bytes: 4 << 20,
         }
     }
 }
@@ -208,6 +215,10 @@ pub enum Event {
     Compacted {
         file: Id,
         extents: u64,
+    },
+    /// The background has freed what a large truncate, punch or write had replaced.
+    Freed {
+        file: Id,
     },
     Reaped {
         id: Id,

@@ -8,6 +8,7 @@
 //! steps.
 
 mod audit;
+mod budget;
 mod caps;
 mod commit;
 mod context;

@@ -6,6 +6,7 @@ use baton_protocol::message::{Cap, ToClient, ToShard};
 use baton_protocol::{Id, Now, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
+use crate::budget::Budget;
 use crate::caps::Listings;
 use crate::commit::Turns;
 use crate::context::Context;
@@ -30,6 +31,7 @@ const DAMAGE_LISTED: usize = 64;
 pub struct Shard {
     pub(crate) cx: Context,
     pub(crate) cache: Cache,
+    pub(crate) budget: Budget,
     pub(crate) write_back: WriteBack,
     pub(crate) readers: Readers,
     pub(crate) listings: Listings,
@@ -57,6 +59,7 @@ impl Shard {
     pub fn new(config: Config) -> Shard {
         Shard {
             cache: Cache::default(),
+            budget: Budget::new(config.limits.keys_per_turn),
             write_back: WriteBack::default(),
             readers: Readers::new(config.timing()),
             listings: Listings::default(),
@@ -148,6 +151,11 @@ impl Shard {
             self.cx.poll_log();
         }
         out.append(&mut self.cx.io.effects);
+        self.budget.begin_turn();
+        self.cx.waiting.begin_turn();
+        if !self.cx.waiting.ready.is_empty() && !self.cx.io.stopped {
+            return now.tick;
+        }
         let sooner =
             [Some(self.cx.grace_until()), self.cx.log.append_due(), self.resignation.due()];
         sooner.into_iter().flatten().filter(|at| now.tick < *at).fold(self.next_tick, Tick::min)
@@ -315,13 +323,16 @@ impl Shard {
         self.cache.evict(self.cx.config.limits.cache_bytes, self.cx.waiting.oldest(Wait::Log));
     }
 
-    /// Tries everything that is ready, and whatever that makes ready.
+    /// Tries everything that is ready, and whatever that makes ready, as far as the turn's budget
+    /// goes.
     fn run(&mut self) {
         self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
         while !self.cx.io.stopped && (!self.cx.waiting.ready.is_empty() || self.send_txn_messages())
         {
             let Some(work) = self.cx.waiting.ready.pop_front() else { continue };
+            let has_room = self.budget.begin_work(matches!(work, Work::Maintenance(_)));
             let tried = match &work {
+                _ if !has_room => Err(Wait::Untried),
                 Work::Request(admitted) => self.serve(admitted),
                 Work::Part(call, part) => self.participate(*call, *part),
                 Work::Maintenance(job) => self.do_job(*job),
@@ -337,7 +348,7 @@ impl Shard {
     }
 
     pub(crate) fn draft(&self) -> Draft<'_> {
-        Draft::new(&self.cx.state.own, &self.cache, self.cx.wall())
+        Draft::new(&self.cx.state.own, &self.cache, &self.budget, self.cx.wall())
     }
 
     /// Makes a drafted change, unless a transaction or a reader is still in its way.
@@ -376,6 +387,7 @@ impl Shard {
                     self.listings.forget(id.home());
                     self.hold_changed(id);
                 }
+                Edit::Backlog { file, .. } => self.backlog_changed(file),
                 _ => {}
             }
             self.cx.log(edit);

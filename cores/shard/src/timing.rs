@@ -59,6 +59,11 @@ impl Timing {
 
 /// Housekeeping.
 impl Timing {
+    /// How long bulk work gives way to a busy shard before one step of it is let through.
+    pub fn bulk_wait(self) -> Duration {
+        self.0.read / 8
+    }
+
     /// How often the shard looks at its timers.
     pub fn tick(self) -> Duration {
         self.0.read / 64

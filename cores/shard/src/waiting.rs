@@ -34,6 +34,10 @@ pub enum Wait {
     Grace,
     /// For the client to acknowledge the replies that fill its window.
     Ack(ClientId),
+    /// For the next turn, because it has spent its own budget.
+    Turn,
+    /// For the next turn, because others had spent this turn's budget before it was tried.
+    Untried,
 }
 
 /// Why a piece of work stopped short.
@@ -85,6 +89,8 @@ pub enum MaintenanceJob {
     ExplainAbsence(Id),
     Expire(Id, SessionId),
     Reap(Id),
+    /// Works off a file's backlog.
+    Fold(Id),
     Compact(Window),
 }
 
@@ -116,6 +122,12 @@ impl Waiting {
         if let Some(parked) = self.parked.get_mut(&wait) {
             self.ready.extend(parked.drain(..count.min(parked.len())));
         }
+    }
+
+    /// Work that has had no turn yet goes before work that wants another.
+    pub fn begin_turn(&mut self) {
+        self.wake(Wait::Untried);
+        self.wake(Wait::Turn);
     }
 
     pub fn wake_all(&mut self) {

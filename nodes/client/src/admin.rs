@@ -26,13 +26,19 @@ impl Client {
     }
 
     /// Those of a file's `blocks` that no extent uses or ever can.
-    pub async fn find_garbage(&self, id: Id, blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+    pub async fn find_garbage(&self, id: Id, mut blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
         if blocks.len() > baton_protocol::GARBAGE_BLOCKS_MAX {
             return Err(baton_protocol::Error::TooLarge.into());
         }
-        match self.driver().ask(Op::FindGarbage { id, blocks }).await?.outcome {
-            Outcome::Garbage(blocks) => Ok(blocks),
-            _ => Err(Error::BadAnswer),
+        let mut offset = 0;
+        loop {
+            match self.driver().ask(Op::FindGarbage { id, blocks, offset }).await?.outcome {
+                Outcome::Garbage { blocks, resume_at: None } => return Ok(blocks),
+                Outcome::Garbage { blocks: left, resume_at: Some(at) } => {
+                    (blocks, offset) = (left, at)
+                }
+                _ => return Err(Error::BadAnswer),
+            }
         }
     }
 

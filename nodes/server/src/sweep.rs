@@ -95,7 +95,7 @@ async fn sweep_leftovers(
     let leftovers = match suspects.leftovers(judge.as_deref()) {
         Ok(Leftovers::Certain(keys)) => keys,
         Ok(Leftovers::IfDead(id, keys)) => {
-            match admin_client.ask(Op::FindGarbage { id, blocks: Vec::new() }).await {
+            match admin_client.ask(Op::FindGarbage { id, blocks: Vec::new(), offset: 0 }).await {
                 Ok(_) => keys,
                 Err(AdminError::Refused(_)) => Vec::new(),
                 Err(error) => bail!("cannot ask whether {id} has been removed: {error}"),
@@ -118,16 +118,12 @@ async fn sweep_files(
     for (id, sizes) in files {
         for blocks in Vec::from_iter(sizes.keys().copied()).chunks(BLOCKS_PER_QUESTION) {
             swept.blocks_seen += blocks.len() as u64;
-            let garbage = match admin_client
-                .ask(Op::FindGarbage { id: *id, blocks: blocks.into() })
-                .await
-            {
-                Ok((Outcome::Garbage(garbage), _)) => garbage,
+            let garbage = match find_garbage(admin_client, *id, blocks.into()).await {
+                Ok(garbage) => garbage,
                 Err(AdminError::Refused(Error::Corrupt)) => {
                     swept.blocks_in_doubt += blocks.len() as u64;
                     continue;
                 }
-                Ok((other, _)) => bail!("asked about the blocks of {id}, a shard said {other:?}"),
                 Err(error) => bail!("cannot ask about the blocks of {id}: {error}"),
             };
             swept.blocks_deleted += garbage.len() as u64;
@@ -139,6 +135,22 @@ async fn sweep_files(
         }
     }
     Ok(swept)
+}
+
+/// A shard searches a large file a part at a time.
+async fn find_garbage(
+    admin_client: &mut AdminClient,
+    id: Id,
+    mut blocks: Vec<BlockId>,
+) -> Result<Vec<BlockId>, AdminError> {
+    let mut offset = 0;
+    loop {
+        match admin_client.ask(Op::FindGarbage { id, blocks, offset }).await?.0 {
+            Outcome::Garbage { blocks, resume_at: None } => return Ok(blocks),
+            Outcome::Garbage { blocks: left, resume_at: Some(at) } => (blocks, offset) = (left, at),
+            _ => return Err(baton_net::Error::Junk.into()),
+        }
+    }
 }
 
 /// Sweeps once a day, if shard 0 runs here.

@@ -135,8 +135,13 @@ pub async fn nothing_is_left_behind(cluster: &Cluster) {
     for (key, _) in world().store.list("data/") {
         let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
         let is_named = sweeper.client.getattr(file).await.is_ok_and(|attr| attr.value.nlink > 0);
-        let layout = sweeper.client.layout(file, 0).await;
-        let is_used = layout.is_ok_and(|it| it.extents.iter().any(|it| it.block() == Some(block)));
+        let (mut offset, mut is_used) = (0, false);
+        while offset < u64::MAX
+            && let Ok(layout) = sweeper.client.layout(file, offset).await
+        {
+            is_used |= layout.extents.iter().any(|it| it.block() == Some(block));
+            offset = layout.covers.end;
+        }
         assert!(is_named && is_used, "left behind: {key}");
     }
     for (key, _) in world().store.list("leaf/") {

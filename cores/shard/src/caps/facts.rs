@@ -8,9 +8,8 @@ use baton_protocol::message::{Cap, Fact, Listing};
 use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
 use bytes::Bytes;
 
-use crate::format::Key;
 use crate::ids::ClientId;
-use crate::namespace::{Draft, layout_weight, read};
+use crate::namespace::{Draft, layout_weight};
 use crate::sessions::Readers;
 use crate::state::{Lsn, ids_in};
 use crate::waiting::Halt;
@@ -174,17 +173,11 @@ impl Facts<'_> {
     }
 
     fn encode_listing(&self, dir: Id, layout_max: u64) -> Result<Option<Encoded>, Halt> {
-        let names = self.view.names(dir, NameHash(0), LISTING_NAMES + 1)?;
-        if names.len() > LISTING_NAMES {
+        let (names, more) = self.view.names(dir, NameHash(0), LISTING_NAMES)?;
+        if more {
             return Ok(None);
         }
-        let mut inodes = Vec::new();
-        self.view.scan(dir, Key::FIRST_FILE..Key::END, |key, value| {
-            if let Key::File { end: 0, .. } = key {
-                inodes.push(read::<Inode>(value)?);
-            }
-            Ok(inodes.len() < LISTING_NAMES)
-        })?;
+        let inodes = self.view.inodes_born_in(dir, LISTING_NAMES)?;
         let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), Listing::DATA_MAX);
         for inode in inodes {
             let (id, own) = (dir.file(inode.ino), self.view.own);

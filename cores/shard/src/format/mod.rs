@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::claim::{Claim, Trimmed};
 pub use self::head::{Head, LeafId, PageId, format, spent_leaves};
-pub use self::page::{Key, Page, merge};
+pub use self::page::{Key, Layer, Page, merge, overlay};
 
 /// A good seal shows only that some server wrote the object. If a bug made it absurd, the shard
 /// must call it damaged: a panic would take down each server that tried the shard, one by one.

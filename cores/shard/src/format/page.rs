@@ -1,9 +1,10 @@
 //! A page stays packed in memory just as it is stored, and is searched in place.
 
 use std::iter::Peekable;
+use std::ops::Range;
 
 use baton_protocol::codec::Damaged;
-use baton_protocol::{Id, NameHash};
+use baton_protocol::{FILE_SIZE_MAX, Id, NameHash};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +22,26 @@ pub enum Key {
     Child(u64),
     Name(NameHash),
     /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.
-    /// The first extent that overlaps an offset is then simply the next key.
+    /// The first extent that overlaps an offset is then simply the next key. The extents of
+    /// a higher [`Layer`] follow those of the base layer.
     File {
         serial: u64,
         end: u64,
     },
+}
+
+/// One of a file's sets of extents. Only a file with a backlog has any but the base layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Layer(u8);
+
+impl Layer {
+    pub const BASE: Layer = Layer(0);
+    /// The highest layer whose keys fit in 64 bits.
+    pub const TOP: Layer = Layer((u64::MAX / FILE_SIZE_MAX - 1) as u8);
+
+    pub fn next(self) -> Option<Layer> {
+        (self < Layer::TOP).then(|| Layer(self.0 + 1))
+    }
 }
 
 impl Key {
@@ -33,7 +49,7 @@ impl Key {
     pub const END: Key = Key::File { serial: u64::MAX, end: u64::MAX };
 
     pub fn inode(id: Id) -> Key {
-        if id.is_directory() { Key::Directory } else { Key::extent(id, 0) }
+        if id.is_directory() { Key::Directory } else { Key::File { serial: id.serial(), end: 0 } }
     }
 
     /// The key that stands for `dir` in its birthplace.
@@ -41,8 +57,31 @@ impl Key {
         Key::Child(dir.serial() << 1 | u64::from(dir.is_subtree()))
     }
 
-    pub fn extent(file: Id, end: u64) -> Key {
-        Key::File { serial: file.serial(), end }
+    pub fn extent(file: Id, layer: Layer, end: u64) -> Key {
+        Key::File { serial: file.serial(), end: u64::from(layer.0) * FILE_SIZE_MAX + end }
+    }
+
+    /// The keys of a file's extents, in all of its layers.
+    pub fn extents(file: Id) -> Range<Key> {
+        let serial = file.serial();
+        Key::File { serial, end: 1 }..Key::File { serial, end: u64::MAX }
+    }
+
+    /// The least key that is greater than this one, which must be below [`Key::END`].
+    pub fn next(self) -> Key {
+        match self {
+            Key::Directory => Key::DirAllocator,
+            Key::DirAllocator => Key::AllDirty,
+            Key::AllDirty => Key::Child(0),
+            Key::Child(u64::MAX) => Key::Name(NameHash(0)),
+            Key::Child(number) => Key::Child(number + 1),
+            Key::Name(NameHash(u64::MAX)) => Key::FIRST_FILE,
+            Key::Name(hash) => Key::Name(NameHash(hash.0 + 1)),
+            Key::File { serial, end: u64::MAX } => {
+                Key::File { serial: serial.saturating_add(1), end: 0 }
+            }
+            Key::File { serial, end } => Key::File { serial, end: end + 1 },
+        }
     }
 
     fn pack(self) -> u128 {
@@ -145,19 +184,22 @@ pub fn merge<'a>(
     below: impl Iterator<Item = (Key, &'a [u8])>,
     above: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
 ) -> impl Iterator<Item = (Key, &'a [u8])> {
+    overlay(below, above).filter_map(|(key, value)| Some((key, value?)))
+}
+
+/// Like [`merge`], but it yields the removed keys too, so that each call of `next` is one step.
+pub fn overlay<'a>(
+    below: impl Iterator<Item = (Key, &'a [u8])>,
+    above: impl Iterator<Item = (Key, Option<&'a [u8]>)>,
+) -> impl Iterator<Item = (Key, Option<&'a [u8]>)> {
     let (mut below, mut above): (Peekable<_>, Peekable<_>) = (below.peekable(), above.peekable());
     std::iter::from_fn(move || {
-        loop {
-            let Some(&(key, value)) = above.peek() else { return below.next() };
-            if let Some(entry) = below.next_if(|(lower, _)| *lower < key) {
-                return Some(entry);
-            }
-            above.next();
-            below.next_if(|(lower, _)| *lower == key);
-            if let Some(value) = value {
-                return Some((key, value));
-            }
+        let upper = above.peek().map(|(key, _)| *key);
+        if let Some((key, value)) = below.next_if(|(key, _)| upper.is_none_or(|it| *key < it)) {
+            return Some((key, Some(value)));
         }
+        below.next_if(|(key, _)| Some(*key) == upper);
+        above.next()
     })
 }
 

@@ -5,6 +5,9 @@
 //! goes on beyond the few that the old owner may still write. Fences are never trimmed, which makes
 //! them hold for ever.
 //!
+//! No record is longer than a limit that every store accepts. A group that would be longer is
+//! encoded once and spread over several records, and counts only if all of them are there.
+//!
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
@@ -15,10 +18,11 @@ mod recovery;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_protocol::codec::seal;
+use baton_protocol::codec::{encode, seal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
 use baton_protocol::{ForeignTick, ShardId, Tick};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
@@ -37,6 +41,8 @@ const SPACING_MIN: Duration = Duration::from_millis(1);
 /// Nor do they overlap once this many edits are waiting or in flight. Under such load more appends
 /// only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
+/// The most that a record needs beside the bytes of its part.
+const RECORD_OVERHEAD: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -48,12 +54,33 @@ pub struct Record {
     durable_below: u64,
     inos_drawn: u64,
     edits: Vec<Edit>,
+    /// In the place of `edits`, if the group is too long for one record.
+    part: Option<Part>,
+}
+
+/// A stretch of the encoded edits of one group.
+#[derive(Debug, Serialize, Deserialize)]
+struct Part {
+    bytes: Bytes,
+    is_last: bool,
+}
+
+/// The edits of one group commit that have yet to be appended.
+struct Group {
+    through: Lsn,
+    epoch: u64,
+    has_imports: bool,
+    /// Empty unless the group is too long for one record.
+    parts: VecDeque<Bytes>,
 }
 
 impl Stored for Record {
     fn is_sound(&self) -> bool {
-        let is_unsound =
-            |edit: &Edit| matches!(edit, Edit::Import { exported, .. } if !exported.is_sound());
+        let is_unsound = |edit: &Edit| match edit {
+            Edit::Import { exported, .. } => !exported.is_sound(),
+            Edit::Backlog { backlog: Some(backlog), .. } => !backlog.is_sound(),
+            _ => false,
+        };
         are_counts([self.term, self.inos_drawn]) && !self.edits.iter().any(is_unsound)
     }
 }
@@ -65,8 +92,8 @@ fn record_key(shard: ShardId, position: u64) -> String {
 struct Append {
     started: Tick,
     dated: Tick,
-    through: Lsn,
-    epoch: u64,
+    /// The last edit and the epoch of the group that it completes, if it completes one.
+    completes: Option<(Lsn, u64)>,
     is_won: bool,
 }
 
@@ -89,6 +116,8 @@ pub struct Log {
     last_promise: Option<Tick>,
     open: Vec<Edit>,
     open_bytes: usize,
+    /// A long group, of which some parts have been appended.
+    unfinished: Option<Group>,
     in_flight: VecDeque<Append>,
     /// How long an append has lately taken.
     pub latency: Duration,
@@ -133,9 +162,10 @@ impl Log {
     /// the time that one takes, each carries a fair share, and no change waits long for its start.
     pub fn append_due(&self) -> Option<Tick> {
         let spacing = SPACING_MIN.max(self.latency / PIPELINE as u32);
+        let is_idle = self.open.is_empty() && self.unfinished.is_none();
         match self.in_flight.back() {
-            None => Some(if self.open.is_empty() { self.heartbeat_due } else { Tick(0) }),
-            Some(_) if self.open.is_empty() || self.in_flight.len() as u64 == PIPELINE => None,
+            None => Some(if is_idle { self.heartbeat_due } else { Tick(0) }),
+            Some(_) if is_idle || self.in_flight.len() as u64 == PIPELINE => None,
             Some(_) if self.latest.0 - self.durable.0 > OVERLAP_EDITS => None,
             // A timer is a millisecond late, which a lone client would pay after each `close`.
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
@@ -146,7 +176,7 @@ impl Log {
     pub fn check_invariants(&self) {
         assert!(self.in_flight.len() as u64 <= PIPELINE);
         assert!(self.in_flight.front().is_none_or(|first| !first.is_won));
-        let appended = self.in_flight.iter().map(|append| append.through);
+        let appended = self.in_flight.iter().filter_map(|append| Some(append.completes?.0));
         assert!([self.durable].into_iter().chain(appended).chain([self.latest]).is_sorted());
         assert!(self.last_promise.is_none_or(|last| self.lease_until() <= last));
     }
@@ -157,30 +187,55 @@ impl Log {
         if self.append_due().is_none_or(|due| now < due) {
             return;
         }
-        let edits = std::mem::take(&mut self.open);
-        let dated = self.date(now, &edits, config.timing());
         let position = self.position + self.in_flight.len() as u64;
-        let key = record_key(config.id, position);
+        let (key, limit) = (record_key(config.id, position), config.limits.record_bytes);
+        let is_new = self.unfinished.is_none();
+        let (mut group, edits) = match self.unfinished.take() {
+            Some(group) => (group, Vec::new()),
+            None => self.close_group(state),
+        };
+        let dated = self.date(now, group.has_imports, config.timing());
         let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
-        let body =
-            seal(&key, &Record { term, dated: dated.into(), durable_below, inos_drawn, edits });
+        let mut record =
+            Record { term, dated: dated.into(), durable_below, inos_drawn, edits, part: None };
+        let mut body = seal(&key, &record);
         let bytes = body.len();
+        if bytes > limit {
+            let encoded = Bytes::from(encode(&std::mem::take(&mut record.edits)));
+            group.parts =
+                encoded.chunks(limit - RECORD_OVERHEAD).map(|it| encoded.slice_ref(it)).collect();
+        }
+        let end = position + group.parts.len().max(1) as u64;
+        if let Some(bytes) = group.parts.pop_front() {
+            record.part = Some(Part { bytes, is_last: group.parts.is_empty() });
+            body = seal(&key, &record);
+        }
+        assert!(body.len() <= limit, "a store may refuse a record of {} bytes", body.len());
         io.counters.appends += 1;
         let when = if is_off(Defence::Fence) { Condition::Always } else { Condition::Absent };
         io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
-        self.open_bytes = 0;
         self.heartbeat_due = now + config.timing().heartbeat();
+        let completes = group.parts.is_empty().then_some((group.through, group.epoch));
+        self.in_flight.push_back(Append { started: now, dated, completes, is_won: false });
+        self.unfinished = completes.is_none().then_some(group);
+        if is_new {
+            // Only now does the state match a whole number of groups.
+            self.checkpoints.appended(now, (end, bytes), config, state, io);
+        }
+    }
+
+    fn close_group(&mut self, state: &State) -> (Group, Vec<Edit>) {
+        self.open_bytes = 0;
+        let edits = std::mem::take(&mut self.open);
+        let has_imports = edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
         let (through, epoch) = (self.latest, state.epoch);
-        self.in_flight.push_back(Append { started: now, dated, through, epoch, is_won: false });
-        // Only now does the state match a whole number of records.
-        self.checkpoints.appended(now, (position + 1, bytes), config, state, io);
+        (Group { through, epoch, has_imports, parts: VecDeque::new() }, edits)
     }
 
     /// A record is dated when it is started. But a shard that expects a successor dates it earlier,
     /// so that it is good for no more than a read of the claim. An import brings whole leases with it.
-    fn date(&mut self, now: Tick, edits: &[Edit], timing: Timing) -> Tick {
-        let imports = || edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
-        let back = if now < self.warned_until && !imports() {
+    fn date(&mut self, now: Tick, has_imports: bool, timing: Timing) -> Tick {
+        let back = if now < self.warned_until && !has_imports {
             timing.read_lease() - timing.claim_lease()
         } else {
             Duration::ZERO
@@ -205,8 +260,9 @@ impl Log {
                 self.latency = (self.latency * 7 + took) / 8;
                 while let Some(append) = self.in_flight.pop_front_if(|append| append.is_won) {
                     self.position += 1;
-                    self.durable = append.through;
-                    self.durable_epoch = append.epoch;
+                    if let Some((through, epoch)) = append.completes {
+                        (self.durable, self.durable_epoch) = (through, epoch);
+                    }
                     let until = append.dated + config.leases.read;
                     self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
                 }

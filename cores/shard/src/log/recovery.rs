@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::seal;
+use baton_protocol::codec::{Damaged, decode, seal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
@@ -65,6 +65,8 @@ pub struct Recovery {
     /// Whether the last owner to put a fence before ours has resigned.
     resigned: bool,
     silences: Vec<((Id, SessionId), Duration)>,
+    /// The parts so far of a group that is spread over several records.
+    parts: Vec<u8>,
 }
 
 pub struct Recovered {
@@ -93,6 +95,7 @@ impl Recovery {
             gap: None,
             resigned: false,
             silences: Vec::new(),
+            parts: Vec::new(),
         }
     }
 
@@ -218,12 +221,16 @@ impl Recovery {
             let body = batch.get(&position).and_then(Option::as_ref);
             body.map(|body| read(&record_key(config.id, position), body)).transpose()
         };
-        while let Some(record) = record_at(self.position)? {
+        while let Some(mut record) = record_at(self.position)? {
             if record.term >= self.claim.term {
                 return Err(Stop::Deposed);
             }
             let sighting = config.sighting.filter(|it| it.term == record.term);
             self.last_dated = sighting.map_or(now, |it| it.latest(record.dated).min(now));
+            self.join_parts(&mut record).map_err(|why| Stop::Damaged {
+                key: record_key(config.id, self.position),
+                why: why.to_string(),
+            })?;
             self.apply(record);
         }
         if !batch.contains_key(&(self.position + PIPELINE)) {
@@ -256,13 +263,26 @@ impl Recovery {
             durable_below,
             inos_drawn,
             edits: vec![Edit::Fence],
+            part: None,
         }
+    }
+
+    /// Gives the record with a group's last part all of the group's edits.
+    fn join_parts(&mut self, record: &mut Record) -> Result<(), Damaged> {
+        let Some(part) = record.part.take() else { return Ok(()) };
+        self.parts.extend_from_slice(&part.bytes);
+        if part.is_last {
+            record.edits = decode(&std::mem::take(&mut self.parts))?;
+        }
+        if record.is_sound() { Ok(()) } else { Err(Damaged::Malformed) }
     }
 
     fn apply(&mut self, record: Record) {
         self.state.inos_drawn = record.inos_drawn;
         for edit in record.edits {
             if matches!(edit, Edit::Fence) {
+                // The writer of an unfinished group acknowledged none of it.
+                self.parts.clear();
                 self.fences.push(self.position);
                 self.position += PIPELINE - 1;
                 self.resigned &= record.term == self.claim.term;

@@ -1,19 +1,21 @@
 //! Rewrites the small pieces of a worn window as one block.
 //!
 //! It changes no byte, so it revokes nothing and holds nobody up. Writers go on meanwhile, and only
-//! the extents that are still as they were get replaced.
+//! the extents that are still as they were get replaced. A window with more extents than the budget
+//! allows for is rewritten a part at a time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::store::Condition;
-use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, block};
+use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, WINDOW, block};
 use bytes::Bytes;
 
 use crate::ids::Window;
 use crate::interface::{Event, Limits};
 use crate::io::{Answer, Purpose};
+use crate::maintenance::BULK_EXTENTS;
 use crate::namespace::{Wear, Written, window_range};
 use crate::shard::Shard;
 use crate::state::{Edit, ServiceTime};
@@ -52,7 +54,7 @@ pub struct Compaction {
 impl Compaction {
     pub fn note(&mut self, file: Id, written: Written, now: ServiceTime) {
         for (number, new) in written {
-            let window = Window { file, number };
+            let window = Window { file, offset: number * WINDOW };
             if self.worn.len() < WINDOWS_TRACKED || self.worn.contains_key(&window) {
                 let (wear, last) = self.worn.entry(window).or_default();
                 wear.extents += new.extents;
@@ -84,6 +86,12 @@ impl Compaction {
         due.into_iter().map(|(_, window)| MaintenanceJob::Compact(window)).collect()
     }
 
+    /// The window has been seen to, apart from its `next` part, which inherits its wear.
+    fn advance(&mut self, window: Window, next: Option<Window>) {
+        let wear = self.worn.remove(&window);
+        self.worn.extend(next.zip(wear));
+    }
+
     pub fn is_writing(&self, block: &BlockId) -> bool {
         self.jobs.values().any(|job| job.block == *block)
     }
@@ -98,8 +106,19 @@ impl Shard {
     pub(crate) fn compact(&mut self, window: Window) -> Result<(), Halt> {
         self.cx.may_change()?;
         let file = window.file;
+        let written = self.compaction.jobs.get(&window).filter(|job| job.stage == Stage::Written);
+        if written.is_some_and(|job| job.old.len() > BULK_EXTENTS) {
+            self.pace_bulk_work(file.home())?;
+        }
         let mut draft = self.draft();
-        let current = draft.extents(file, window_range(window.number))?;
+        let rest = window.offset..window_range(window.offset / WINDOW).end;
+        // Each extent is read twice and removed, with a few tombstones perhaps crossed on the way.
+        let most = (self.budget.limit() / 16).max(2);
+        let (current, reached) = match draft.is_partly_reaped(file)? {
+            true => (Vec::new(), rest.end),
+            false => draft.extents(file, rest.clone(), most)?,
+        };
+        let next = (reached < rest.end).then_some(Window { file, offset: reached });
         let (old, new) = match self.compaction.jobs.get(&window) {
             Some(job) if job.stage == Stage::Copying => return Err(Wait::File(file).into()),
             Some(job) if job.stage == Stage::Written => job.replacements(&current),
@@ -108,6 +127,7 @@ impl Shard {
                 let old = worth_rewriting(current, &self.cx.config.limits);
                 let bytes: u64 = old.iter().map(|extent| extent.len).sum();
                 if bytes > INLINE_KEPT || old.iter().any(|extent| extent.block().is_some()) {
+                    self.compaction.advance(window, next);
                     self.start_rewriting(window, old);
                     return Err(Wait::File(file).into());
                 }
@@ -123,7 +143,7 @@ impl Shard {
                 change.edits.push(Edit::Garbage { file, block: job.block })
             }
             Some(_) => {}
-            None => _ = self.compaction.worn.remove(&window),
+            None => self.compaction.advance(window, next),
         }
         if old != new {
             self.cx.io.report(Event::Compacted { file, extents: old.len() as u64 });
@@ -132,7 +152,6 @@ impl Shard {
     }
 
     fn start_rewriting(&mut self, window: Window, old: Vec<Extent>) {
-        self.compaction.worn.remove(&window);
         self.compaction.blocks_made += 1;
         // No client has session zero, and no other start of any shard has this token.
         let token = Token(self.cx.log.term << 16 | u64::from(self.cx.config.id.0));

@@ -19,6 +19,12 @@ use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 const DELETES_IN_FLIGHT: usize = 32;
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
+/// Work on more extents than this at a time is bulk work.
+pub const BULK_EXTENTS: usize = 256;
+/// Bulk work waits while more edits than this are on their way to the log.
+const BULK_EDITS_UNLOGGED: u64 = 8192;
+/// Large files are freed no further while this many blocks are waiting to be deleted.
+const GARBAGE_MAX: usize = 16 * ROUND;
 
 impl MaintenanceJob {
     fn subject(&self) -> Id {
@@ -26,7 +32,8 @@ impl MaintenanceJob {
             MaintenanceJob::WriteBack(id)
             | MaintenanceJob::ExplainAbsence(id)
             | MaintenanceJob::Expire(id, _)
-            | MaintenanceJob::Reap(id) => id,
+            | MaintenanceJob::Reap(id)
+            | MaintenanceJob::Fold(id) => id,
             MaintenanceJob::Compact(window) => window.file,
         }
     }
@@ -35,7 +42,7 @@ impl MaintenanceJob {
     fn limit(&self) -> usize {
         match self {
             MaintenanceJob::WriteBack(_) => 16,
-            MaintenanceJob::Compact(_) => 16,
+            MaintenanceJob::Compact(_) | MaintenanceJob::Fold(_) => 16,
             // One follows each load that finds nothing, so the work that asks for pages bounds them.
             MaintenanceJob::ExplainAbsence(_) => usize::MAX,
             MaintenanceJob::Expire(..) | MaintenanceJob::Reap(_) => 4 * ROUND,
@@ -53,6 +60,8 @@ pub struct Maintenance {
     /// The garbage as it was at this LSN, to be deleted once the log is durable that far.
     condemned: (Lsn, Vec<(Id, BlockId)>),
     deleting: usize,
+    /// When bulk work was last let through.
+    bulk_admitted: ServiceTime,
 }
 
 impl Shard {
@@ -80,6 +89,7 @@ impl Shard {
             MaintenanceJob::ExplainAbsence(home) => self.explain_absence(home),
             MaintenanceJob::Expire(id, session) => self.expire(id, session),
             MaintenanceJob::Reap(id) => self.reap(id),
+            MaintenanceJob::Fold(file) => self.fold(file),
             MaintenanceJob::Compact(window) => self.compact(window),
         };
         if let Err(Halt::Wait(wait)) = done {
@@ -139,8 +149,13 @@ impl Shard {
             orphans.take(4 * ROUND).map(|id| MaintenanceJob::Reap(*id)).collect();
         self.start_jobs(unwanted.into_iter());
 
+        let backlogs = self.cx.state.own.backlogs.keys().map(|file| MaintenanceJob::Fold(*file));
+        self.start_jobs(backlogs.collect::<Vec<_>>().into_iter());
+
         let rest = self.cx.timing().window_rest();
-        let worn = self.compaction.due(self.cx.served(), rest, &self.cx.config.limits);
+        let mut worn = self.compaction.due(self.cx.served(), rest, &self.cx.config.limits);
+        // Compaction can add to a backlog, and much of what it would rewrite may be about to move.
+        worn.retain(|job| !self.cx.state.own.backlogs.contains_key(&job.subject()));
         self.start_jobs(worn.into_iter());
 
         let (served, own) = (self.cx.served(), self.cx.clocks_mut());
@@ -203,13 +218,68 @@ impl Shard {
                 return Ok(());
             }
             self.cx.may_change()?;
+            if !id.is_directory() && self.draft().is_partly_reaped(id)? {
+                self.pace_freeing(id)?;
+            }
             let mut draft = self.draft();
             let is_gone = draft.reap(id)?;
             self.commit(draft.change, SessionId(0), |_| None)?;
-            if is_gone {
-                self.cx.io.report(Event::Reaped { id });
+            if !is_gone {
+                return Err(Wait::Turn.into());
             }
+            self.cx.io.report(Event::Reaped { id });
         }
+        Ok(())
+    }
+
+    pub(crate) fn backlog_changed(&mut self, file: Id) {
+        self.cx.waiting.wake(Wait::File(file));
+        self.start_jobs([MaintenanceJob::Fold(file)].into_iter());
+    }
+
+    fn fold(&mut self, file: Id) -> Result<(), Halt> {
+        if !self.cx.state.own.backlogs.contains_key(&file) {
+            return Ok(());
+        }
+        self.cx.may_change()?;
+        self.pace_freeing(file)?;
+        let mut draft = self.draft();
+        draft.fold(file)?;
+        self.commit(draft.change, SessionId(0), |_| None)?;
+        if self.cx.state.own.backlogs.contains_key(&file) {
+            return Err(Wait::Turn.into());
+        }
+        self.cx.io.report(Event::Freed { file });
+        Ok(())
+    }
+
+    fn pace_freeing(&mut self, file: Id) -> Result<(), Wait> {
+        if self.cx.state.garbage.len() >= GARBAGE_MAX {
+            return Err(Wait::Log);
+        }
+        self.pace_bulk_work(file.home())
+    }
+
+    /// Work that changes thousands of keys at a time waits until the log has caught up, and until
+    /// its directory has no more than its share of the dirty keys. So it never brings the shard to
+    /// the limits at which every change must wait. Others may keep the shard that busy for ever,
+    /// so now and then a step is let through regardless.
+    pub(crate) fn pace_bulk_work(&mut self, home: Id) -> Result<(), Wait> {
+        let dirty = &self.cx.state.own.dirty;
+        let (own_bytes, limit) =
+            (dirty.homes.get(&home).map_or(0, |it| it.bytes), self.cx.config.limits.dirty_bytes);
+        let is_crowded = own_bytes >= limit / 8 || dirty.bytes() >= limit / 4 * 3;
+        if own_bytes >= limit / 16
+            && self.write_back.in_flight() < MaintenanceJob::WriteBack(home).limit()
+        {
+            self.start_jobs([MaintenanceJob::WriteBack(home)].into_iter());
+        }
+        let is_log_behind = self.cx.log.latest.0 - self.cx.log.durable.0 > BULK_EDITS_UNLOGGED;
+        let waited = self.cx.served().since(self.maintenance.bulk_admitted);
+        if (is_crowded || is_log_behind) && waited < self.cx.timing().bulk_wait() {
+            return Err(Wait::Log);
+        }
+        self.maintenance.bulk_admitted = self.cx.served();
         Ok(())
     }
 

@@ -1,35 +1,17 @@
-//! A file's extents: reading them, writing over them, and noticing which blocks that frees.
+//! The operations on a file's data: layouts, flushes, truncates and compaction.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    BlockId, Error, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Id, Inode,
-    Kind, Layout, SessionId, Source, WINDOW,
+    Error, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, Id, Inode, Kind,
+    Layout, SessionId, Source, WINDOW,
 };
 
-use super::draft::{Draft, read};
-use crate::format::Key;
-use crate::state::Edit;
+use super::draft::Draft;
+use super::window::{Written, window_range};
 use crate::waiting::Halt;
-
-const EXTENTS_REAPED_PER_TURN: usize = 4096;
-
-/// What a change did to one window, for deciding when to compact it.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Wear {
-    pub extents: usize,
-    pub inline_bytes: u64,
-    /// A block is now partly unused.
-    pub frayed: bool,
-}
-
-/// By the number of the window.
-pub type Written = BTreeMap<u64, Wear>;
-
-/// Blocks that lost an extent, by the number of their window.
-type Cut = BTreeMap<u64, BTreeSet<BlockId>>;
 
 /// The bytes that an extent adds to a message.
 pub fn weight(extent: &Extent) -> u64 {
@@ -37,31 +19,6 @@ pub fn weight(extent: &Extent) -> u64 {
 }
 
 impl Draft<'_> {
-    /// Visits the extents that end after `offset`, for as long as `visit` returns true.
-    fn extents_from(
-        &self,
-        file: Id,
-        offset: u64,
-        mut visit: impl FnMut(Extent) -> bool,
-    ) -> Result<(), Halt> {
-        let keys = Key::extent(file, offset.saturating_add(1))..Key::extent(file, u64::MAX);
-        self.scan(file.home(), keys, |key, value| {
-            let extent: Extent = read(value)?;
-            let is_sound = extent.is_well_formed() && key == Key::extent(file, extent.end());
-            if is_sound { Ok(visit(extent)) } else { Err(Error::Corrupt.into()) }
-        })
-    }
-
-    pub fn extents(&self, file: Id, range: Range<u64>) -> Result<Vec<Extent>, Halt> {
-        let mut extents = Vec::new();
-        self.extents_from(file, range.start, |extent| {
-            let goes_on = extent.end() < range.end;
-            extents.extend((extent.offset < range.end).then_some(extent));
-            goes_on
-        })?;
-        Ok(extents)
-    }
-
     /// From the start of `range`, as much as `budget` bytes describe, and at least one extent.
     pub fn layout(
         &self,
@@ -72,24 +29,26 @@ impl Draft<'_> {
         let mut layout = Layout { covers: range.start..u64::MAX, extents: Vec::new() };
         let mut spent = 0;
         if inode.stored > 0 && range.start < inode.size {
-            self.extents_from(file, range.start, |extent| {
+            let (file, mut next) = ((file, &self.layers(file)), None);
+            let reached = self.visit_extents(file, range.start..inode.size, |extent| {
                 spent += weight(&extent);
                 let has_room = spent <= budget || layout.extents.is_empty();
                 if extent.offset > range.start && (extent.offset >= range.end || !has_room) {
-                    layout.covers.end = extent.offset;
-                    return false;
+                    next = Some(extent.offset);
+                } else {
+                    layout.extents.push(extent);
                 }
-                let is_last = extent.end() >= inode.size;
-                layout.extents.push(extent);
-                !is_last
+                next.is_none()
             })?;
+            layout.covers.end =
+                next.or((reached < inode.size).then_some(reached)).unwrap_or(u64::MAX);
         }
         Ok(layout)
     }
 
     /// The whole layout, if `budget` bytes describe it.
     pub fn small_layout(&self, file: (Id, &Inode), budget: u64) -> Result<Option<Layout>, Halt> {
-        if file.1.kind != Kind::File {
+        if file.1.kind != Kind::File || file.1.stored > 0 && self.budget.is_spent() {
             return Ok(None);
         }
         let layout = self.layout(file, 0..u64::MAX, budget)?;
@@ -118,24 +77,24 @@ impl Draft<'_> {
         if end > inode.size.max(granted) && !is_off(Defence::SizeCheck) {
             return Err(Error::PastGrant.into());
         }
-        let (mut written, mut cut) = (Written::new(), Cut::new());
-        for extent in &flush.extents {
-            let extent = Extent { offset: base + extent.offset, ..extent.clone() };
-            self.punch(flush.id, &mut inode, extent.offset..extent.end(), &mut cut)?;
-            if extent.source == Source::Hole {
-                continue;
-            }
+        let (mut written, mut editor) = (Written::new(), self.edit_extents(flush.id));
+        let extents =
+            flush.extents.iter().map(|it| Extent { offset: base + it.offset, ..it.clone() });
+        let (visible, covered) = flatten(extents, |hidden| editor.suspect(hidden));
+        for (start, end) in covered {
+            editor.punch(&mut inode, start..end)?;
+        }
+        for extent in visible.iter().filter(|extent| extent.source != Source::Hole) {
             for window in extent.offset / WINDOW..extent.end().div_ceil(WINDOW) {
                 let Some(piece) = extent.clipped(window_range(window)) else { continue };
                 let wear = written.entry(window).or_default();
                 wear.extents += 1;
                 wear.inline_bytes += if piece.block().is_none() { piece.len } else { 0 };
-                self.put_extent(flush.id, &piece);
+                editor.put(&piece);
             }
             inode.stored += extent.len;
-            inode.size = inode.size.max(extent.end());
         }
-        self.collect(flush.id, cut, &mut written)?;
+        editor.finish(&mut written)?;
         inode.size = inode.size.max(end);
         inode.data_version += 1;
         inode.drop_capabilities();
@@ -146,9 +105,9 @@ impl Draft<'_> {
     }
 
     pub fn truncate(&mut self, file: Id, inode: &mut Inode, size: u64) -> Result<Written, Halt> {
-        let (mut written, mut cut) = (Written::new(), Cut::new());
-        self.punch(file, inode, size..u64::MAX, &mut cut)?;
-        self.collect(file, cut, &mut written)?;
+        let (mut written, mut editor) = (Written::new(), self.edit_extents(file));
+        editor.punch(inode, size..u64::MAX)?;
+        editor.finish(&mut written)?;
         inode.size = size;
         inode.data_version += 1;
         Ok(written)
@@ -161,83 +120,36 @@ impl Draft<'_> {
         old: &[Extent],
         new: &[Extent],
     ) -> Result<(), Halt> {
-        let mut cut = Cut::new();
-        old.iter().for_each(|extent| self.remove_extent(file, extent, &mut cut));
-        new.iter().for_each(|extent| self.put_extent(file, extent));
-        self.collect(file, cut, &mut Written::new())
-    }
-
-    /// Whether that was all of it.
-    pub fn discard_some_data(&mut self, file: Id) -> Result<bool, Halt> {
-        let mut extents = Vec::new();
-        self.extents_from(file, 0, |extent| {
-            extents.push(extent);
-            extents.len() < EXTENTS_REAPED_PER_TURN
-        })?;
-        let mut cut = Cut::new();
-        extents.iter().for_each(|extent| self.remove_extent(file, extent, &mut cut));
-        let blocks = cut.into_values().flatten();
-        self.change.edits.extend(blocks.map(|block| Edit::Garbage { file, block }));
-        Ok(extents.len() < EXTENTS_REAPED_PER_TURN)
-    }
-
-    /// Those of the blocks that no extent uses.
-    pub fn unused(&self, file: Id, mut blocks: BTreeSet<BlockId>) -> Result<Vec<BlockId>, Halt> {
-        self.extents_from(file, 0, |extent| {
-            extent.block().map(|block| blocks.remove(&block));
-            !blocks.is_empty()
-        })?;
-        Ok(blocks.into_iter().collect())
-    }
-
-    fn punch(
-        &mut self,
-        file: Id,
-        inode: &mut Inode,
-        range: Range<u64>,
-        cut: &mut Cut,
-    ) -> Result<(), Halt> {
-        if range.start >= inode.size || inode.stored == 0 {
-            return Ok(());
-        }
-        for old in self.extents(file, range.clone())? {
-            self.remove_extent(file, &old, cut);
-            inode.stored = inode.stored.checked_sub(old.len).ok_or(Error::Corrupt)?;
-            for rest in [old.clipped(0..range.start), old.clipped(range.end..u64::MAX)] {
-                let Some(rest) = rest else { continue };
-                inode.stored += rest.len;
-                self.put_extent(file, &rest);
-            }
-        }
-        Ok(())
-    }
-
-    fn put_extent(&mut self, file: Id, extent: &Extent) {
-        self.put(file.home(), Key::extent(file, extent.end()), Some(extent));
-    }
-
-    fn remove_extent(&mut self, file: Id, extent: &Extent, cut: &mut Cut) {
-        self.remove(file.home(), Key::extent(file, extent.end()));
-        if let Some(block) = extent.block() {
-            cut.entry(extent.offset / WINDOW).or_default().insert(block);
-        }
-    }
-
-    fn collect(&mut self, file: Id, cut: Cut, written: &mut Written) -> Result<(), Halt> {
-        for (window, mut blocks) in cut {
-            for extent in self.extents(file, window_range(window))? {
-                if extent.block().is_some_and(|block| blocks.remove(&block)) {
-                    written.entry(window).or_default().frayed = true;
-                }
-            }
-            self.change.edits.extend(blocks.into_iter().map(|block| Edit::Garbage { file, block }));
-        }
-        Ok(())
+        let mut editor = self.edit_extents(file);
+        old.iter().try_for_each(|extent| editor.remove_visible(extent))?;
+        new.iter().for_each(|extent| editor.put(extent));
+        editor.finish(&mut Written::new())
     }
 }
 
-pub fn window_range(window: u64) -> Range<u64> {
-    window * WINDOW..(window + 1) * WINDOW
+/// Lays a flush's extents over one another, the last on top, and calls `hide` with each that is not
+/// wholly visible. Returns the visible parts, and the end of each range that they cover by its start.
+fn flatten(
+    extents: impl DoubleEndedIterator<Item = Extent>,
+    mut hide: impl FnMut(&Extent),
+) -> (Vec<Extent>, BTreeMap<u64, u64>) {
+    let (mut visible, mut covered) = (Vec::new(), BTreeMap::<u64, u64>::new());
+    for extent in extents.rev() {
+        let (mut joined, mut shown_to) = (extent.offset..extent.end(), extent.end());
+        while let Some((&start, &end)) = covered.range(..=joined.end).next_back()
+            && end >= joined.start
+        {
+            covered.remove(&start);
+            visible.extend(extent.clipped(end..shown_to));
+            if extent.clipped(start..end).is_some() {
+                hide(&extent);
+            }
+            (joined, shown_to) = (joined.start.min(start)..joined.end.max(end), start);
+        }
+        visible.extend(extent.clipped(0..shown_to));
+        covered.insert(joined.start, joined.end);
+    }
+    (visible, covered)
 }
 
 pub fn layout_weight(layout: &Layout) -> u64 {

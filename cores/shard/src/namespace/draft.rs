@@ -11,10 +11,16 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::format::{Key, are_counts, merge};
+use crate::budget::Budget;
+use crate::format::{Key, are_counts, overlay};
 use crate::state::{Edit, Lsn, SubtreeState};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
+
+/// A scan that crosses this many tombstones in a row records them as a gap.
+const GAP_MIN: usize = 8;
+/// Finding, or changing, one key costs about as much as stepping over this many.
+const SEEK_COST: usize = 4;
 
 /// What a draft would do.
 #[derive(Default)]
@@ -28,6 +34,7 @@ pub struct Change {
 pub struct Draft<'a> {
     pub own: &'a SubtreeState,
     pub cache: &'a Cache,
+    pub budget: &'a Budget,
     pub wall: Timestamp,
     /// Off only for a transaction that has already won its intents.
     pub heeds_intents: bool,
@@ -40,9 +47,14 @@ pub fn read<T: DeserializeOwned>(value: &[u8]) -> Result<T, Halt> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(own: &'a SubtreeState, cache: &'a Cache, wall: Timestamp) -> Draft<'a> {
+    pub fn new(
+        own: &'a SubtreeState,
+        cache: &'a Cache,
+        budget: &'a Budget,
+        wall: Timestamp,
+    ) -> Draft<'a> {
         let (change, seen) = Default::default();
-        Draft { own, cache, wall, heeds_intents: true, change, seen }
+        Draft { own, cache, budget, wall, heeds_intents: true, change, seen }
     }
 
     /// The last edit that anything read so far depends on.
@@ -55,6 +67,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn get<T: DeserializeOwned>(&self, home: Id, key: Key) -> Result<Option<T>, Halt> {
+        self.budget.charge_turn(SEEK_COST);
         let value = if let Some(value) = self.change.puts.get(&(home, key)) {
             value.as_deref()
         } else if let Some(entry) = self.own.dirty.get(home, key) {
@@ -67,34 +80,99 @@ impl<'a> Draft<'a> {
         value.map(read).transpose()
     }
 
-    /// Visits the keys in order, for as long as `visit` returns true.
+    /// Visits the keys in order, for as long as `visit` returns true. Each key is charged to the
+    /// budget, and `visit` must stop once that is spent.
     pub fn scan(
+        &self,
+        home: Id,
+        keys: Range<Key>,
+        mut visit: impl FnMut(Key, &[u8]) -> Result<bool, Halt>,
+    ) -> Result<(), Halt> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.budget.charge_turn(SEEK_COST);
+        let mut drafted = self.change.puts.range((home, keys.start)..(home, keys.end)).peekable();
+        let mut goes_on = true;
+        let mut step = |key: Key, value: Option<&[u8]>| {
+            let Some(value) = value else { return Ok(true) };
+            self.budget.charge(1);
+            visit(key, value)
+        };
+        self.scan_committed(home, keys, |key, value| {
+            let mut is_replaced = false;
+            while goes_on && let Some(((_, at), new)) = drafted.next_if(|((_, at), _)| *at <= key) {
+                (goes_on, is_replaced) = (step(*at, new.as_deref())?, *at == key);
+            }
+            goes_on = goes_on && (is_replaced || step(key, Some(value))?);
+            Ok(goes_on)
+        })?;
+        while goes_on && let Some(((_, key), value)) = drafted.next() {
+            goes_on = step(*key, value.as_deref())?;
+        }
+        Ok(())
+    }
+
+    /// Scans what there is apart from this draft's own changes. If tombstones use up the budget,
+    /// the work waits for the next turn, in which it jumps over those that it has crossed.
+    fn scan_committed(
         &self,
         home: Id,
         mut keys: Range<Key>,
         mut visit: impl FnMut(Key, &[u8]) -> Result<bool, Halt>,
     ) -> Result<(), Halt> {
-        let mut crossed = 0;
+        let gaps = self.own.dirty.homes.get(&home).map(|dirty| &dirty.gaps);
+        // The first of the tombstones and gaps since the last key that exists, and their number.
+        let run = Cell::new((keys.start, 0));
+        let end_run = |end: Key| {
+            if let ((start, GAP_MIN..), Some(gaps)) = (run.replace((end, 0)), gaps) {
+                gaps.record(start..end);
+            }
+        };
+        let cross = |removed: Range<Key>| {
+            let (start, steps) = run.get();
+            run.set((if steps == 0 { removed.start } else { start }, steps + 1));
+            self.budget.charge(1);
+            if steps + 1 >= GAP_MIN && self.budget.is_spent() {
+                end_run(removed.end);
+                return Err(Wait::Turn);
+            }
+            Ok(())
+        };
+        let mut pages = 0;
         while keys.start < keys.end {
-            let page = self.cache.page(home, keys.start);
-            let (page, next) = page.inspect_err(|_| self.cache.expect(home, &keys, crossed))?;
-            crossed += 1;
-            let end = next.min(keys.end);
+            let gap = gaps.and_then(|gaps| gaps.at_or_after(keys.start));
+            let gap = gap.unwrap_or(Key::END..Key::END);
+            if gap.start <= keys.start {
+                keys.start = gap.end;
+                cross(gap)?;
+                continue;
+            }
+            let (page, next) = self.cache.page(home, keys.start).inspect_err(|_| {
+                end_run(keys.start);
+                self.cache.expect(home, &keys, pages);
+            })?;
+            let end = next.min(keys.end).min(gap.start);
+            pages += usize::from(end == next);
             let clean = page.from(keys.start).take_while(|(key, _)| *key < end);
-            let dirty = self.own.dirty.range(home, keys.start..end);
-            let drafted = self.change.puts.range((home, keys.start)..(home, end));
-            let drafted = drafted.map(|((_, key), value)| (*key, value.as_deref()));
-            for (key, value) in merge(merge(clean, dirty), drafted) {
+            for (key, value) in overlay(clean, self.own.dirty.range(home, keys.start..end)) {
+                let Some(value) = value else {
+                    cross(key..key.next())?;
+                    continue;
+                };
+                end_run(key);
                 if !visit(key, value)? {
                     return Ok(());
                 }
             }
             keys.start = end;
         }
+        end_run(keys.start);
         Ok(())
     }
 
     pub fn put<T: Serialize>(&mut self, home: Id, key: Key, value: Option<&T>) {
+        self.budget.charge_turn(SEEK_COST);
         let value = value.map(|value| Bytes::from(encode(value).into_boxed_slice()));
         self.change.puts.insert((home, key), value);
     }
@@ -134,15 +212,49 @@ impl<'a> Draft<'a> {
         self.get(dir, Key::Name(hash))
     }
 
-    pub fn names(&self, dir: Id, after: NameHash, most: usize) -> Result<Vec<(Name, Entry)>, Halt> {
+    /// The first names after a hash, and whether more may follow. They are at most `most`, and
+    /// fewer if the budget runs out, but never none while the directory has any.
+    pub fn names(
+        &self,
+        dir: Id,
+        after: NameHash,
+        most: usize,
+    ) -> Result<(Vec<(Name, Entry)>, bool), Halt> {
         self.heed(dir, |cap| matches!(cap, Cap::Name(..)))?;
         self.saw(self.own.dirty.homes.get(&dir).map_or_else(Lsn::default, |dirty| dirty.latest));
-        let mut names = Vec::new();
-        let first = Key::Name(NameHash(after.0.saturating_add(1)));
-        self.scan(dir, first..Key::FIRST_FILE, |_, value| {
-            names.push(read(value)?);
-            Ok(names.len() < most)
+        let (mut names, mut more) = (Vec::new(), false);
+        self.scan(dir, Key::Name(after).next()..Key::FIRST_FILE, |_, value| {
+            more = names.len() == most || !names.is_empty() && self.budget.is_spent();
+            if !more {
+                names.push(read(value)?);
+            }
+            Ok(!more)
         })?;
-        Ok(names)
+        Ok((names, more))
+    }
+
+    /// The inodes of the first files that were born in a directory: at most `most`, and fewer if
+    /// the budget runs out.
+    pub fn inodes_born_in(&self, dir: Id, most: usize) -> Result<Vec<Inode>, Halt> {
+        let (mut inodes, mut rest) = (Vec::new(), Some(Key::FIRST_FILE));
+        while let Some(start) = rest.take().filter(|_| inodes.len() < most)
+            && !self.budget.is_spent()
+        {
+            self.scan(dir, start..Key::END, |key, value| {
+                let Key::File { serial, end } = key else { return Err(Error::Corrupt.into()) };
+                if end == 0 {
+                    inodes.push(read(value)?);
+                }
+                // The next scan starts after the file's extents, however many they are.
+                rest = serial.checked_add(1).map(|serial| Key::File { serial, end: 0 });
+                Ok(false)
+            })?;
+        }
+        Ok(inodes)
+    }
+
+    /// Whether the directory has any name at all.
+    pub fn has_names(&self, dir: Id) -> Result<bool, Halt> {
+        Ok(self.names(dir, NameHash(0), 0)?.1)
     }
 }

@@ -3,20 +3,23 @@
 
 mod data;
 mod draft;
+mod extents;
 mod squash;
 mod steps;
+mod window;
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Kind, Name, NewInode, XATTR_BYTES_MAX,
+    AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
     XattrMode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::data::{Wear, Written, layout_weight, window_range};
-pub use self::draft::{Change, Draft, read};
+pub use self::data::layout_weight;
+pub use self::draft::{Change, Draft};
 pub use self::steps::{Plan, plan};
+pub use self::window::{Wear, Written, window_range};
 use crate::format::{Key, are_counts};
 use crate::state::{Edit, Step};
 use crate::waiting::Halt;
@@ -90,13 +93,19 @@ impl Draft<'_> {
         Ok(written)
     }
 
+    /// Whether the file's inode has gone. Some of its extents may be left.
+    pub fn is_partly_reaped(&self, file: Id) -> Result<bool, Halt> {
+        Ok(self.get::<Inode>(file.home(), Key::inode(file))?.is_none())
+    }
+
     /// Removes an orphan. A large file takes several turns, and is out of reach after the first.
     pub fn reap(&mut self, id: Id) -> Result<bool, Halt> {
         let is_gone = if id.is_directory() {
             self.remove(id, Key::DirAllocator);
             true
         } else {
-            self.discard_some_data(id)?
+            let is_first = !self.is_partly_reaped(id)?;
+            self.discard_some_data(id, is_first)?
         };
         self.remove(id.home(), Key::inode(id));
         self.end(Cap::Inode(id));

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, NameHash, Op, Rename};
+use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, Op, Rename};
 
 use super::draft::Draft;
 use super::squash::only_root_may_write;
@@ -138,7 +138,7 @@ impl Draft<'_> {
                     inode.nlink.checked_add_signed((*by).into()).ok_or(Error::TooLarge)?;
             }
             Step::Reparent(parent) => inode.parent = Some(*parent),
-            Step::Retire if self.names(id, NameHash(0), 1)?.is_empty() => inode.nlink = 0,
+            Step::Retire if !self.has_names(id)? => inode.nlink = 0,
             Step::Retire => return Err(Error::NotEmpty.into()),
         }
         if inode.nlink == 0 {

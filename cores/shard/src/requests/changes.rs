@@ -6,6 +6,7 @@ use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, T
 
 use super::Answer;
 use crate::ids::ClientId;
+use crate::maintenance::BULK_EXTENTS;
 use crate::namespace::{Change, Written, plan};
 use crate::shard::Shard;
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
@@ -80,6 +81,9 @@ impl Shard {
                 if a_write_could_undo_it || is_delegated {
                     self.recall_buffer(id, session)?;
                 }
+            }
+            Op::Flush(ref flush) if flush.extents.len() > BULK_EXTENTS => {
+                self.pace_bulk_work(flush.id.home())?;
             }
             Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
                 let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);

@@ -149,7 +149,7 @@ impl Shard {
 
     fn facts(&mut self, admitted: &Admitted) -> (Facts<'_>, &Ownership) {
         let facts = Facts {
-            view: Draft::new(&self.cx.state.own, &self.cache, self.cx.wall()),
+            view: Draft::new(&self.cx.state.own, &self.cache, &self.budget, self.cx.wall()),
             readers: &mut self.readers,
             listings: &mut self.listings,
             reader: admitted.reader,

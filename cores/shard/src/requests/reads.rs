@@ -53,7 +53,7 @@ impl Shard {
                 self.cx.waiting.wake(Wait::File(dir));
                 Outcome::Done
             }
-            Op::FindGarbage { id, ref blocks } => Outcome::Garbage(self.find_garbage(id, blocks)?),
+            Op::FindGarbage { id, ref blocks, offset } => self.find_garbage(id, blocks, offset)?,
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
             _ => return self.read_namespace(admitted),
         };
@@ -128,15 +128,18 @@ impl Shard {
         Ok(Answer { outcome: Ok(outcome), facts, after })
     }
 
-    fn find_garbage(&self, id: Id, blocks: &[BlockId]) -> Result<Vec<BlockId>, Halt> {
+    fn find_garbage(&self, id: Id, blocks: &[BlockId], offset: u64) -> Result<Outcome, Halt> {
         if id.is_directory() {
-            return self.check_dead(id).map(|()| blocks.to_vec());
+            let blocks = blocks.to_vec();
+            return self.check_dead(id).map(|()| Outcome::Garbage { blocks, resume_at: None });
         }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
             view.hold(id, block.session, block.token).is_err() && !self.compaction.is_writing(block)
         };
-        view.unused(id, blocks.iter().filter(is_past_committing).copied().collect())
+        let mut unused = blocks.iter().filter(is_past_committing).copied().collect();
+        let resume_at = view.strike_used(id, &mut unused, offset)?;
+        Ok(Outcome::Garbage { blocks: unused.into_iter().collect(), resume_at })
     }
 
     fn holders(&self, id: Id) -> Vec<Holder> {
@@ -187,9 +190,7 @@ fn read_dir(
     if after.0 < 3 && facts.listing(dir)? {
         return Ok(Outcome::Listed);
     }
-    let mut names = facts.view.names(dir, after, NAMES_PER_REPLY + 1)?;
-    let more = names.len() > NAMES_PER_REPLY;
-    names.truncate(NAMES_PER_REPLY);
+    let (names, more) = facts.view.names(dir, after, NAMES_PER_REPLY)?;
     let settled = Timestamp(facts.view.wall.0.saturating_sub(SETTLING_NANOS));
     for (name, entry) in names.iter().filter(|(_, entry)| ownership.owns(entry.id)) {
         if facts.view.own.holds_on(entry.id).next().is_none()

@@ -7,6 +7,7 @@ use baton_protocol::{Id, Region};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::gaps::Gaps;
 use super::{Lsn, ServiceTime, ids_in};
 use crate::format::Key;
 
@@ -35,6 +36,8 @@ pub struct DirtyHome {
     /// A large directory is written a few leaves at a time. The next turn starts here.
     #[serde(skip)]
     pub resume: Key,
+    #[serde(skip)]
+    pub gaps: Gaps,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,6 +123,9 @@ impl Dirty {
     pub fn put(&mut self, home: Id, key: Key, value: Option<Bytes>, lsn: Lsn, now: ServiceTime) {
         let fresh = || DirtyHome { since: now, ..DirtyHome::default() };
         let dirty = self.homes.entry(home).or_insert_with(fresh);
+        if value.is_some() {
+            dirty.gaps.forget(key..key.next());
+        }
         let entry = Entry { lsn, value };
         let added = entry.cost();
         let removed = dirty.entries.insert(key, entry).map_or(0, |old| old.cost());
@@ -136,6 +142,7 @@ impl Dirty {
         freed += dirty.entries.remove(&Key::AllDirty).map_or(0, |entry| entry.cost());
         dirty.bytes -= freed;
         self.bytes -= freed;
+        dirty.gaps.forget(keys.clone());
         dirty.resume = keys.end;
         if dirty.entries.is_empty() {
             self.homes.remove(&home);

@@ -3,8 +3,10 @@
 //! A checkpoint is this state written out, and what a move carries is a part of it split off, so
 //! whatever is added to [`SubtreeState`] survives a takeover and follows a move with no further work.
 
+mod backlog;
 mod completions;
 mod dirty;
+mod gaps;
 mod hold;
 mod ownership;
 mod precopy;
@@ -18,6 +20,7 @@ use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick,
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::backlog::{Backlog, BlockCheck, Cut, Layers};
 pub use self::completions::{Call, Completion, Progress, SESSION_MEMORY};
 use self::completions::{Part, Session};
 pub use self::dirty::Dirty;
@@ -56,6 +59,10 @@ pub enum Edit {
     Orphan {
         id: Id,
         is_orphan: bool,
+    },
+    Backlog {
+        file: Id,
+        backlog: Option<Backlog>,
     },
     Garbage {
         file: Id,
@@ -127,6 +134,7 @@ pub struct SubtreeState {
     pub sessions: BTreeMap<SessionId, Session>,
     /// Unlinked, and not yet reaped.
     pub orphans: BTreeMap<Id, ServiceTime>,
+    pub backlogs: BTreeMap<Id, Backlog>,
     pub transactions: BTreeMap<(Id, Call), Transaction>,
     pub intents: BTreeMap<(Id, Call), Intent>,
 }
@@ -165,10 +173,13 @@ impl State {
 
     /// The state holds nothing about ids that the shard does not own, or from edits not yet made.
     pub fn check_invariants(&self, latest: Lsn) {
-        let SubtreeState { dirty, holds, sessions: _, orphans, transactions, intents } = &self.own;
+        let SubtreeState { dirty, holds, sessions: _, orphans, backlogs, transactions, intents } =
+            &self.own;
         let filed = transactions.keys().chain(intents.keys()).map(|(id, _)| id);
         let held = holds.keys().map(|(id, _)| id);
-        for id in dirty.homes.keys().chain(held).chain(orphans.keys()).chain(filed) {
+        for id in
+            dirty.homes.keys().chain(held).chain(orphans.keys()).chain(backlogs.keys()).chain(filed)
+        {
             assert!(self.ownership.owns(*id), "state is kept for {id}, which is not owned");
         }
         let buffered = holds.iter().filter(|(_, hold)| hold.buffers()).map(|((id, _), _)| id);
@@ -195,6 +206,7 @@ impl State {
                 session.advance(&Watermark::at(answered_below), now);
             }
             Edit::Orphan { id, is_orphan } => set(&mut own.orphans, id, is_orphan.then_some(now)),
+            Edit::Backlog { file, backlog } => set(&mut own.backlogs, file, backlog),
             Edit::Garbage { file, block } => _ = self.garbage.insert((file, block)),
             Edit::Transaction { id, call, transaction } => {
                 set(&mut own.transactions, (id, call), transaction);
@@ -236,13 +248,14 @@ impl State {
 impl Stored for State {
     fn is_sound(&self) -> bool {
         are_counts([self.epoch, self.inos_drawn, self.exports])
+            && self.own.backlogs.values().all(Backlog::is_sound)
             && self.outbox.values().all(|(_, exported)| exported.is_sound())
     }
 }
 
 impl Stored for ExportedState {
     fn is_sound(&self) -> bool {
-        are_counts([self.epoch])
+        are_counts([self.epoch]) && self.subtree.backlogs.values().all(Backlog::is_sound)
     }
 }
 
@@ -270,6 +283,7 @@ impl SubtreeState {
             holds: self.holds.clone(),
             sessions: self.sessions.clone(),
             orphans: self.orphans.clone(),
+            backlogs: self.backlogs.clone(),
             transactions: self.transactions.clone(),
             intents: self.intents.clone(),
         }
@@ -295,6 +309,7 @@ impl SubtreeState {
             dirty: self.dirty.split_off(region),
             holds: self.holds.extract_if(.., |(id, _), _| region.contains(id)).collect(),
             orphans: self.orphans.extract_if(.., |id, _| region.contains(id)).collect(),
+            backlogs: self.backlogs.extract_if(.., |id, _| region.contains(id)).collect(),
             transactions: self.transactions.extract_if(.., |k, _| region.contains(&k.0)).collect(),
             intents: self.intents.extract_if(.., |(id, _), _| region.contains(id)).collect(),
         }
@@ -307,6 +322,7 @@ impl SubtreeState {
         self.dirty.absorb(subtree.dirty, lsn, now);
         self.holds.extend(subtree.holds);
         self.orphans.extend(subtree.orphans);
+        self.backlogs.extend(subtree.backlogs);
         self.transactions.extend(subtree.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
         self.intents.extend(subtree.intents);
     }

@@ -93,7 +93,14 @@ impl Shard {
             sound.take(LEAVES_PER_TURN).collect()
         };
         let mut turns = [dirty.resume, Key::default()].into_iter().map(changed_from);
-        let changed = turns.find(|changed| !changed.is_empty()).ok_or(Error::Corrupt)?;
+        let mut changed = turns.find(|changed| !changed.is_empty()).ok_or(Error::Corrupt)?;
+        // One leaf may gain any number of keys, as when a file is written from end to end.
+        let keys = keys_of(changed[0]).start..keys_of(changed[changed.len() - 1]).end;
+        let mut added = durable(keys.clone()).filter(|(_, value)| value.is_some());
+        let keys = keys.start..added.nth(self.budget.limit()).map_or(keys.end, |(key, _)| key);
+        drop(added);
+        changed.retain(|at| keys_of(*at).start < keys.end);
+        let keys_of = |at: usize| keys_of(at).start..keys_of(at).end.min(keys.end);
         let pages: Vec<_> = (changed.iter().map(|at| head.leaves.get(*at)))
             .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| self.cache.leaf(home, *leaf)))
             .collect();
@@ -114,7 +121,7 @@ impl Shard {
                 ..head.clone()
             },
             replaces: version.clone(),
-            keys: keys_of(changed[0]).start..keys_of(changed[changed.len() - 1]).end,
+            keys: keys.clone(),
             as_of,
             new: Vec::new(),
             unwritten: 0,
@@ -123,6 +130,7 @@ impl Shard {
         job.head.page = Page::default();
         for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
             let entries: Vec<_> = merge(page.from(Key::default()), durable(keys_of(at))).collect();
+            self.budget.charge_turn(entries.len());
             let mut parts = split(&entries, self.cx.config.limits.page_bytes);
             if head.leaves.len() <= 1 && parts.len() <= 1 {
                 job.head.leaves.clear();

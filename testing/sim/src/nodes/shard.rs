@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::ShardId;
+use baton_protocol::store::StoreOp;
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -163,6 +164,15 @@ impl Running {
                 }
             }
             Effect::Store { ticket, op } => {
+                if let StoreOp::Put { key, body, .. } = &op
+                    && key.starts_with("log/")
+                {
+                    let limit = cluster.settings.limits.record_bytes;
+                    assert!(body.len() <= limit, "{key} is {} bytes long", body.len());
+                    if body.len() > limit - 64 {
+                        world().trace.count("shard: records filled to their limit");
+                    }
+                }
                 let (result, inbox) = (Store::execute(self.pid, op), self.inbox.clone());
                 self.pid.detach(async move {
                     drop(inbox.unbounded_send(Input::Stored { ticket, result: result.await }));
@@ -199,6 +209,7 @@ impl Running {
             Event::Checkpointed { .. } => "shard: checkpoints",
             Event::Split { .. } => "shard: pages split",
             Event::Compacted { .. } => "shard: files compacted",
+            Event::Freed { .. } => "shard: backlogs worked off",
             Event::Reaped { .. } => "shard: inodes reaped",
             Event::Transacted { committed: true } => "transaction: committed",
             Event::Transacted { committed: false } => "transaction: aborted",

@@ -16,7 +16,7 @@ use crate::{audit, trace};
 const PATIENCE: Duration = secs(400);
 const STEPS_MAX: u64 = 3_000_000;
 
-fn tiny_limits() -> Limits {
+fn tiny_limits(cell: u64) -> Limits {
     let dice = &world().dice;
     Limits {
         cache_bytes: dice.pick(&[0, 2 << 10, 1 << 20]),
@@ -26,6 +26,8 @@ fn tiny_limits() -> Limits {
         log_records: dice.pick(&[4, 20, 200]),
         capabilities: dice.pick(&[8, 40, 1 << 20, 1 << 20]),
         fragments: dice.pick(&[3, 8, 128]),
+        keys_per_turn: dice.pick(&[8, 8, 40, 1 << 16]),
+        record_bytes: dice.pick(&[64 * cell as usize, 4 << 20]),
     }
 }
 
@@ -40,7 +42,7 @@ fn settings(buffer_names: bool) -> Settings {
             Leases { read: secs(2), write: secs(9) },
             Leases { read: secs(1), write: secs(6) },
         ]),
-        limits: tiny_limits(),
+        limits: tiny_limits(cell),
         busy: dice.spread(Duration::from_micros(5), ms(3)),
         rumour: dice.pick(&[ms(10), ms(400), ms(400), secs(4)]),
         mounts: dice.pick(&[0.0, 0.5]),

@@ -138,7 +138,7 @@ impl Tree<'_> {
         } else {
             let stored: u64 = extents.iter().map(|extent| extent.len).sum();
             self.found.borrow_mut().counts.bytes += stored;
-            if stored == inode.stored {
+            if stored == inode.stored || inode.is_freeing && stored < inode.stored {
                 return;
             }
             format!("its extents hold {stored} bytes, and its inode says {}", inode.stored)

@@ -3,6 +3,7 @@
 //! Each seed also draws which calls and which faults it uses at all, since many bugs show only
 //! when something else is absent (swarm testing).
 
+mod extremes;
 mod nemesis;
 mod program;
 
@@ -43,6 +44,8 @@ pub async fn run(cluster: &Cluster) {
         Pid::DIRECTOR.spawn(farm.clone().misbehave(until)),
         Pid::DIRECTOR.spawn(farm.clone().keep_a_log(until)),
         Pid::DIRECTOR.spawn(farm.clone().hoard(until)),
+        Pid::DIRECTOR.spawn(farm.clone().shred(until)),
+        Pid::DIRECTOR.spawn(farm.clone().churn(until)),
     ];
     nemesis::run(&farm, until).await;
 
