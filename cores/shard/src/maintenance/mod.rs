@@ -209,20 +209,20 @@ impl Shard {
 
     fn reap(&mut self, id: Id) -> Result<(), Halt> {
         if self.may_reap(id) {
-            // Nobody can name a removed directory, so it would stay a subtree root for ever. It goes
-            // back to its birthplace first: while it is an orphan, a failed offer is made again.
-            if self.cx.state.ownership.boundary(id) == id
-                && let Some(parent) = id.birthplace()
-            {
+            // Nobody can name a removed directory, so it would stay a subtree root for ever. It stays
+            // an orphan until it is back at its birthplace, so that a failed offer is made again.
+            let parent = id.birthplace().filter(|_| self.cx.state.ownership.boundary(id) == id);
+            let is_partly_reaped = self.draft().is_partly_reaped(id)?;
+            if let Some(parent) = parent.filter(|_| is_partly_reaped) {
                 self.route(parent).into_iter().for_each(|(_, shard)| self.offer(id, shard));
                 return Ok(());
             }
             self.cx.may_change()?;
-            if !id.is_directory() && self.draft().is_partly_reaped(id)? {
+            if is_partly_reaped && !id.is_directory() {
                 self.pace_freeing(id)?;
             }
             let mut draft = self.draft();
-            let is_gone = draft.reap(id)?;
+            let is_gone = draft.reap(id, parent.is_some())?;
             self.commit(draft.change, SessionId(0), |_| None)?;
             if !is_gone {
                 return Err(Wait::Turn.into());

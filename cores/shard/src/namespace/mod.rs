@@ -93,22 +93,23 @@ impl Draft<'_> {
         Ok(written)
     }
 
-    /// Whether the file's inode has gone. Some of its extents may be left.
+    /// Whether the inode has gone. Some of a file's extents may be left.
     pub fn is_partly_reaped(&self, file: Id) -> Result<bool, Halt> {
         Ok(self.get::<Inode>(file.home(), Key::inode(file))?.is_none())
     }
 
-    /// Removes an orphan. A large file takes several turns, and is out of reach after the first.
-    pub fn reap(&mut self, id: Id) -> Result<bool, Halt> {
-        let is_gone = if id.is_directory() {
-            self.remove(id, Key::DirAllocator);
-            true
-        } else {
-            let is_first = !self.is_partly_reaped(id)?;
-            self.discard_some_data(id, is_first)?
-        };
-        self.remove(id.home(), Key::inode(id));
-        self.end(Cap::Inode(id));
+    /// Removes an orphan, and returns whether it is gone. A large file takes several turns, and is
+    /// out of reach after the first. With `stays_listed` it remains among the orphans for now.
+    pub fn reap(&mut self, id: Id, stays_listed: bool) -> Result<bool, Halt> {
+        let is_first = !self.is_partly_reaped(id)?;
+        let is_gone = (id.is_directory() || self.discard_some_data(id, is_first)?) && !stays_listed;
+        if is_first {
+            if id.is_directory() {
+                self.remove(id, Key::DirAllocator);
+            }
+            self.remove(id.home(), Key::inode(id));
+            self.end(Cap::Inode(id));
+        }
         if is_gone {
             self.change.edits.push(Edit::Orphan { id, is_orphan: false });
         }
