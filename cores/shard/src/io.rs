@@ -26,6 +26,8 @@ pub enum LogIo {
     Read(u64),
     Append(u64),
     Trim,
+    ReadAnchor,
+    WriteAnchor,
 }
 
 /// Why a store operation was issued, which says which component gets its answer.

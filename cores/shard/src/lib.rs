@@ -33,8 +33,9 @@ mod txn;
 mod waiting;
 mod writers;
 
-pub use audit::{Leftovers, PREFIXES, Suspects, inodes_in};
+pub use audit::{Inventory, Leftovers, PREFIXES, Suspects, inodes_in};
 pub use format::{Claim, format};
 pub use interface::*;
+pub use log::anchor_key;
 pub use peer::PeerMessage;
 pub use shard::Shard;

@@ -10,6 +10,7 @@ use crate::budget::Budget;
 use crate::caps::Listings;
 use crate::commit::Turns;
 use crate::context::Context;
+use crate::format::Claim;
 use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status};
 use crate::io::{Answer, LogIo, Purpose};
@@ -411,6 +412,8 @@ impl Shard {
             Stage::Recovering(recovery) => (recovery.term(), recovery.stalled_for(now.tick)),
             Stage::Running => (self.cx.log.term, self.cx.log.stalled_for(now.tick)),
         };
+        let claim_damage = self.cx.log.claim_damage();
+        let claim_damage = claim_damage.map(|why| (Claim::key(self.cx.config.id), why.into()));
         Status {
             term,
             serving: now.tick < self.cx.log.promised_until && !self.cx.io.stopped,
@@ -425,8 +428,12 @@ impl Shard {
             waiting: self.cx.waiting.iter().count() as u64,
             cache_bytes: self.cache.bytes() as u64,
             dirty_bytes: self.cx.state.own.dirty.bytes() as u64,
-            damaged_objects: self.cache.damaged().count() as u64,
-            damage: self.cache.damaged().list().take(DAMAGE_LISTED).collect(),
+            damaged_objects: (self.cache.damaged().count() + claim_damage.iter().len()) as u64,
+            damage: claim_damage
+                .into_iter()
+                .chain(self.cache.damaged().list())
+                .take(DAMAGE_LISTED)
+                .collect(),
             counters: self.cx.io.counters,
         }
     }

@@ -193,6 +193,11 @@ impl Timing {
         self.0.read / 8 * 3
     }
 
+    /// How often the log's anchor is written, depending on whether there have been edits since.
+    pub fn anchor_interval(self, has_edits: bool) -> Duration {
+        self.0.read / if has_edits { 8 } else { 2 }
+    }
+
     /// How long after its offer an exporter drops a move that it has not committed.
     pub fn offer_life(self) -> Duration {
         self.0.read / 2

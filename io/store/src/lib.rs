@@ -117,6 +117,14 @@ pub fn absolute_url(url: &str) -> Result<String, OpenError> {
     Ok(StoreUrl::parse(url)?.to_string())
 }
 
+/// Where `url` keeps its metadata, if that is apart from its data. Two spellings of one place give
+/// the same answer as far as that can be known: without a configuration file, or symbolic links.
+pub fn separate_metadata(url: &str) -> Result<Option<String>, OpenError> {
+    let StoreUrl { metadata, data } = StoreUrl::parse(url)?;
+    let metadata = metadata.canonical();
+    Ok(data.filter(|data| data.canonical() != metadata).map(|_| metadata))
+}
+
 async fn open_place(place: &Place) -> Result<Arc<dyn Store>, OpenError> {
     Ok(match place {
         Place::Directory(root) => Arc::new(directory::Directory::open(root)?),

@@ -46,6 +46,17 @@ impl StoreUrl {
 }
 
 impl Place {
+    /// Its name, without what may differ between two machines or shells that both reach it.
+    pub fn canonical(&self) -> String {
+        match self {
+            Self::Directory(root) => {
+                root.canonicalize().as_ref().unwrap_or(root).display().to_string()
+            }
+            Self::Pool(url) => format!("rados://{}{}", url.pool, tail(&url.namespace, &None)),
+            Self::Bucket(url) => format!("s3://{}{}", url.bucket, tail(&url.prefix, &None)),
+        }
+    }
+
     fn parse(url: &str) -> Result<Self, OpenError> {
         let wrong = |why: &str| {
             OpenError(format!(

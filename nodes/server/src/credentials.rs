@@ -11,7 +11,7 @@ use baton_store::{Condition, Store, StoreError, Version};
 
 use crate::objects;
 
-const KEY: &str = "authority";
+pub(crate) const KEY: &str = "authority";
 /// How long a revocation can take to reach a server.
 const REVIEW: Duration = Duration::from_secs(2);
 const ATTEMPTS: usize = 100;

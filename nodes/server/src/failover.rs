@@ -8,10 +8,11 @@ use std::time::Duration;
 use baton_failover::{
     Config, Effect, FailoverMonitor, Heartbeat, Host, Input, NoAnswer, StoreHeartbeat,
 };
+use baton_net::problems::Kind;
 use baton_net::{Cluster, Connection, clock};
 use baton_protocol::ShardId;
 use baton_shard::Claim;
-use baton_store::Condition;
+use baton_store::{Condition, StoreError};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -237,6 +238,9 @@ async fn read_claim(node: &Node, shard: ShardId) -> Result<Option<Host>, NoAnswe
     let read = objects::get::<Claim>(&*node.store, &Claim::key(shard)).await;
     let Some((claim, _)) = read.map_err(|error| {
         warn!(%shard, %error, "cannot read the shard's claim");
+        if !error.is::<StoreError>() {
+            node.problems.raise_for(2 * ROSTER_CHECK, Kind::Damaged, &Claim::key(shard), error);
+        }
         NoAnswer
     })?
     else {

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use baton_net::Server;
 use baton_net::admin::{Order, Orders};
 use baton_protocol::ShardId;
-use baton_store::{Condition, Store, StoreError};
+use baton_store::{Condition, Store, StoreError, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::objects;
 
-const KEY: &str = "roster";
+pub(crate) const KEY: &str = "roster";
 const ATTEMPTS: u64 = 200;
 /// The roster travels in one message.
 const PINNED_MAX: usize = 10_000;
@@ -25,8 +25,19 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// A file system has a roster from its format on, so that a lost one is never taken for empty:
+    /// servers would then be given each other's shards, and some shards no server.
+    pub(crate) async fn found(store: &dyn Store) -> Result<(), StoreError> {
+        objects::put(store, KEY, &Roster::default(), Condition::Absent).await
+    }
+
     pub async fn read(store: &dyn Store) -> anyhow::Result<Roster> {
-        Ok(objects::get(store, KEY).await?.map(|(roster, _)| roster).unwrap_or_default())
+        Ok(Roster::read_with_version(store).await?.0)
+    }
+
+    async fn read_with_version(store: &dyn Store) -> anyhow::Result<(Roster, Version)> {
+        let found = objects::get(store, KEY).await?;
+        found.context("the store's roster is missing; restore it from a backup")
     }
 
     /// `change` may run many times, also on a roster that it has already changed.
@@ -35,17 +46,14 @@ impl Roster {
         change: impl Fn(&mut Roster) -> anyhow::Result<()>,
     ) -> anyhow::Result<Roster> {
         for attempt in 1..=ATTEMPTS {
-            let (before, when) = match objects::get(store, KEY).await? {
-                Some((roster, version)) => (roster, Condition::Matches(version)),
-                None => (Roster::default(), Condition::Absent),
-            };
+            let (before, version) = Roster::read_with_version(store).await?;
             let mut after = before.clone();
             change(&mut after)?;
             if after == before {
                 return Ok(after);
             }
             after.revision += 1;
-            match objects::put(store, KEY, &after, when).await {
+            match objects::put(store, KEY, &after, Condition::Matches(version)).await {
                 Ok(()) => return Ok(after),
                 Err(StoreError::Lost) => {}
                 Err(error) => bail!("cannot write the roster: {error}"),

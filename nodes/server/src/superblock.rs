@@ -2,19 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use baton_net::clock;
 use baton_net::security::Authority;
-use baton_protocol::Leases;
-use baton_store::{Condition, Store, StoreError};
+use baton_protocol::{Leases, ShardId};
+use baton_shard::Claim;
+use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
 
-use crate::{credentials, objects};
+use crate::{Roster, credentials, objects, ownership};
 
-const KEY: &str = "superblock";
-/// Holds the id of the one file system that has its blocks in this store. The sweep of any other
-/// would take them all for garbage.
-const OWNER: &str = "data/owner";
+pub(crate) const KEY: &str = "superblock";
 /// A lease must outlast a few appends to the log.
 const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
@@ -32,13 +30,11 @@ impl Superblock {
     }
 
     pub async fn read(store: &dyn Store, url: &str) -> anyhow::Result<Superblock> {
-        let advice =
-            || format!("{url} is not formatted: check the URL, or run `baton format {url}`");
-        let superblock = Superblock::find(store).await?.with_context(advice)?;
-        ensure!(
-            owner(store).await? == Some(superblock.id),
-            "the data store in {url} is not this file system's: give the URL that was formatted"
-        );
+        let Some(superblock) = Superblock::find(store).await? else {
+            refuse_if_used(store, url).await?;
+            bail!("{url} is not formatted: check the URL, or run `baton format {url}`");
+        };
+        ownership::check(store, superblock.id, url).await?;
         Ok(superblock)
     }
 }
@@ -50,15 +46,13 @@ pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
     let store = baton_store::create(url).await?;
     let mut superblock = Superblock { id: fastrand::u64(..), leases };
     if Superblock::find(&*store).await?.is_none() {
+        refuse_if_used(&*store, url).await?;
         baton_store::probe(&*store).await?;
         unless_lost(credentials::found(&*store, &Authority::new(superblock.id)?).await)?;
         // An earlier try may have got that far, and perhaps further.
         superblock.id = credentials::read(&*store).await?.cluster();
-        unless_lost(objects::put(&*store, OWNER, &superblock.id, Condition::Absent).await)?;
-        ensure!(
-            owner(&*store).await? == Some(superblock.id),
-            "another file system keeps its data in that store; give each a store of its own"
-        );
+        ownership::found(&*store, superblock.id, url).await?;
+        unless_lost(Roster::found(&*store).await)?;
         unless_lost(objects::execute(&*store, baton_shard::format(clock::wall())).await.map(drop))?;
         unless_lost(objects::put(&*store, KEY, &superblock, Condition::Absent).await)?;
     }
@@ -68,8 +62,16 @@ pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
     Ok(superblock)
 }
 
-async fn owner(store: &dyn Store) -> anyhow::Result<Option<u64>> {
-    Ok(objects::get(store, OWNER).await?.map(|(id, _)| id))
+/// A store without a superblock is new only if no server has ever run on it.
+async fn refuse_if_used(store: &dyn Store, url: &str) -> anyhow::Result<()> {
+    let claim = StoreOp::Get { key: Claim::key(ShardId(0)) };
+    let is_used = objects::execute(store, claim).await? != StoreReply::Missing;
+    // A rival's format may have finished, and its servers started, since the caller looked.
+    ensure!(
+        !is_used || Superblock::find(store).await?.is_some(),
+        "{url} holds a file system whose superblock is missing; restore that object from a backup"
+    );
+    Ok(())
 }
 
 fn unless_lost(result: Result<(), StoreError>) -> Result<(), StoreError> {

@@ -221,6 +221,8 @@ async fn a_log_restored_from_before_a_move_leaves_two_owners_and_is_caught() {
     for (key, object) in backup {
         put(store, key, object).await;
     }
+    // Without an operator's word, no server would run a log that has gone back in time.
+    cluster.baton(&["adopt", cluster.dir().join("store").to_str().unwrap(), "--discard-newer"]);
     cluster.up();
     assert_eq!(problems(&cluster, &[]), BTreeSet::from([format!("ownership {shot}")]));
 }

@@ -20,6 +20,14 @@ fn bytes_under(path: &Path) -> u64 {
     }
 }
 
+/// The size of the blocks, without the few bytes of the anchors, which are rewritten all the time.
+fn block_bytes(data: &Path) -> u64 {
+    match fs::read_dir(data) {
+        Ok(entries) => entries.flatten().map(|entry| block_bytes(&entry.path())).sum(),
+        Err(_) => Some(bytes_under(data)).filter(|bytes| *bytes > 64).unwrap_or(0),
+    }
+}
+
 fn filled(byte: u8, length: u64) -> Bytes {
     vec![byte; length as usize].into()
 }
@@ -62,14 +70,14 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     let (unlinked, abandoned) = (write(&alive, "/unlinked", 1), write(&doomed, "/abandoned", 2));
     let kept = write(&alive, "/kept", 3);
     clients.run(alive.paths().unlink("/unlinked"));
-    let live = bytes_under(&blocks);
+    let live = block_bytes(&blocks);
 
     // With no server to commit to, each can only upload.
     let servers = ["server-0", "server-1", "server-2"];
     servers.iter().for_each(|server| cluster.pause(server));
     clients.run(abandoned.write(0, filled(4, MIB)));
     clients.run(kept.write(0, filled(5, MIB)));
-    eventually("both are uploaded", || bytes_under(&blocks) >= live + 2 * MIB);
+    eventually("both are uploaded", || block_bytes(&blocks) >= live + 2 * MIB);
     doomed.abandon();
     servers.iter().for_each(|server| cluster.kill(server));
     cluster.up();
@@ -77,7 +85,7 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     let mut deleted = 0;
     eventually("the dead client's block is swept", || {
         deleted += cluster.json(&["gc"])["blocks_deleted"].as_u64().unwrap();
-        deleted > 0 && bytes_under(&blocks) == live
+        deleted > 0 && block_bytes(&blocks) == live
     });
     clients.run(kept.sync());
     let paths = clients.client().paths();

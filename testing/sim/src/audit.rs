@@ -43,8 +43,8 @@ pub async fn sweep(sweeper: &Actor) {
 /// Any block that its file's owner calls garbage is deleted.
 async fn sweep_blocks(sweeper: &Actor) {
     let mut by_file = BTreeMap::<Id, Vec<BlockId>>::new();
-    for (key, _) in world().store.list("data/") {
-        let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
+    for (key, _) in world().store.list("data/i") {
+        let (file, block) = BlockId::from_key(&key).expect("only blocks have such keys");
         by_file.entry(file).or_default().push(block);
     }
     for (file, blocks) in by_file {
@@ -132,8 +132,8 @@ pub async fn nothing_is_left_behind(cluster: &Cluster) {
     let sweeper = cluster.client();
     sweep(&sweeper).await;
     sleep(secs(1)).await;
-    for (key, _) in world().store.list("data/") {
-        let (file, block) = BlockId::from_key(&key).expect("only blocks are under data/");
+    for (key, _) in world().store.list("data/i") {
+        let (file, block) = BlockId::from_key(&key).expect("only blocks have such keys");
         let is_named = sweeper.client.getattr(file).await.is_ok_and(|attr| attr.value.nlink > 0);
         let (mut offset, mut is_used) = (0, false);
         while offset < u64::MAX

@@ -1,5 +1,6 @@
 //! The `baton` command. Each subcommand is a module with an `Args` and a `run`.
 
+mod adopt;
 mod balancer;
 mod bench;
 mod caps;
@@ -62,6 +63,7 @@ enum Command {
     Web(web::Args),
     Warm(warm::Args),
     Fsck(fsck::Args),
+    Adopt(adopt::Args),
     Completions(completions::Args),
 }
 
@@ -90,6 +92,7 @@ impl Command {
             Command::Web(args) => web::run(args).await,
             Command::Warm(args) => warm::run(args).await,
             Command::Fsck(args) => fsck::run(args).await,
+            Command::Adopt(args) => adopt::run(args).await,
             Command::Completions(args) => completions::run(args),
         }
     }

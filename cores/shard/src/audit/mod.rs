@@ -1,10 +1,12 @@
 //! Whether a stored object can be believed, for a shard that loads it and for `baton fsck`.
 
+mod inventory;
 mod leftovers;
 
 use baton_protocol::codec::{Damaged, decode};
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
+pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
 use crate::format::{Claim, Head, Key, Page, open};
 use crate::log::Record;

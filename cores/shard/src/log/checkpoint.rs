@@ -50,6 +50,8 @@ pub struct Checkpoints {
     /// `None` while the claim is being read.
     claim_read_due: Option<Tick>,
     claim_read_began: Tick,
+    /// While the claim is damaged the shard serves on, but names no checkpoint and trims nothing.
+    pub claim_damage: Option<String>,
     fences: Vec<u64>,
     phase: Phase,
     /// Until then only one that is long overdue is written.
@@ -88,8 +90,19 @@ impl Checkpoints {
     /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
     pub fn claim_read(&mut self, answer: Answer, config: &Config, io: &mut Io) -> Option<Tick> {
         self.claim_read_due = Some(Tick(0));
-        let Answer::Found(body, _) = answer else { return None };
-        let claim = unseal::<Claim>(&Claim::key(config.id), &body).ok()?;
+        let key = Claim::key(config.id);
+        let claim = match answer {
+            Answer::Found(body, _) => match unseal::<Claim>(&key, &body) {
+                Ok(claim) if claim.term < self.claim.term => Err("it is an older copy".into()),
+                claim => claim.map_err(|why| why.to_string()),
+            },
+            _ => Err("it is missing".to_string()),
+        };
+        if let (Err(why), None) = (&claim, &self.claim_damage) {
+            io.report(Event::Damaged { key, why: why.clone() });
+        }
+        self.claim_damage = claim.as_ref().err().cloned();
+        let claim = claim.ok()?;
         if claim.term > self.claim.term {
             io.stop(Stop::Deposed);
         }
@@ -146,6 +159,7 @@ impl Checkpoints {
     pub fn advance(&mut self, durable_below: u64, config: &Config, io: &mut Io) {
         if let Phase::Written(end) = self.phase
             && end <= durable_below
+            && self.claim_damage.is_none()
         {
             let trimmed = Trimmed {
                 records: self.claim.replay_from()..end,

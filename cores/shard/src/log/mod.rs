@@ -12,6 +12,7 @@
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
 
+mod anchor;
 mod checkpoint;
 mod recovery;
 
@@ -25,7 +26,10 @@ use baton_protocol::{ForeignTick, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::anchor::Anchor;
+pub use self::anchor::anchor_key;
 use self::checkpoint::Checkpoints;
+pub use self::checkpoint::checkpoint_key;
 pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
 use crate::format::{Stored, are_counts};
@@ -85,7 +89,15 @@ impl Stored for Record {
     }
 }
 
-fn record_key(shard: ShardId, position: u64) -> String {
+impl Record {
+    /// How many positions it takes, and below which position its writer knew all to be there.
+    pub fn reach(self) -> (u64, u64) {
+        let is_fence = self.edits.iter().any(|edit| matches!(edit, Edit::Fence));
+        (if is_fence { PIPELINE } else { 1 }, self.durable_below)
+    }
+}
+
+pub fn record_key(shard: ShardId, position: u64) -> String {
     format!("log/{shard}/{position:016x}")
 }
 
@@ -123,6 +135,7 @@ pub struct Log {
     pub latency: Duration,
     heartbeat_due: Tick,
     checkpoints: Checkpoints,
+    anchor: Anchor,
 }
 
 impl Log {
@@ -148,6 +161,11 @@ impl Log {
 
     pub fn postpone_checkpoints(&mut self, until: Tick) {
         self.checkpoints.postponed_until = until;
+    }
+
+    /// What was wrong with the shard's claim when it was last read.
+    pub fn claim_damage(&self) -> Option<&str> {
+        self.checkpoints.claim_damage.as_deref()
     }
 
     pub fn is_backed_up(&self, config: &Config) -> bool {
@@ -184,6 +202,7 @@ impl Log {
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
         self.checkpoints.poll(now, self.stalled_for(now), config, io);
+        self.anchor.poll(now, (self.position, self.durable), config, io);
         if self.append_due().is_none_or(|due| now < due) {
             return;
         }
@@ -268,6 +287,7 @@ impl Log {
                 }
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
+            (LogIo::WriteAnchor, _) => self.anchor.written(),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
                     self.unclaimed_until = asked + config.timing().claim_lease();

@@ -16,6 +16,7 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
+use super::anchor::{anchor_key, position_in};
 use super::checkpoint::{Checkpoints, checkpoint_key};
 use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Claim, Stored, open};
@@ -24,6 +25,9 @@ use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, ServiceTime, State};
 
 const READ_AHEAD: u64 = 64;
+const MISSING: &str = "it is missing";
+const BEHIND: &str = "the log ends here, but the data store has seen it go further: its end is lost, \
+    or the metadata is an older copy. To give up all that is newer, run `baton adopt`";
 
 enum Phase {
     /// `log_exists` is known only once the claim has been found missing.
@@ -44,6 +48,7 @@ enum Phase {
     /// An object is missing. That is damage, unless a later owner has trimmed it.
     Missing {
         key: String,
+        why: &'static str,
     },
 }
 
@@ -59,6 +64,10 @@ pub struct Recovery {
     last_dated: Tick,
     state: State,
     position: u64,
+    /// The position that replay must reach, once the anchor has been read.
+    anchor: Option<u64>,
+    /// The first read of the claim, if it was answered before the anchor's.
+    early_claim: Option<Answer>,
     fences: Vec<u64>,
     /// A position that was missing although a later one was there.
     gap: Option<u64>,
@@ -81,6 +90,7 @@ pub struct Recovered {
 impl Recovery {
     pub fn begin(now: Tick, config: &Config, io: &mut Io) -> Recovery {
         io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
+        io.get(Purpose::Log(LogIo::ReadAnchor), anchor_key(config.id));
         Recovery {
             phase: Phase::ReadingClaim { log_exists: false },
             began: now,
@@ -91,6 +101,8 @@ impl Recovery {
             last_dated: now,
             state: State::new(config.id),
             position: 0,
+            anchor: None,
+            early_claim: None,
             fences: Vec::new(),
             gap: None,
             resigned: false,
@@ -115,6 +127,18 @@ impl Recovery {
         io: &mut Io,
     ) -> Result<Option<Recovered>, Stop> {
         self.last_answer = now;
+        let (what, answer) = match (what, self.anchor) {
+            (LogIo::ReadAnchor, _) => {
+                self.anchor = Some(position_in(config.id, answer));
+                let Some(claim) = self.early_claim.take() else { return Ok(None) };
+                (LogIo::ReadClaim, claim)
+            }
+            (_, None) => {
+                self.early_claim = Some(answer);
+                return Ok(None);
+            }
+            _ => (what, answer),
+        };
         let claim_key = Claim::key(config.id);
         match (&mut self.phase, what, answer) {
             (Phase::ReadingClaim { .. }, _, Answer::Found(body, version)) => {
@@ -125,7 +149,7 @@ impl Recovery {
                 self.phase = Phase::ProbingLog;
                 io.get(Purpose::Log(LogIo::Read(0)), record_key(config.id, 0));
             }
-            (Phase::ProbingLog, _, Answer::Missing) => {
+            (Phase::ProbingLog, _, Answer::Missing) if self.anchor == Some(0) => {
                 self.stake(Claim::default(), Condition::Absent, config, io)?;
             }
             (Phase::ProbingLog, ..) => {
@@ -148,7 +172,7 @@ impl Recovery {
                     self.state = read(&key, &body)?;
                     self.read_ahead(config, io);
                 } else {
-                    self.read_claim(Phase::Missing { key }, config, io);
+                    self.read_claim(Phase::Missing { key, why: MISSING }, config, io);
                 }
             }
             (Phase::Replaying { read }, LogIo::Read(position), answer) => {
@@ -171,7 +195,9 @@ impl Recovery {
                     Phase::Confirming { fence_started } => {
                         Ok(Some(self.finish(now, fence_started, config)))
                     }
-                    Phase::Missing { ref key } => Err(missing(key.clone())),
+                    Phase::Missing { ref key, why } => {
+                        Err(Stop::Damaged { key: key.clone(), why: why.into() })
+                    }
                     _ => unreachable!("the claim is read in no other phase"),
                 };
             }
@@ -242,7 +268,8 @@ impl Recovery {
             should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
         }
         let key = record_key(config.id, self.position);
-        if !should_be_there {
+        let is_behind = Some(self.position) < self.anchor;
+        if !should_be_there && !is_behind {
             self.phase = Phase::Fencing { started: now };
             let body = seal(&key, &self.fence(now));
             io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
@@ -250,7 +277,8 @@ impl Recovery {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
         } else {
-            self.read_claim(Phase::Missing { key }, config, io);
+            let why = if should_be_there { MISSING } else { BEHIND };
+            self.read_claim(Phase::Missing { key, why }, config, io);
         }
         Ok(())
     }
@@ -335,5 +363,5 @@ fn read<T: Stored>(key: &str, body: &[u8]) -> Result<T, Stop> {
 }
 
 fn missing(key: String) -> Stop {
-    Stop::Damaged { key, why: "it is missing".into() }
+    Stop::Damaged { key, why: MISSING.into() }
 }

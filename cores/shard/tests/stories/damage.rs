@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::*;
-use baton_shard::{Event, Limits};
+use baton_shard::{Event, Limits, Stop};
 
 use crate::stage::*;
 
@@ -69,7 +69,6 @@ fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
         stage.losing = Some("offer");
         stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
         stage.pass(LEASES.write * 2);
-        assert_eq!(stage.keys("dir/"), 1);
         assert_eq!(stage.inode(dies_at, take.id), Err(Error::Stale));
 
         stage.losing = None;
@@ -78,6 +77,7 @@ fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
         // It has found its own way back to its birthplace, and has left nothing behind.
         assert_eq!(stage.inode(A, take.id), Err(Error::Stale));
         assert!(find_garbage(&mut stage, A, entry.id).is_ok());
+        assert_eq!(stage.keys("dir/"), 1);
         assert_eq!((stage.status(A).dirty_bytes, stage.status(B).dirty_bytes), (0, 0));
         assert!(!stage.events.iter().any(|event| matches!(event, Event::Damaged { .. })));
     }
@@ -173,4 +173,70 @@ fn a_head_that_goes_back_in_time_under_its_shard_is_not_built_upon() {
     stage.store.insert(head_of(shot), newer);
     stage.pass(2 * SECOND);
     assert_eq!(stage.names(A, shot), ["first", "second"]);
+}
+
+/// Whether a successor on this store refuses to serve, and if so the object that it names.
+fn refused_by_a_successor(stage: &mut Stage) -> Option<String> {
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+    stage.pass(SECOND);
+    stage.stops.iter().find_map(|stop| match stop {
+        (at, Stop::Damaged { key, .. }) if *at == successor => Some(key.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_shard_whose_objects_are_lost_or_older_never_starts_as_if_they_were_whole() {
+    let (claim, log, all) =
+        (&["shard/0"][..], &["log/0/"][..], &["shard/0", "log/0/", "snap/0/"][..]);
+    for (prefixes, is_rolled_back) in
+        [claim, log, all].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut stage = Stage::with(Limits { log_records: 100, ..Limits::default() });
+        let mut older = stage.store.clone();
+        (0..250).for_each(|frame| _ = stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
+        stage.pass(SECOND);
+
+        let is_hit = |key: &String| prefixes.iter().any(|prefix| key.starts_with(prefix));
+        older.retain(|key, _| is_hit(key) && is_rolled_back);
+        stage.store.retain(|key, _| !is_hit(key));
+        stage.store.extend(older);
+        let named = refused_by_a_successor(&mut stage);
+        assert!(named.is_some(), "{prefixes:?}, rolled back: {is_rolled_back}");
+    }
+}
+
+#[test]
+fn a_running_shard_reports_its_lost_claim_and_serves_on() {
+    let mut stage = Stage::with(forgetful());
+    stage.pass(SECOND);
+    let claim = stage.store.remove("shard/0").unwrap();
+    stage.pass(LEASES.read / 4);
+    (0..50).for_each(|frame| _ = stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
+    assert_eq!(damaged_keys(&stage, A), ["shard/0"]);
+
+    stage.store.insert("shard/0".into(), claim);
+    stage.pass(SECOND);
+    assert_eq!((stage.status(A).damaged_objects, &stage.stops[..]), (0, &[][..]));
+    assert_eq!(refused_by_a_successor(&mut stage), None);
+}
+
+#[test]
+fn an_inventory_names_each_object_that_is_needed_and_missing() {
+    let mut stage = Stage::with(Limits { log_records: 40, ..forgetful() });
+    (0..60).for_each(|frame| _ = stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
+    stage.pass(SECOND);
+    let missing_without = |lost: &str| {
+        let mut inventory = baton_shard::Inventory::default();
+        let present = stage.store.iter().filter(|(key, _)| *key != lost);
+        present.for_each(|(key, (object, _))| inventory.add(key, object));
+        inventory.missing()
+    };
+    assert_eq!(missing_without(""), [""; 0]);
+    for (prefix, from_the_end) in [("leaf/", 0), ("snap/0/", 0), ("shard/0", 0), ("log/0/", 1)] {
+        let mut keys = stage.store.keys().rev().filter(|key| key.starts_with(prefix));
+        let key = keys.nth(from_the_end).unwrap();
+        assert_eq!(missing_without(key), std::slice::from_ref(key));
+    }
 }

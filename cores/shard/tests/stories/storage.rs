@@ -121,15 +121,15 @@ fn many_small_appends_become_one_block_which_goes_with_the_file() {
     stage.pass(Duration::from_secs(6));
     assert!(stage.events.contains(&Event::Compacted { file: entry.id, extents: 100 }));
 
-    let (key, (object, _)) = stage.store.iter().find(|(key, _)| key.starts_with("data/")).unwrap();
+    let (key, (object, _)) = stage.store.iter().find(|(key, _)| key.starts_with("data/i")).unwrap();
     let bytes = block::decode(key, 0..2, 100_000, object.clone()).unwrap().concat();
     assert!(bytes.iter().enumerate().all(|(at, byte)| usize::from(*byte) == at / 1000));
 
     stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry });
     stage.pass(LEASES.write);
-    assert_eq!(stage.keys("data/"), 1, "somebody may still have it open");
+    assert_eq!(stage.keys("data/i"), 1, "somebody may still have it open");
     stage.pass(LEASES.read * 2);
-    assert_eq!(stage.keys("data/"), 0);
+    assert_eq!(stage.keys("data/i"), 0);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_failover::Run;
+use baton_net::problems::Kind;
 use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
@@ -38,6 +39,10 @@ const SHARE: usize = 8;
 const TURN: Duration = Duration::from_micros(500);
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
+/// How long damage is shown after the shard last reported it.
+const DAMAGE_SHOWN: Duration = Duration::from_secs(2);
+/// The same for damage that stopped the shard, which is tried again in less time than this.
+const STOPPED_FOR: Duration = Duration::from_secs(15);
 
 pub struct Driver {
     node: Arc<Node>,
@@ -114,6 +119,9 @@ impl Driver {
             tokio::task::yield_now().await;
         };
         let (shard, nonce) = (self.id, self.nonce);
+        if let Stop::Damaged { key, why } = &stop {
+            self.node.problems.raise_for(STOPPED_FOR, Kind::Damaged, key, why);
+        }
         let damaged = matches!(stop, Stop::Damaged { .. });
         match damaged {
             true => tracing::error!(%shard, "stopped: {stop}"),
@@ -319,6 +327,9 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
+        for (key, why) in &status.damage {
+            self.node.problems.raise_for(DAMAGE_SHOWN, Kind::Damaged, key, why);
+        }
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
         let run =

@@ -184,7 +184,7 @@ fn a_server_fails_at_every_step_of_compacting_and_collecting() {
         };
         blow.during(&stage, &[A], collecting).await;
         writer.open(stage.file, Access::Read).read(0..40).await.unwrap();
-        assert!(blow.fell.get() || world().store.list("data/").len() < 5, "nothing was collected");
+        assert!(blow.fell.get() || world().store.list("data/i").len() < 5, "nothing was collected");
     });
 }
 

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_net::Dialer;
+use baton_net::admin::ClusterProblem;
+use baton_net::problems::Kind;
 use baton_protocol::{Entry, Timestamp};
 use baton_store::Store;
 use rustc_hash::FxHashMap;
@@ -115,6 +117,13 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
         true => check_contents(dialer, store, deep).await?,
         false => (Counts::default(), problems),
     };
+    // Only its shard can tell that a directory's head is lost, and the walk has made it look.
+    for ClusterProblem { problem, .. } in dialer.status().await?.problems {
+        let is_known = problems.iter().any(|known| known.subject == problem.subject);
+        if problem.kind == Kind::Damaged && !is_known {
+            problems.push(Problem::about(Fault::DamagedObject, problem.subject, problem.detail));
+        }
+    }
     problems.sort_by(|a, b| (a.fault, &a.path, &a.subject).cmp(&(b.fault, &b.path, &b.subject)));
     let report =
         Report { sound: problems.is_empty(), counts: Counts { subtrees, ..counts }, problems };

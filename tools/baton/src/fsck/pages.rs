@@ -7,12 +7,15 @@ use anyhow::Result;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Entry, Id, Ino, Inode};
+use baton_shard::Inventory;
 use futures::{StreamExt, TryStreamExt};
 
 use super::tree::Tree;
 use super::{Fault, Problem};
 use crate::output;
 use crate::walk::{ADMIN_CLIENTS, Named, walk};
+
+const MISSING: &str = "it is missing";
 
 /// Goes on from where the walk of `tree` ended.
 pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
@@ -58,11 +61,12 @@ async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
         Ok((store.execute(StoreOp::Get { key: listed.key.clone() }).await?, listed.key))
     };
     let mut objects = std::pin::pin!(listed.map_ok(fetch).try_buffer_unordered(ADMIN_CLIENTS));
-    let mut unmet = Vec::new();
+    let (mut unmet, mut inventory) = (Vec::new(), Inventory::default());
     while let Some((reply, key)) = objects.try_next().await? {
         let StoreReply::Found { body, .. } = reply else { continue };
         progress.inc(1);
         tree.found.borrow_mut().counts.objects += 1;
+        inventory.add(&key, &body);
         match baton_shard::inodes_in(&key, &body) {
             Ok(inodes) => unmet.extend(inodes.into_iter().filter(|(_, ino)| !tree.has_met(*ino))),
             Err(why) => {
@@ -72,5 +76,15 @@ async fn read_all(tree: &Tree<'_>) -> Result<Vec<(Id, Ino)>> {
         }
     }
     progress.finish_and_clear();
+    let mut damaged =
+        Vec::from_iter(inventory.missing().into_iter().map(|it| (it, MISSING.into())));
+    // Otherwise this is only the data store.
+    if tree.found.borrow().counts.objects > 0 {
+        let own = baton_server::damaged_objects(store).await?;
+        damaged.extend(own.into_iter().map(|(key, why)| (key.into(), why)));
+    }
+    let problems =
+        damaged.into_iter().map(|(key, why)| Problem::about(Fault::DamagedObject, key, why));
+    tree.found.borrow_mut().problems.extend(problems);
     Ok(unmet)
 }

@@ -322,7 +322,7 @@ impl Nemesis {
             Kind::StallLink => return Some(self.stall_link(actor)),
             Kind::StallWrite => {
                 let prefix = dice
-                    .pick(&["log/", "log/", "shard/", "snap/", "dir/", "dir/", "leaf/", "data/"]);
+                    .pick(&["log/", "log/", "shard/", "snap/", "dir/", "dir/", "leaf/", "data/i"]);
                 let mut spent = false;
                 return Some(cluster.hold(
                     "fault: one store write stalled",

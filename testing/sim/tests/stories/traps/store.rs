@@ -72,7 +72,7 @@ fn trap_20_a_collector_that_goes_by_age_deletes_live_data() {
                 sleep(stall).await;
                 audit::sweep(&stage.operator).await;
                 sleep(ms(100)).await;
-                assert_eq!(world().store.list("data/").len(), usize::from(survives));
+                assert_eq!(world().store.list("data/i").len(), usize::from(survives));
                 commit.open();
             });
             assert_eq!(synced.is_ok(), survives);

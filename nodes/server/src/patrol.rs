@@ -1,0 +1,41 @@
+//! Looks at the objects that a server needs only when it starts, so that their loss is known before then.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::problems::Kind;
+use baton_protocol::codec::unseal_bytes;
+use baton_store::{Store, StoreError, StoreOp, StoreReply};
+
+use crate::{Node, credentials, objects, ownership, roster, superblock};
+
+const INTERVAL: Duration = Duration::from_secs(10);
+const KEYS: [&str; 4] = [superblock::KEY, roster::KEY, credentials::KEY, ownership::KEY];
+
+/// Those of the file system's own few objects that are missing or corrupt, each with what is wrong.
+pub async fn damaged_objects(store: &dyn Store) -> Result<Vec<(&'static str, String)>, StoreError> {
+    let mut damaged = Vec::new();
+    for key in KEYS {
+        let why = match objects::execute(store, StoreOp::Get { key: key.into() }).await? {
+            StoreReply::Found { body, .. } => {
+                unseal_bytes(key, &body).err().map(|it| it.to_string())
+            }
+            _ => Some("it is missing".into()),
+        };
+        damaged.extend(why.map(|why| (key, why)));
+    }
+    Ok(damaged)
+}
+
+pub async fn run(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        let Ok(damaged) = damaged_objects(&*node.store).await else { continue };
+        for key in KEYS {
+            match damaged.iter().find(|(damaged, _)| *damaged == key) {
+                Some((_, why)) => node.problems.raise(Kind::Damaged, key, why),
+                None => node.problems.clear(Kind::Damaged, key),
+            }
+        }
+    }
+}

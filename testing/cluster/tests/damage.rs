@@ -1,0 +1,147 @@
+//! A store that has lost objects, and copies of the metadata, on real servers and mounts.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use baton_testing::{Cluster, command, eventually, refusal, syncfs};
+
+const EIO: Option<i32> = Some(5);
+
+fn builder() -> baton_testing::Builder {
+    Cluster::builder().servers(2).leases(Duration::from_secs(1), Duration::from_secs(3))
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => vec![path.into()],
+    }
+}
+
+fn blocks_in(store: &Path) -> usize {
+    let is_block = |file: &PathBuf| fs::metadata(file).is_ok_and(|it| it.len() >= 1_000_000);
+    files_under(&store.join("data")).into_iter().filter(is_block).count()
+}
+
+fn write_synced(path: PathBuf, byte: u8) {
+    fs::write(&path, vec![byte; 1_000_000]).unwrap();
+    syncfs(&path).unwrap();
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn damaged(cluster: &Cluster) -> Vec<String> {
+    let output = cluster.command(&["status", "--json"]).output().unwrap();
+    let status: baton_net::admin::Status = serde_json::from_slice(&output.stdout).unwrap();
+    status.problems.into_iter().map(|it| it.problem.subject).collect()
+}
+
+#[test]
+fn a_lost_directory_object_fails_its_files_alone_loses_no_block_and_can_be_put_back() {
+    let cluster = builder().start();
+    cluster.baton(&["balancer", "off"]);
+    let (here, there, store) = (cluster.mount(0), cluster.mount(1), cluster.dir().join("store"));
+    fs::create_dir_all(here.join("shot/take")).unwrap();
+    ["shot/plate", "shot/matte"].iter().for_each(|file| write_synced(here.join(file), 7));
+    let key = format!("dir/{}", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
+    let object = store.join(format!("{key}+"));
+    eventually("all is written back", || {
+        let shards = cluster.status().servers.into_iter().flat_map(|server| server.shards);
+        shards.map(|shard| shard.gauges["dirty_bytes"]).sum::<u64>() == 0
+    });
+    let reader = File::open(there.join("shot/plate")).unwrap();
+    let mut writer = OpenOptions::new().append(true).open(here.join("shot/plate")).unwrap();
+    writer.write_all(b"!").and_then(|()| writer.sync_all()).unwrap();
+    drop(writer);
+
+    let saved = fs::read(&object).unwrap();
+    fs::remove_file(&object).unwrap();
+    cluster.move_to("/shot", "server-1");
+    assert_eq!(reader.read_at(&mut [0; 100], 0).unwrap_err().raw_os_error(), EIO);
+    assert_eq!(fs::create_dir(there.join("shot/other")).unwrap_err().raw_os_error(), EIO);
+    write_synced(here.join("elsewhere"), 8);
+    assert!(refusal(cluster.command(&["gc"])).contains("kept 2 blocks"));
+    eventually("status shows it", || damaged(&cluster) == [key.clone()]);
+    assert!(cluster.log("server-1").contains(&key));
+    let fsck = cluster.command(&["fsck"]).output().unwrap();
+    assert!(!fsck.status.success() && String::from_utf8_lossy(&fsck.stdout).contains(&key));
+
+    fs::write(&object, saved).unwrap();
+    eventually("it is mended", || damaged(&cluster).is_empty());
+    assert_eq!(fs::read(there.join("shot/plate")).unwrap(), [&[7; 1_000_000][..], b"!"].concat());
+    assert_eq!(fs::read(there.join("shot/matte")).unwrap(), [7; 1_000_000]);
+    cluster.baton(&["fsck", "--deep"]);
+}
+
+#[test]
+fn no_server_starts_without_one_of_the_file_systems_own_objects_and_fsck_names_it() {
+    let cluster = builder().mounts(0).start();
+    let store = cluster.dir().join("store");
+    let url = store.to_str().unwrap();
+    for name in ["superblock", "roster", "authority", "owner"] {
+        let is_named = |file: &PathBuf| file.ends_with(format!("{name}+"));
+        let object = files_under(&store).into_iter().find(is_named).unwrap();
+        let saved = fs::read(&object).unwrap();
+        for is_lost in [false, true] {
+            fs::write(&object, &saved[1..]).unwrap();
+            if is_lost {
+                fs::remove_file(&object).unwrap();
+            }
+            let server = command(&["server", url, "--name=new", "--listen=127.0.0.1:0"]);
+            assert!(refusal(server).contains(name), "{name}");
+            let fsck = cluster.command(&["fsck"]).output().unwrap();
+            assert!(String::from_utf8_lossy(&fsck.stdout).contains(name), "{name}");
+        }
+        refusal(command(&["format", url]));
+        fs::write(&object, saved).unwrap();
+    }
+}
+
+#[test]
+fn a_copy_of_the_metadata_is_never_served_against_the_originals_blocks_until_it_is_adopted() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [original, backup, newest, blocks] =
+        ["original", "backup", "newest", "blocks"].map(|name| scratch.path().join(name));
+    let url = |metadata: &Path| format!("{},data={}", metadata.display(), blocks.display());
+    let cluster = builder().mounts(1).option("--store", &url(&original)).start();
+    write_synced(cluster.mount(0).join("old"), 1);
+    cluster.down();
+    copy(&original, &backup);
+
+    // At another URL it is refused however fresh it is, and cannot be adopted from under servers.
+    let drill = || command(&["server", &url(&backup), "--name=drill", "--listen=127.0.0.1:0"]);
+    assert!(refusal(drill()).contains("is a copy"));
+    cluster.up();
+    write_synced(cluster.mount(0).join("new"), 2);
+    assert!(refusal(drill()).contains("is a copy"));
+    assert!(refusal(command(&["adopt", &url(&backup)])).contains("--discard-newer"));
+    let adopt = |metadata: &Path| command(&["adopt", &url(metadata), "--discard-newer"]);
+    assert!(refusal(adopt(&backup)).contains("servers are using"));
+
+    // At the same URL, its shards refuse to run.
+    cluster.down();
+    fs::rename(&original, &newest).unwrap();
+    copy(&backup, &original);
+    let mut up = cluster.command(&["up", cluster.dir().to_str().unwrap()]).spawn().unwrap();
+    eventually("both shards say why", || {
+        let logs = cluster.log("server-0") + &cluster.log("server-1");
+        let says = |log| logs.lines().any(|it| it.contains(log) && it.contains("baton adopt"));
+        says("log/0/") && says("log/1/")
+    });
+    assert!(cluster.status().servers.iter().flat_map(|it| &it.shards).all(|it| !it.serving));
+    up.kill().and_then(|()| up.wait()).unwrap();
+    cluster.down();
+    assert_eq!(blocks_in(&blocks), 2);
+
+    // An operator who really is restoring says so.
+    assert!(adopt(&original).output().unwrap().status.success());
+    cluster.up();
+    assert_eq!(fs::read(cluster.mount(0).join("old")).unwrap(), [1; 1_000_000]);
+    assert_eq!(cluster.json(&["gc"])["blocks_deleted"], 1);
+}

@@ -1,0 +1,23 @@
+/// Let restored or relocated metadata take over a data store. Blocks that it does not know of will be deleted
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  baton adopt rados://restored,data=rados://blocks --discard-newer"
+)]
+pub struct Args {
+    /// The store, as its servers will be given it
+    url: String,
+    /// Confirm that whatever was written after this metadata was copied may be lost for good
+    #[arg(long)]
+    discard_newer: bool,
+}
+
+pub async fn run(Args { url, discard_newer }: Args) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        discard_newer,
+        "the servers of {url} will delete all blocks that were written after its metadata was \
+         copied, and any other copy will be refused; if you mean that, add --discard-newer"
+    );
+    baton_server::adopt(&url).await?;
+    println!("Adopted. Next: start the servers with {url}, and run `baton fsck --deep`");
+    Ok(())
+}
