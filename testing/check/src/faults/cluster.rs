@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
 
 use super::Options;
 use super::lab::{Host, PATIENCE, output, shell, wait_for};
@@ -249,11 +249,16 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Returns once the process and all that it started have ended.
     pub fn kill(&self, name: &str) {
         self.signal(name, Signal::KILL);
         let child = self.running.lock().expect("no panics").remove(name);
-        if let Some(mut child) = child {
-            let _ = child.wait();
+        let Some(child) = child else { return };
+        // The child is only the wrapper that sets the clocks. The program inside it keeps its port
+        // and its files until it has ended too, and it is our child by then, since we are process 1.
+        let (group, deadline) = (Pid::from_child(&child), Instant::now() + PATIENCE);
+        while waitpgid(group, WaitOptions::NOHANG).is_ok() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 
