@@ -62,12 +62,19 @@ enum Command {
     },
     /// Name the promises and the faults
     List,
+    /// Lock standard input and wait to be killed. A load starts this
+    #[command(hide = true)]
+    HoldLock {
+        #[arg(long)]
+        exclusive: bool,
+    },
 }
 
 fn main() -> Result<ExitCode> {
     let kept = match Command::parse() {
         Command::Run(options) => run(&options)?,
         Command::Record(options) => load::record(&options).map(|()| true)?,
+        Command::HoldLock { exclusive } => load::hold_lock(exclusive).map(|()| true)?,
         Command::Note { label, history, effect, at, .. } => {
             let at = at.map_or_else(history::now, |at| history::nanos(Duration::from_secs_f64(at)));
             Writer::open(&history, "faults", true)?.write_through(&match effect {
@@ -97,7 +104,12 @@ fn main() -> Result<ExitCode> {
             }
             println!(
                 "\n{}",
-                faults::FAULTS.iter().map(|fault| fault.name).collect::<Vec<_>>().join("\n")
+                faults::FAULTS
+                    .iter()
+                    .chain(faults::EXTREMES)
+                    .map(|fault| fault.name)
+                    .collect::<Vec<_>>()
+                    .join("\n")
             );
             true
         }

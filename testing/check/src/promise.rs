@@ -10,6 +10,7 @@ pub enum Promise {
     Granted,
     Leased,
     Bounded,
+    Reported,
     ExactlyOnce,
     Coherent,
     Intact,
@@ -20,19 +21,22 @@ pub enum Promise {
     Locks,
     Revoked,
     NoFailure,
+    FullStore,
+    Contained,
     NoHang,
     Prompt,
     Sound,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 19] = [
+    pub const ALL: [Promise; 22] = [
         Promise::Durable,
         Promise::Fresh,
         Promise::Monotonic,
         Promise::Granted,
         Promise::Leased,
         Promise::Bounded,
+        Promise::Reported,
         Promise::ExactlyOnce,
         Promise::Coherent,
         Promise::Intact,
@@ -43,6 +47,8 @@ impl Promise {
         Promise::Locks,
         Promise::Revoked,
         Promise::NoFailure,
+        Promise::FullStore,
+        Promise::Contained,
         Promise::NoHang,
         Promise::Prompt,
         Promise::Sound,
@@ -78,11 +84,26 @@ impl Promise {
             Promise::Leased => (
                 "4 leased",
                 "Once others have taken over from an unreachable client, its unsynced writes never \
-                 appear.",
+                 appear. No call, descriptor or mapping from before its expiry changes anything, and \
+                 a change through such a descriptor fails.",
             ),
             Promise::Bounded => {
                 ("5 bounded", "Every sync finishes within the bound that docs/semantics.md states.")
             }
+            Promise::Reported => (
+                "reported",
+                "A lost write is never hidden: no later fsync or syncfs that covers it succeeds, and no \
+                 rename, exchange or link publishes its file.",
+            ),
+            Promise::FullStore => (
+                "full store",
+                "A full store fails a change with ENOSPC. Reads and removals neither fail nor wait for it.",
+            ),
+            Promise::Contained => (
+                "contained",
+                "A directory object that the store has lost is an error for what it held. It is never \
+                 emptiness, and all is there again when the object is, although gc has run.",
+            ),
             Promise::ExactlyOnce => (
                 "exactly once",
                 "Every change is applied once and in its client's order. Appends are atomic across \
@@ -93,7 +114,10 @@ impl Promise {
                 "Without fsync, a read sees every write that has returned on a client that still \
                  answers. So do reads of links, owners and extended attributes.",
             ),
-            Promise::Intact => ("intact", "Every byte read was written, at that place, earlier."),
+            Promise::Intact => (
+                "intact",
+                "Every byte read was written, at that place, earlier, by whatever system call and at whatever size.",
+            ),
             Promise::Names => (
                 "names",
                 "Creates, links, renames and unlinks are atomic to every observer and durable when \

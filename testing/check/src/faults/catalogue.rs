@@ -39,6 +39,10 @@ const fn on_mount(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault
     Fault { name, target: Target::Client, possible: |options| options.mounts > 0, cause }
 }
 
+const fn on_two_mounts(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { name, target: Target::Client, possible: |options| options.mounts > 1, cause }
+}
+
 const fn on_library(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
     Fault { name, target: Target::Client, possible: |options| options.libraries > 0, cause }
 }
@@ -116,3 +120,19 @@ pub const FAULTS: &[Fault] = {
         fault("power-cut", Everything, |s| s.cut_power()),
     ]
 };
+
+/// These take long and excuse next to nothing. They are caused only when they are named.
+pub const EXTREMES: &[Fault] = &[
+    fault("fragmented-file", Target::Client, |s| s.fragment_a_file()),
+    on_mount("deep-rename", |s| s.rename_from_very_deep()),
+    on_two_mounts("append-bursts", |s| s.append_in_bursts()),
+    on_two_mounts("wait-for-dead-mount", |s| s.wait_for_a_dead_mount()),
+    Fault {
+        possible: |options| options.store == store::Kind::Directory,
+        ..fault("lose-directory", Target::Everything, |s| s.spoil_relic(false))
+    },
+    Fault {
+        possible: |options| options.store == store::Kind::Directory,
+        ..fault("damage-directory", Target::Everything, |s| s.spoil_relic(true))
+    },
+];

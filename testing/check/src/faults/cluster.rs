@@ -40,8 +40,8 @@ pub struct Cluster<'a> {
     ports: Mutex<BTreeMap<String, u16>>,
     /// Whoever moves [`RESTING_SHOT`] holds this for reading.
     pub resting_shot: RwLock<()>,
-    /// Odd while the power is off.
-    pub power_switched: AtomicU32,
+    /// Odd while the power is off, or an object of the store is spoilt on purpose.
+    pub store_switched: AtomicU32,
 }
 
 /// Who is in a seat now.
@@ -71,7 +71,7 @@ impl<'a> Cluster<'a> {
             occupants: Mutex::default(),
             ports: Mutex::default(),
             resting_shot: RwLock::default(),
-            power_switched: 0.into(),
+            store_switched: 0.into(),
         };
         fs::create_dir_all(cluster.dir.join("log"))?;
         for host in cluster.servers.iter().chain(&cluster.seats) {

@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod cluster;
+mod extremes;
 mod lab;
 mod store;
 mod strike;
@@ -19,8 +20,8 @@ use serde_json::Value;
 
 use crate::history::{Effect, Line, SECOND, Seat, now};
 use crate::judge::Leases;
-use crate::load::tree::SHOTS;
-pub use catalogue::FAULTS;
+use crate::load::tree::{JOBS_PATH, SHOTS};
+pub use catalogue::{EXTREMES, FAULTS};
 use catalogue::{Fault, Target};
 use cluster::Cluster;
 pub use lab::enter;
@@ -44,7 +45,7 @@ pub struct Options {
     /// Keep data in a store of its own, as docs/operations.md advises
     #[arg(long)]
     data_apart: bool,
-    /// Only these faults, or `none`; `baton-check list` names them [default: all]
+    /// Only these faults, or `none`; `baton-check list` names them [default: all but the extremes]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<String>,
     /// Of those, only every Nth from the Ith on, so that N runs side by side cause them all
@@ -56,6 +57,9 @@ pub struct Options {
     /// End once each fault has been caused, instead of after --seconds
     #[arg(long)]
     pub each_once: bool,
+    /// How many extents the fault `fragmented-file` gives its file
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(16..))]
+    extents: u32,
     /// Keep the history of a round that passes too
     #[arg(long)]
     pub keep: bool,
@@ -81,10 +85,11 @@ impl Options {
     }
 
     fn faults(&self) -> Result<Vec<&'static Fault>> {
-        let possible = FAULTS.iter().filter(|fault| (fault.possible)(self));
+        let is_possible = |fault: &&Fault| (fault.possible)(self);
         if self.faults.is_empty() {
-            return Ok(possible.collect());
+            return Ok(FAULTS.iter().filter(is_possible).collect());
         }
+        let possible = FAULTS.iter().chain(EXTREMES).filter(is_possible);
         let named = self.faults.iter().filter(|name| *name != "none").map(|name| {
             let fault = possible.clone().find(|fault| fault.name == name);
             fault.with_context(|| {
@@ -145,6 +150,7 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
             threads.spawn(move || keep_moving(cluster, calm, rng));
         }
         let (chores, calm) = (rng.fork(), &calm);
+        threads.spawn(move || move_jobs(cluster, calm, Rng::with_seed(!seed)));
         threads.spawn(move || do_chores(cluster, calm, chores));
         threads.spawn(move || {
             while !calm.load(Ordering::Relaxed) && cluster.retry_starts().is_ok() {
@@ -227,6 +233,18 @@ fn keep_moving(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
     }
 }
 
+/// The jobs' files are in no shot, and have a slower mover of their own.
+fn move_jobs(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
+    let path = format!("/{JOBS_PATH}");
+    while !calm.load(Ordering::Relaxed) {
+        let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
+        if cluster.disturb(Duration::from_secs(3), &path, &["move", &path, "--to", to]) {
+            cluster.notes.write(&Line::Moved { what: format!("{path} to {to}"), at: now() });
+        }
+        sleep(Duration::from_millis(rng.u64(..6000)));
+    }
+}
+
 /// What else operators do to a cluster in use. None of it excuses anything.
 fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
     let patience = Duration::from_secs(10);
@@ -241,10 +259,11 @@ fn do_chores(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
             }
             sleep(Duration::from_millis(rng.u64(..2000)));
         }
-        let power = || cluster.power_switched.load(Ordering::Relaxed);
+        let power = || cluster.store_switched.load(Ordering::Relaxed);
         let (before, said) = (power(), cluster.fsck(3 * patience, "--json").output());
         let said = said.ok().and_then(|said| serde_json::from_slice::<Value>(&said.stdout).ok());
-        // With the power off, the store's directory is an empty mount point.
+        // With the power off, the store's directory is an empty mount point. While an object is
+        // spoilt on purpose, fsck is right to complain.
         if let Some(said) = said.filter(|_| before.is_multiple_of(2) && before == power()) {
             let problems = said["problems"].as_array().map_or(&[][..], Vec::as_slice);
             match problems.iter().find(|problem| problem["fault"] != "unreadable") {

@@ -119,6 +119,13 @@ impl Store {
         Ok(names.split_whitespace().filter_map(number).collect())
     }
 
+    /// The files of the directory store that hold directory pages with this text in them.
+    pub fn pages_with(&self, text: &str) -> Result<Vec<PathBuf>> {
+        let folder = self.dir.join("ext4/store/dir");
+        let paths = shell(&format!("grep -rlsF '{text}' '{}' || true", folder.display()))?;
+        Ok(paths.lines().map(PathBuf::from).collect())
+    }
+
     /// Waits until every daemon is in again and writes go through.
     pub fn settle(&self) -> Result<()> {
         if self.kind == Kind::Rados {

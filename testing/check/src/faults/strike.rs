@@ -29,7 +29,7 @@ pub enum Reach {
 
 /// One fault being caused.
 pub struct Strike<'a> {
-    cluster: &'a Cluster<'a>,
+    pub cluster: &'a Cluster<'a>,
     kind: &'static str,
     rng: std::cell::RefCell<Rng>,
 }
@@ -39,7 +39,7 @@ impl<'a> Strike<'a> {
         Strike { cluster, kind, rng: Rng::with_seed(seed).into() }
     }
 
-    fn below(&self, limit: usize) -> usize {
+    pub fn below(&self, limit: usize) -> usize {
         self.rng.borrow_mut().usize(..limit)
     }
 
@@ -98,7 +98,12 @@ impl<'a> Strike<'a> {
     }
 
     /// Runs the story between the two notes that put it in the history.
-    fn noted(&self, effect: Effect, whom: &str, story: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn noted(
+        &self,
+        effect: Effect,
+        whom: &str,
+        story: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         static NUMBER: AtomicU32 = AtomicU32::new(1);
         let label = format!("{whom} [{}]", NUMBER.fetch_add(1, Ordering::Relaxed));
         eprintln!("  {}: {label}", self.kind);
@@ -436,11 +441,11 @@ impl<'a> Strike<'a> {
         let cluster = self.cluster;
         self.noted(Effect::Outage, "everything", || {
             cluster.note_all_killed(self.kind);
-            cluster.power_switched.fetch_add(1, Ordering::Relaxed);
+            cluster.store_switched.fetch_add(1, Ordering::Relaxed);
             cluster.store.cut_power()?;
             cluster.kill_all();
             cluster.store.restore_power()?;
-            cluster.power_switched.fetch_add(1, Ordering::Relaxed);
+            cluster.store_switched.fetch_add(1, Ordering::Relaxed);
             cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
             cluster.await_servers()
         })?;

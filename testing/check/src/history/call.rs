@@ -43,6 +43,67 @@ pub type Shot = u8;
 /// A place for one client. A client that is killed is followed by a new one in the same seat.
 pub type Seat = u8;
 
+/// Stands for the seat of the cells and logs that all clients use by every [`Means`].
+pub const VARIED: Seat = Seat::MAX;
+
+/// Names a lock. The lowest numbers are those of the shots, which each have one.
+pub type LockId = u8;
+
+/// The one lock that is taken per process, by processes that are then killed.
+pub const PROCESS_LOCK: LockId = 99;
+
+/// The lock that a seat holds for as long as it can. Whoever else gets it is its successor.
+pub const fn job_lock(seat: Seat) -> LockId {
+    PROCESS_LOCK + 1 + seat
+}
+
+/// What a seat keeps doing to a file while it holds its [`job_lock`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Job {
+    /// Writes and syncs, and so finds out when the client has been in trouble.
+    Probing,
+    /// Keeps it open for writing, and leaves it alone.
+    Idle,
+    Truncating,
+    /// Truncates it by its path, and never opens it for writing.
+    TruncatingPath,
+    /// Changes its owner and its mode through a descriptor.
+    Owning,
+    /// Keeps a shared mapping of it dirty.
+    Mapping,
+}
+
+/// The system calls that can stand in for `read` or `write`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Means {
+    #[default]
+    Plain,
+    IoUring,
+    Libaio,
+    CopyFileRange,
+    Splice,
+    Sendfile,
+}
+
+/// A story of many system calls on files that nobody else uses, which checks its own answers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trial {
+    /// Writes into a page while another thread stores into it through a mapping.
+    WriteUnderMapping,
+    /// Appends several megabytes in one asynchronous call.
+    LongAppend,
+    /// Asks for `st_blocks` of a sparse file whose data is still buffered.
+    Blocks,
+    /// Writes, reads, searches and punches at offsets of up to 2^60.
+    HugeOffsets,
+    /// Makes, searches, rewrites, punches, truncates and removes files of this many extents.
+    Fragments(u32),
+    /// Makes a chain of thousands of directories.
+    Descend,
+    /// Renames the last directory of that chain to its top.
+    Hoist,
+}
+
 /// A file that is written through handles. With a seat, only that seat writes it, so that it is
 /// buffered; without, everybody does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,6 +122,14 @@ pub enum File {
     Frame(Stamp),
     /// Cells that are unlinked as soon as they are made, and used through that one handle.
     Orphan(Stamp),
+    /// One cell that a seat works on under its [`job_lock`], and that its successor writes.
+    Job(Seat, Job),
+    /// Written, closed without a sync, and then published by the `Put` that has this stamp.
+    Draft(Stamp),
+    /// One of many logs like the `Scroll`, to all of which two clients append at once.
+    Burst(u8),
+    /// One of many files of cells, for all of which one client waits when another has died.
+    Hoard(u8),
 }
 
 /// A value that one call replaces.
@@ -74,6 +143,19 @@ pub enum Key {
     Owner(Shot),
     /// An extended attribute.
     Xattr(Shot),
+    /// A file whose place is taken by a `Draft`, which nobody has synced.
+    Saved(Publication),
+    /// The user and group of a job's file. It is set by `Chown`.
+    JobOwner(Seat, Job),
+}
+
+/// How a draft gets its public name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Publication {
+    Rename,
+    Exchange,
+    /// It is given a second name and read by that, which is then renamed.
+    Link,
 }
 
 /// One of the names that a frame has during its life. No name is ever used twice.
@@ -126,6 +208,16 @@ pub enum Call {
     Write(File, Range<u32>),
     Append(File),
     Truncate(File),
+    /// `truncate`, where `Truncate` is `ftruncate`.
+    TruncatePath(File),
+    /// Stores into the first slot through a mapping, and leaves the page dirty.
+    Store(File),
+    /// `fchown`.
+    Chown(File),
+    /// `fchmod`.
+    Chmod(File),
+    /// An asynchronous write or append that cannot succeed. `Taken` is its refusal.
+    Misfire(File),
     /// Punches a hole over all the slots. Unlike a truncate, it may be buffered.
     Punch(File),
     /// Writes all of a frame.
@@ -175,13 +267,13 @@ pub enum Call {
     Roll,
     /// Asks for the inode number of a shot's asset.
     Inode(Shot),
-    /// Tries for a shot's exclusive lock.
-    Lock(Shot),
+    /// Tries for an exclusive lock.
+    Lock(LockId),
     /// Waits for it.
-    AwaitLock(Shot),
+    AwaitLock(LockId),
     /// Tries for it in shared mode.
-    Share(Shot),
-    Unlock(Shot),
+    Share(LockId),
+    Unlock(LockId),
     /// Renames one of two directories into the other, or back out.
     Tangle,
     /// Counts those two directories, on a quiet file system.
@@ -190,6 +282,14 @@ pub enum Call {
     ReadAsset(Shot),
     /// Asks for a size grant and flushes past it. `Taken` is a refusal, `Absent` is no answer.
     Overrun(Shot),
+    /// Makes a file that is only there to be removed.
+    Stock(Stamp),
+    /// Removes that file.
+    Discard(Stamp),
+    /// The answer is `Done` or `Wrong`.
+    Try(Trial),
+    /// Lists the directory whose object the store may lose, and reads the file in it.
+    ReadRelic,
 }
 
 impl Call {
@@ -202,6 +302,10 @@ impl Call {
             | Call::Write(file, _)
             | Call::Append(file)
             | Call::Truncate(file)
+            | Call::TruncatePath(file)
+            | Call::Store(file)
+            | Call::Chown(file)
+            | Call::Chmod(file)
             | Call::Punch(file)
             | Call::Sync(file) => Some(file),
             _ => None,
@@ -212,13 +316,23 @@ impl Call {
         use Call::*;
         matches!(self, Read(..) | Peek(..) | Tail(..) | Stat(_) | Get(_) | ReadAsset(_) | Inode(_))
             || matches!(self, Probe(_) | Fetch(_) | Grip(_) | Reread(_) | List(_))
-            || matches!(self, Look(_) | Survey(_) | Roll)
+            || matches!(self, Look(_) | Survey(_) | Roll | ReadRelic)
+    }
+
+    /// Whether all that it does is to unlink a name.
+    pub fn only_removes(&self) -> bool {
+        match *self {
+            Call::Advance(_, step) => LIFE[usize::from(step)].adds.is_none(),
+            Call::Discard(_) | Call::Jostle(_, false) => true,
+            _ => false,
+        }
     }
 
     pub fn changes_names(&self) -> bool {
         use Call::*;
-        matches!(self, Open(File::Frame(_) | File::Orphan(_)) | Advance(..))
-            || matches!(self, Put(Key::Published(_) | Key::Link(_)))
+        matches!(self, Open(File::Frame(_) | File::Orphan(_) | File::Draft(_)) | Advance(..))
+            || matches!(self, Put(Key::Published(_) | Key::Link(_) | Key::Saved(_)))
+            || matches!(self, Stock(_) | Discard(_) | Try(Trial::Hoist))
             || matches!(
                 self,
                 Claim(_) | Plant(_) | Dig(_) | Settle(_) | Raze(_) | Jostle(..) | Tangle
@@ -259,4 +373,6 @@ pub enum Reply {
     },
     Names(Vec<FrameName>),
     Count(u32),
+    /// The call checked what it was told, and found this wrong.
+    Wrong(String),
 }

@@ -9,7 +9,7 @@ use super::Seat;
 /// What a fault excuses. It never excuses a wrong answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Effect {
-    /// Nothing at all: a move, or a wrong clock.
+    /// Nothing at all: a move, a wrong clock, or calls of an extreme size.
     Harmless,
     /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
     Takeover,
@@ -21,6 +21,8 @@ pub enum Effect {
     Stall,
     /// An outage in which writes may fail.
     StoreFull,
+    /// The store has lost the object of the directory that `ReadRelic` reads. That call may fail.
+    RelicLost,
     /// The client reaches some servers only.
     Hindered(Seat),
     /// The client is frozen, or reaches nobody.

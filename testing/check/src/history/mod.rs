@@ -41,6 +41,8 @@ pub enum Line {
     Step(Stamp, Time),
     /// A slow read or `stat` was of a file that was open already.
     Pathless(Stamp),
+    /// The call was made by other means than `read` or `write`.
+    By(Stamp, Means),
     End(Stamp, Time, Reply),
     /// Written before the fault is caused.
     Fault {
@@ -142,10 +144,11 @@ pub struct History {
     pub clients: BTreeMap<u32, Client>,
     /// In the order in which they began.
     pub ops: Vec<Op>,
-    /// The calls that imply a `Sync`.
-    pub durable: HashSet<Stamp>,
+    /// The calls that imply a `Sync`, each with that `Sync`.
+    pub durable: HashMap<Stamp, Stamp>,
     pub steps: HashMap<Stamp, Vec<Time>>,
     pub pathless: HashSet<Stamp>,
+    pub means: HashMap<Stamp, Means>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
@@ -191,11 +194,12 @@ impl History {
                     });
                 }
                 Line::Implies(call, sync) => {
-                    history.durable.insert(call);
+                    history.durable.insert(call, sync);
                     history.ops[*pending.get(&sync).context("no such sync")?].implied = true;
                 }
                 Line::Step(stamp, at) => history.steps.entry(stamp).or_default().push(at),
                 Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
+                Line::By(stamp, means) => _ = history.means.insert(stamp, means),
                 Line::End(stamp, at, reply) => {
                     let index = pending.remove(&stamp).context("a reply has no call")?;
                     let op = &mut history.ops[index];
@@ -227,6 +231,12 @@ impl History {
 
     pub fn distinct_faults(&self) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter(|fault| fault.label != WITH_THE_REST)
+    }
+
+    /// Whether a full store may fail or delay the call. A read by `copy_file_range` writes a copy.
+    pub fn needs_room(&self, op: &Op) -> bool {
+        !op.call.only_reads() && !op.call.only_removes()
+            || self.means.get(&op.stamp) == Some(&Means::CopyFileRange)
     }
 
     pub fn first_moment(&self) -> Time {

@@ -1,11 +1,13 @@
-//! From which moment each write has to be seen.
+//! From which moment each write has to be seen, and from which it may no longer take effect.
 //!
 //! A write is due when it returns. The one exception is a write whose client was in trouble before
-//! it had synced: that write is due when a sync vouches for it, and may otherwise be lost.
+//! it had synced: that write is due when a sync vouches for it, and may otherwise be lost. Every
+//! sync that succeeds vouches for all that its client had written to the files that it covers,
+//! through whatever handle, and whatever errors were reported in between.
 
 use std::collections::HashMap;
 
-use super::latest::Latest;
+use super::expiries::{Expiries, Expiry};
 use super::trouble::Trouble;
 use crate::history::{Call, Effect, File, History, NEVER, Op, Stamp, Time};
 use crate::promise::Promise;
@@ -14,15 +16,31 @@ use crate::promise::Promise;
 pub struct Fate<'h> {
     /// The first sync that vouched for the write.
     pub sync: Option<&'h Op>,
+    /// Whether some sync that covers the write had failed before that one.
+    pub doubted: bool,
     pub at_risk: bool,
     pub due: Time,
+    /// The write has taken effect by now or never will, so writes that begin later come after it.
+    pub placed: Time,
     /// The `Open` that gave the handle.
-    pub handle: Option<Stamp>,
+    pub open: Option<&'h Op>,
+    /// The expiry that ended that handle.
+    pub expiry: Option<Expiry<'h>>,
 }
 
-impl Fate<'_> {
+impl<'h> Fate<'h> {
     pub fn synced_by(&self) -> Time {
         self.sync.map_or(NEVER, |sync| sync.end)
+    }
+
+    /// If the write ever took effect, it had by now.
+    pub fn fenced_at(&self) -> Time {
+        self.expiry.map_or(NEVER, |expiry| expiry.latest)
+    }
+
+    /// The calls that show the write's handle to be from before an expiry.
+    pub fn fence(&self) -> impl Iterator<Item = &'h Op> + use<'h> {
+        [self.expiry.and(self.open), self.expiry.and_then(|e| e.proof)].into_iter().flatten()
     }
 
     /// Which promise is broken if `read` misses the write.
@@ -34,6 +52,8 @@ impl Fate<'_> {
             return Promise::Unlinked;
         } else if synced >= read.begin {
             return if self.at_risk { Promise::Fresh } else { Promise::Coherent };
+        } else if self.doubted && self.at_risk {
+            return Promise::Reported;
         }
         let mut since = trouble.during(synced, read.end).filter(|fault| fault.begin > synced);
         let crash =
@@ -42,128 +62,108 @@ impl Fate<'_> {
     }
 }
 
+/// One client's syncs of one file, or of all, in the order in which they began.
+#[derive(Default)]
+struct Syncs<'h> {
+    returned: Vec<&'h Op>,
+    succeeded: Vec<&'h Op>,
+}
+
 #[derive(Default)]
 pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
-    sync_alls: HashMap<u32, Vec<&'h Op>>,
-    /// By client, and by file unless they are of all: of its failed syncs that began before a
-    /// moment, the one that ended last.
-    errors: HashMap<(u32, Option<File>), Latest<Time, ()>>,
+    /// By client, and by file unless they are of all.
+    syncs: HashMap<(u32, Option<File>), Syncs<'h>>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
-}
-
-/// What came after some point of the history, for one client.
-#[derive(Default)]
-struct Later<'h> {
-    sync_all: Option<&'h Op>,
-    /// By actor and file, unless the handle failed or was closed first.
-    sync: HashMap<(u8, File), &'h Op>,
 }
 
 impl<'h> Fates<'h> {
     pub fn new(history: &'h History, trouble: &Trouble) -> Self {
         let mut fates = Fates::default();
-        let mut handles = HashMap::new();
-        let mut errors = HashMap::<_, Vec<&Op>>::new();
-        let mut sync_alls = HashMap::<u32, Vec<&Op>>::new();
-        let mut handle_of = HashMap::new();
+        for op in history.ops.iter().filter(|op| matches!(op.call, Call::Sync(_) | Call::SyncAll)) {
+            let syncs = fates.syncs.entry((op.client(), op.call.writes())).or_default();
+            syncs.returned.extend(op.reply.is_some().then_some(op));
+            syncs.succeeded.extend(op.done().then_some(op));
+        }
+        let expiries = Expiries::new(history, trouble);
+        let implied: HashMap<Stamp, &Op> =
+            history.ops.iter().filter(|op| op.implied).map(|op| (op.stamp, op)).collect();
+        let mut opens = HashMap::new();
         for op in &history.ops {
-            match (&op.call, op.call.writes()) {
-                (Call::Open(file), _) => {
-                    handles.insert((op.client(), op.actor, *file), op.stamp);
-                }
-                (Call::SyncAll, _) if op.done() => {
-                    sync_alls.entry(op.client()).or_default().push(op)
-                }
-                (_, Some(file)) => {
-                    handle_of
-                        .insert(op.stamp, handles.get(&(op.client(), op.actor, file)).copied());
+            let handle = ((op.client(), op.actor), op.call.writes());
+            match op.call {
+                Call::Open(_) => _ = opens.insert(handle, op),
+                Call::Sync(_) | Call::Close(_) => {}
+                _ if handle.1.is_some() || matches!(op.call, Call::Put(_)) => {
+                    let open = opens.get(&handle).copied();
+                    let implied = history.durable.get(&op.stamp).map(|sync| implied[sync]);
+                    let fate = fates.decide(op, implied, trouble);
+                    let expiry = expiries.fencing(op, open, history);
+                    let fate = Fate { open, expiry, ..fate };
+                    let placed = fate.placed.min(fate.fenced_at());
+                    fates.fates.insert(op.stamp, Fate { placed, ..fate });
                 }
                 _ => {}
             }
-            if matches!(op.call, Call::Sync(_) | Call::SyncAll) && op.in_doubt() && op.end != NEVER
-            {
-                errors.entry((op.client(), op.call.writes())).or_default().push(op);
-            }
         }
+        fates
+    }
 
-        let spans = |errors: Vec<&Op>| Latest::new(errors.iter().map(|op| (op.begin, op.end, ())));
-        fates.errors = errors.into_iter().map(|(whose, errors)| (whose, spans(errors))).collect();
+    /// Of the syncs that cover a change, the first to return and the first to succeed. Even one that
+    /// fails waits until all that it covers is committed or lost.
+    pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
+        let first = |which: for<'s> fn(&'s Syncs<'h>) -> &'s [&'h Op]| {
+            let covering =
+                [None, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
+            let next = covering.into_iter().flatten().map(which).filter_map(|syncs| {
+                syncs.get(syncs.partition_point(|sync| sync.begin <= change.end))
+            });
+            next.copied().min_by_key(|sync| sync.end)
+        };
+        (first(|syncs| &syncs.returned), first(|syncs| &syncs.succeeded))
+    }
 
-        let mut later = HashMap::<u32, Later>::new();
-        for op in history.ops.iter().rev() {
-            let Some(file) = op.call.writes() else { continue };
-            let later = later.entry(op.client()).or_default();
-            match op.call {
-                Call::Sync(_) if op.done() => drop(later.sync.insert((op.actor, file), op)),
-                Call::Sync(_) | Call::Close(_) | Call::Open(_) => {
-                    later.sync.remove(&(op.actor, file));
-                }
-                _ => {
-                    if !op.done() {
-                        later.sync.remove(&(op.actor, file));
-                    }
-                    let all = sync_alls.get(&op.client()).map_or(&[][..], Vec::as_slice);
-                    later.sync_all = all.get(all.partition_point(|s| s.begin <= op.end)).copied();
-                    fates.settle(op, file, later, handle_of[&op.stamp], trouble);
-                }
-            }
+    fn decide(&mut self, write: &'h Op, implied: Option<&'h Op>, trouble: &Trouble) -> Fate<'h> {
+        use Call::{Backdate, Chmod, Chown, Put, Store, Truncate, TruncatePath};
+        let client = write.client();
+        let placed = if write.done() { write.end } else { trouble.void_by(write) };
+        let mut fate = Fate {
+            sync: None,
+            doubted: false,
+            at_risk: !write.done(),
+            due: write.done_by(),
+            placed,
+            open: None,
+            expiry: None,
+        };
+        let unbuffered = matches!(write.call, Put(_) | Truncate(_) | TruncatePath(_))
+            || matches!(write.call, Backdate(_) | Chown(_) | Chmod(_));
+        let Some(file) = write.call.writes().filter(|_| !unbuffered) else { return fate };
+
+        let (returned, succeeded) = self.syncs_after(write);
+        let returned = implied.filter(|sync| sync.done()).or(returned);
+        fate.sync = implied.filter(|sync| sync.done()).or(succeeded).filter(|_| write.done());
+        fate.doubted = returned.is_some_and(|sync| !sync.done());
+        let buffered_until = returned.map_or(NEVER, |sync| sync.end);
+        // A dirty page is not even in the mount's hands before a sync.
+        if let Store(_) = write.call {
+            fate.at_risk = true;
+            fate.placed = fate.synced_by().min(trouble.dead_by(client));
         }
-        Fates { sync_alls, ..fates }
-    }
-
-    /// The first `syncfs` to succeed after a change, and whether it vouches for it.
-    pub fn next_sync_all(&self, change: &Op) -> Option<(&'h Op, bool)> {
-        let all = self.sync_alls.get(&change.client())?;
-        let sync = *all.get(all.partition_point(|sync| sync.begin <= change.end))?;
-        Some((sync, !self.told(change, sync)))
-    }
-
-    /// A loss is reported once, so a syncfs vouches for nothing that an earlier one, or an `fsync`
-    /// of that file, may have reported. No other error tells a program what it has lost.
-    fn told(&self, write: &Op, sync: &Op) -> bool {
-        let errors = [None, write.call.writes()].map(|of| self.errors.get(&(write.client(), of)));
-        let mut last = errors.into_iter().flatten().filter_map(|all| all.before(sync.end + 1));
-        last.any(|(ended, ())| ended >= write.begin)
-    }
-
-    fn settle(
-        &mut self,
-        write: &Op,
-        file: File,
-        later: &Later<'h>,
-        handle: Option<Stamp>,
-        trouble: &Trouble,
-    ) {
-        let syncs = [
-            later.sync.get(&(write.actor, file)).copied(),
-            later.sync_all.filter(|s| !self.told(write, s)),
-        ];
-        let sync = syncs.into_iter().flatten().filter(|_| write.done()).min_by_key(|sync| sync.end);
-        let buffered_until = sync.or(later.sync_all).map_or(NEVER, |sync| sync.end);
-        let at_risk =
-            !write.done() || trouble.hindered(write.client(), write.begin, buffered_until);
-        let mut fate = Fate { sync, at_risk, due: write.end, handle };
-        if at_risk {
+        fate.at_risk |= trouble.hindered(client, write.begin, buffered_until);
+        if fate.at_risk {
             fate.due = fate.synced_by();
-            let views = self.private_views.entry((write.client(), file)).or_default();
-            match views.last_mut() {
-                Some((from, to)) if *to == buffered_until => *from = write.begin,
-                _ => views.push((write.begin, buffered_until)),
+            let views = self.private_views.entry((client, file)).or_default();
+            if views.last().is_none_or(|&(_, to)| to != buffered_until) {
+                views.push((write.begin, buffered_until));
             }
         }
-        self.fates.insert(write.stamp, fate);
+        fate
     }
 
-    /// Changes that are not buffered are durable when they return.
     pub fn of(&self, write: &'h Op) -> Fate<'h> {
-        match write.call {
-            Call::Put(_) | Call::Truncate(_) | Call::Backdate(_) => {
-                Fate { sync: None, at_risk: !write.done(), due: write.done_by(), handle: None }
-            }
-            _ => self.fates[&write.stamp],
-        }
+        self.fates[&write.stamp]
     }
 
     /// Whether `read` may show its own client's writes that are at risk.

@@ -27,6 +27,13 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         reads.sort_by_key(|read| read.end);
         let places = place(&appends, &reads, verdict);
         check_order(&places, verdict);
+        for place in &places {
+            let fate = case.fates.of(place.append);
+            if fate.fenced_at() < place.append.begin {
+                let witness: Vec<_> = fate.fence().chain([place.append, place.read]).collect();
+                verdict.broken(Promise::Leased, "an expired client's append took effect", &witness);
+            }
+        }
         check_lengths(case, &appends, &places, &reads, verdict);
         if let Some(whole) = reads.iter().rfind(|read| read.call == Call::Tail(file, 0)) {
             check_losses(case, &appends, whole, verdict);
@@ -103,7 +110,10 @@ fn check_lengths<'h>(
     reads: &[&'h Op],
     verdict: &mut Verdict<'h>,
 ) {
-    let due = |place: &Place<'h>| case.fates.of(place.append).due.min(place.read.end);
+    let due = |place: &Place<'h>| {
+        let fate = case.fates.of(place.append);
+        fate.due.min(place.read.end).min(fate.fenced_at().max(place.append.begin))
+    };
     let furthest = Latest::new(places.iter().map(|place| (due(place), place.index, place)));
     for &read in reads {
         let length = match (&read.call, &read.reply) {
@@ -125,8 +135,10 @@ fn check_lengths<'h>(
         verdict.count(promise);
         if length <= index {
             let proof = [fate.sync, Some(place.read)].into_iter().flatten();
-            let witness: Vec<_> =
-                proof.filter(|op| op.end < read.begin).chain([place.append, read]).collect();
+            let proof = proof.chain(fate.fence()).filter(|op| op.end < read.begin);
+            let witness: Vec<_> = proof.chain([place.append, read]).collect();
+            let landed_late = read.begin <= fate.due.min(place.read.end);
+            let promise = if landed_late { Promise::Leased } else { promise };
             verdict.broken(
                 promise,
                 format!("the log ended before record {index}, which was due"),
@@ -143,10 +155,11 @@ fn check_losses<'h>(case: &Case<'h>, appends: &[&'h Op], whole: &'h Op, verdict:
     for &append in appends.iter().filter(|append| append.done()) {
         let fate = case.fates.of(append);
         let promise = fate.owed_to(whole, &case.trouble);
+        let handle = fate.open.map(|open| open.stamp);
         let due = fate.due < whole.begin;
         verdict.count(if due { promise } else { Promise::Leased });
         if present.contains(&append.stamp) {
-            if let Some(lost) = missing.remove(&fate.handle) {
+            if let Some(lost) = missing.remove(&handle) {
                 let why = "an append is missing although a later one through its handle is there";
                 verdict.broken(Promise::ExactlyOnce, why, &[lost, append, whole]);
             }
@@ -154,7 +167,7 @@ fn check_losses<'h>(case: &Case<'h>, appends: &[&'h Op], whole: &'h Op, verdict:
             let witness: Vec<_> = fate.sync.into_iter().chain([append, whole]).collect();
             verdict.broken(promise, "an append was lost", &witness);
         } else {
-            missing.insert(fate.handle, append);
+            missing.insert(handle, append);
         }
     }
 }

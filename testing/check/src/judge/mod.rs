@@ -6,6 +6,7 @@
 mod attributes;
 mod errors;
 mod exclusion;
+mod expiries;
 mod fates;
 mod frames;
 mod latest;
@@ -100,10 +101,23 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     exclusion::check(&case, &mut verdict);
     locks::check(&case, &mut verdict);
     spots::check(&case, &mut verdict);
+    expiries::check(&case, &mut verdict);
     errors::check(&case, &mut verdict);
     timing::check(&case, &mut verdict);
     for op in history.ops.iter().filter(|op| !op.in_doubt()) {
+        if let Some(Reply::Wrong(what)) = &op.reply {
+            let promise = match op.call {
+                Call::Put(_) => Promise::Reported,
+                Call::ReadRelic => Promise::Contained,
+                _ => Promise::Intact,
+            };
+            verdict.broken(promise, what, &[op]);
+        }
         match op.call {
+            Call::Misfire(_) if op.done() => {
+                verdict.broken(Promise::Intact, "a write that cannot be made succeeded", &[op]);
+            }
+            Call::ReadRelic => verdict.count(Promise::Contained),
             Call::ReadAsset(_) if !op.done() => {
                 verdict.broken(Promise::Intact, "a file that nobody writes has changed", &[op]);
             }
@@ -117,7 +131,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
                 verdict.broken(Promise::Granted, "a flush passed its grant", &[op]);
             }
             Call::Overrun(_) if op.reply == Some(Reply::Taken) => verdict.count(Promise::Granted),
-            Call::ReadAsset(_) => verdict.count(Promise::Intact),
+            Call::ReadAsset(_) | Call::Try(_) => verdict.count(Promise::Intact),
             Call::Tangle | Call::Roll => verdict.count(Promise::Names),
             _ => {}
         }

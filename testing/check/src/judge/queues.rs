@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use crate::history::{Call, File, FrameName, History, Key, LIFE, Op, SECOND, Through, Time};
+use crate::history::{Call, File, FrameName, History, Key, LIFE, Op, SECOND, Through, Time, Trial};
 use crate::load::tree::{self, in_shot};
 
 /// What a call may touch. Where it chooses by chance, that is every choice.
@@ -27,7 +27,16 @@ impl Footprint {
         let knots = || tree::KNOTS.iter().flat_map(|&(rest, inside)| [rest.into(), inside.into()]);
         match op.call {
             _ if history.pathless.contains(&op.stamp) => Footprint::default(),
-            Open(file @ (File::Frame(_) | File::Orphan(_))) => changes(vec![file.path()]),
+            Open(file @ (File::Frame(_) | File::Orphan(_) | File::Draft(_))) => {
+                changes(vec![file.path()])
+            }
+            Put(key @ Key::Saved(_)) => renames(vec![File::Draft(op.stamp).path(), key.path()]),
+            Stock(name) | Discard(name) => changes(vec![tree::spare_path(name)]),
+            Try(Trial::Hoist) => renames(Vec::new()),
+            Try(trial) => walks(vec![tree::trial_path(trial, op.stamp)]),
+            ReadRelic => walks(vec![tree::RELIC.into()]),
+            TruncatePath(file) | Misfire(file) => walks(vec![file.path()]),
+            Store(_) | Chown(_) | Chmod(_) => Footprint::default(),
             Put(key @ (Key::Published(_) | Key::Link(_))) => {
                 renames(drafts().chain([key.path()]).collect())
             }
@@ -66,7 +75,7 @@ impl Footprint {
             Survey(batch) | SyncDir(batch) => walks(vec![tree::batch_path(batch) + "/"]),
             Roll => walks(vec![format!("{}/", tree::CROWD_PATH)]),
             Inode(shot) | ReadAsset(shot) | Overrun(shot) => walks(vec![in_shot(shot, "any")]),
-            Lock(shot) | AwaitLock(shot) | Share(shot) => walks(vec![in_shot(shot, "lock")]),
+            Lock(lock) | AwaitLock(lock) | Share(lock) => walks(vec![tree::lock_path(lock)]),
             Census => walks(knots().collect()),
 
             Close(_) | Write(..) | Append(_) | Truncate(_) | Fill(_) | Backdate(_) | Sync(_)

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::fates::Fate;
 use super::latest::Latest;
 use super::{Case, Verdict};
-use crate::history::{Call, File, NEVER, Op, Reply, Stamp, Time};
+use crate::history::{Call, File, Key, NEVER, Op, Reply, Stamp, Time};
 use crate::promise::Promise;
 
 /// One write, with the reads that saw it.
@@ -28,17 +28,20 @@ impl<'h> Value<'h> {
 
     /// From here on, no read may see anything older.
     fn due(&self) -> Time {
-        self.fate.due.min(self.first_seen())
+        // What was ever seen had taken effect before its client expired.
+        let fenced_at = self.first_read.map_or(NEVER, |_| self.fate.fenced_at());
+        self.fate.due.min(self.first_seen()).min(fenced_at)
     }
 
     /// Writes that begin after this come after it, even if it lingers in a silent client's buffer.
     fn placed(&self) -> Time {
-        self.write.done_by().min(self.first_seen())
+        self.fate.placed.min(self.first_seen())
     }
 
     /// The calls that make the value due at `moment`.
     fn proof(&self, moment: Time) -> impl Iterator<Item = &'h Op> {
-        let proof = [self.fate.sync, self.first_read].into_iter().flatten();
+        let proof =
+            [self.fate.sync, self.first_read].into_iter().flatten().chain(self.fate.fence());
         proof.filter(move |op| op.end < moment).chain([self.write])
     }
 }
@@ -46,6 +49,7 @@ impl<'h> Value<'h> {
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let keys = case.group(|call| match *call {
         Call::Put(key) | Call::Get(key) => Some(key),
+        Call::Chown(File::Job(seat, job)) => Some(Key::JobOwner(seat, job)),
         _ => None,
     });
     for ops in keys.into_values() {
@@ -53,6 +57,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
     let files = case.group(|call| match *call {
         Call::Write(file, _) | Call::Truncate(file) | Call::Punch(file) => Some(file),
+        Call::TruncatePath(file) | Call::Store(file) => Some(file),
         Call::Read(file, _) | Call::Peek(file, _) => Some(file),
         _ => None,
     });
@@ -93,14 +98,17 @@ fn check_register<'h>(
     let mut values: HashMap<Stamp, Value> = writes.iter().map(|&w| (w.stamp, value(w))).collect();
 
     reads.retain(|&read| {
-        verdict.count(Promise::Intact);
+        let saved = matches!(read.call, Call::Get(Key::Saved(_)));
+        verdict.count(if saved { Promise::Reported } else { Promise::Intact });
         let Some(Reply::Value(stamp)) = read.reply else { return true };
         let Some(value) = values.get_mut(&stamp).filter(|value| value.write.begin <= read.end)
         else {
             // Linux copies in and out of one page without a lock, on any file system.
             let races =
                 |w: &&Op| w.client() == read.client() && w.begin <= read.end && read.begin <= w.end;
-            if !(stamp == Stamp::GARBAGE && file.is_some() && writes.iter().any(races)) {
+            if saved {
+                verdict.broken(Promise::Reported, "a file was published without its data", &[read]);
+            } else if !(stamp == Stamp::GARBAGE && file.is_some() && writes.iter().any(races)) {
                 verdict.broken(
                     Promise::Intact,
                     "a read returned what nobody had written there",
@@ -110,6 +118,11 @@ fn check_register<'h>(
             return false;
         };
         if value.fate.at_risk && value.write.client() == read.client() && is_private(read) {
+            return false;
+        }
+        if value.fate.fenced_at() < value.write.begin {
+            let witness: Vec<_> = value.fate.fence().chain([value.write, read]).collect();
+            verdict.broken(Promise::Leased, "an expired client's change took effect", &witness);
             return false;
         }
         if read.end < value.first_seen() {
@@ -122,12 +135,16 @@ fn check_register<'h>(
     });
 
     let in_order = || writes.iter().map(|write| &values[&write.stamp]);
-    let is_cut = |value: &&Value| matches!(value.write.call, Call::Truncate(_) | Call::Punch(_));
+    let is_cut = |value: &&Value| {
+        matches!(value.write.call, Call::Truncate(_) | Call::TruncatePath(_) | Call::Punch(_))
+    };
     let newest = Latest::new(in_order().map(|v| (v.due(), v.write.begin, v)));
     let newest_data =
         Latest::new(in_order().filter(|v| !is_cut(v)).map(|v| (v.due(), v.write.begin, v)));
     let last_used = Latest::new(in_order().map(|v| (v.due(), v.last_use.begin, v)));
     let last_cut = Latest::new(in_order().filter(is_cut).map(|v| (v.write.begin, v.placed(), ())));
+    let fenced_cuts = in_order().filter(|v| is_cut(v) && v.fate.fenced_at() < v.write.end);
+    let last_fenced_cut = Latest::new(fenced_cuts.map(|v| (v.write.begin, v.write.end, v)));
     let last_at_risk =
         Latest::new(in_order().filter(|v| v.fate.at_risk).map(|v| (v.write.begin, (), ())));
 
@@ -143,24 +160,38 @@ fn check_register<'h>(
             if let Some((begun, missed)) = newest_data.before(read.begin)
                 && last_cut.before(read.end).is_none_or(|(cut, ())| cut < begun)
             {
-                let witness: Vec<_> = missed.proof(read.begin).chain([read]).collect();
-                let promise = missed.fate.owed_to(read, &case.trouble);
-                verdict.broken(promise, "a read found nothing where a write was due", &witness);
+                let mut witness: Vec<_> = missed.proof(read.begin).chain([read]).collect();
+                if let Some((_, cut)) = last_fenced_cut.before(read.end).filter(|c| c.0 > begun) {
+                    witness.extend(cut.fate.fence().chain([cut.write]));
+                    let why = "an expired client's truncate or punch took effect";
+                    verdict.broken(Promise::Leased, why, &witness);
+                } else {
+                    let promise = missed.fate.owed_to(read, &case.trouble);
+                    verdict.broken(promise, "a read found nothing where a write was due", &witness);
+                }
             }
             continue;
         };
         let seen = &values[&stamp];
         let mut others = last_used.two_before(read.begin).filter(|(_, v)| v.write.stamp != stamp);
         if let Some((_, newer)) = newest.before(read.begin).filter(|&(at, _)| seen.placed() < at) {
-            let (promise, why) = if seen.due() > newer.write.begin {
+            let mut witness_of_late = None;
+            let (promise, why) = if seen.fate.due.min(seen.first_seen()) > newer.write.begin {
                 (Promise::Leased, "an unreachable client's write landed on top of a later one")
+            } else if newer.fate.due.min(newer.first_seen()) >= read.begin {
+                witness_of_late = newer.first_read;
+                (Promise::Leased, "a write took effect after its client had expired")
             } else if is_cut(&newer) {
                 (Promise::ExactlyOnce, "a read returned data from before a truncate or a punch")
             } else {
                 (newer.fate.owed_to(read, &case.trouble), "a read returned an overwritten value")
             };
             let witness = seen.proof(newer.write.begin).chain(newer.proof(read.begin));
-            verdict.broken(promise, why, &witness.chain([read]).collect::<Vec<_>>());
+            verdict.broken(
+                promise,
+                why,
+                &witness.chain(witness_of_late).chain([read]).collect::<Vec<_>>(),
+            );
         } else if let Some((used, other)) = others.next().filter(|&(used, _)| seen.due() < used) {
             let witness = seen.proof(used).chain(other.proof(read.begin));
             let witness: Vec<_> = witness.chain([other.last_use, read]).collect();

@@ -190,5 +190,8 @@ fn describe(history: &History, op: &Op) -> String {
         Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
         Some(reply) => format!("{reply:?}"),
     };
-    format!("{:?} seat {} ({:?}): {:?} -> {reply}", op.stamp, client.seat, client.through, op.call)
+    let means =
+        history.means.get(&op.stamp).map_or(String::new(), |means| format!(" by {means:?}"));
+    let Op { stamp, call, .. } = op;
+    format!("{stamp:?} seat {} ({:?}): {call:?}{means} -> {reply}", client.seat, client.through)
 }

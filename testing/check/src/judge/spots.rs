@@ -51,23 +51,32 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let syncs =
             |plant: &Op| dir_syncs.get(&(plant.client(), spot.0)).map_or(&[][..], Vec::as_slice);
         let winners: Vec<_> =
-            winners.iter().map(|plant| settle(case, spot, plant, syncs(plant))).collect();
+            winners.iter().map(|plant| settle(case, spot, plant, &winners, syncs(plant))).collect();
         sightings.extend(losers.iter().map(|&loser| (loser, Reply::Done)));
         sightings.sort_by_key(|(op, _)| op.begin);
         check_spot(spot, &winners, &sightings, verdict);
     }
 }
 
-fn settle<'h>(case: &Case<'h>, spot: Spot, plant: &'h Op, dir_syncs: &[&'h Op]) -> Planted<'h> {
+fn settle<'h>(
+    case: &Case<'h>,
+    spot: Spot,
+    plant: &'h Op,
+    winners: &[&'h Op],
+    dir_syncs: &[&'h Op],
+) -> Planted<'h> {
     let (trouble, client) = (&case.trouble, plant.client());
-    let sync_all = case.fates.next_sync_all(plant);
-    let until = sync_all.map_or(NEVER - 1, |(sync, _)| sync.end);
+    let (returned, sync_all) = case.fates.syncs_after(plant);
+    let until = returned.map_or(NEVER - 1, |sync| sync.end);
     let at_risk = !plant.done() || trouble.hindered(client, plant.begin, until);
     let buffered = case.history.clients[&client].buffers_names && !spot.is_renamed();
 
-    let sync_all = sync_all.filter(|&(_, vouches)| vouches && plant.done()).map(|(sync, _)| sync);
-    let sync_dir = dir_syncs.iter().copied().find(|sync| sync.begin > plant.end);
-    let sync_dir = sync_dir.filter(|sync| sync.done() && plant.done());
+    // A client that makes a lost name again has mended that loss, and its syncs may succeed.
+    let again = winners.iter().find(|next| next.client() == client && next.begin > plant.end);
+    let vouches = |sync: &&Op| plant.done() && again.is_none_or(|again| sync.end < again.begin);
+    let sync_all = sync_all.filter(vouches);
+    let sync_dir = dir_syncs.iter().copied().find(|sync| sync.begin > plant.end && sync.done());
+    let sync_dir = sync_dir.filter(vouches);
     let sync = [sync_all, sync_dir].into_iter().flatten().min_by_key(|sync| sync.end);
     let due_by = |sync: Option<&Op>| sync.map_or(NEVER, |sync| sync.end);
     let lossy = trouble.may_have_expired(client, plant.begin, until)

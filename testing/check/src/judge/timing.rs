@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::queues::Queues;
 use super::{Case, Verdict};
-use crate::history::{Call, Fault, File, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -59,7 +59,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 (Call::Plant(_) | Call::Settle(_) | Call::Raze(_), _) => {
                     clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
                 }
-                (_, Some(file)) => writers.get(&file).cloned().unwrap_or_default(),
+                (&Call::Misfire(file), _) | (_, Some(file)) => {
+                    writers.get(&file).cloned().unwrap_or_default()
+                }
                 _ => Vec::new(),
             };
             let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
@@ -82,7 +84,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         let waits = breaks.iter().map(|&(to, next)| {
             let since = from;
             from = from.max(next);
-            Wait::new(case, op.client(), since, to, silent)
+            Wait::new(case, op, since, to, silent)
         });
         let worst = waits.max_by_key(|wait| wait.took as i64 - wait.bound as i64);
         let worst = worst.expect("the call's end is a break");
@@ -107,10 +109,13 @@ pub struct Wait {
 }
 
 impl Wait {
-    pub(super) fn new(case: &Case, client: u32, from: Time, to: Time, silent_rival: bool) -> Wait {
-        let trouble = &case.trouble;
+    pub(super) fn new(case: &Case, op: &Op, from: Time, to: Time, silent_rival: bool) -> Wait {
+        let (trouble, client) = (&case.trouble, op.client());
         let took = to.saturating_sub(from + 2 * case.history.clock_error);
-        let stops = |fault: &Fault| fault.is_outage() || trouble.silences(fault, client);
+        let stops = |fault: &Fault| match fault.effect {
+            Effect::StoreFull => case.history.needs_room(op),
+            _ => fault.is_outage() || trouble.silences(fault, client),
+        };
         let unreachable = trouble.time_under(from, to, stops);
         let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
         let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;

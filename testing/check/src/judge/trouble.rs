@@ -1,7 +1,7 @@
 //! What the faults of a history excuse, for whom and for how long.
 
 use super::Leases;
-use crate::history::{Effect, Fault, History, NEVER, SECOND, Time, nanos};
+use crate::history::{Effect, Fault, History, NEVER, Op, SECOND, Time, nanos};
 
 pub struct Trouble<'h> {
     history: &'h History,
@@ -21,7 +21,8 @@ impl<'h> Trouble<'h> {
     pub fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Fault> {
         let begun = self.history.faults.iter().take_while(move |fault| fault.begin <= to);
         begun.filter(move |fault| {
-            fault.effect != Effect::Harmless && from <= fault.end.saturating_add(self.allowance)
+            !matches!(fault.effect, Effect::Harmless | Effect::RelicLost)
+                && from <= fault.end.saturating_add(self.allowance)
         })
     }
 
@@ -64,6 +65,26 @@ impl<'h> Trouble<'h> {
             }
         }
         ends
+    }
+
+    /// By when a client that is killed or revoked has expired.
+    pub fn dead_by(&self, client: u32) -> Time {
+        let ends = |fault: &&Fault| self.kills(fault, client) || self.revokes(fault, client);
+        let end = self.history.faults.iter().find(ends);
+        end.map_or(NEVER, |end| self.lease_end(end, NEVER).saturating_add(self.allowance))
+    }
+
+    /// By when a call that failed, or never returned, has taken effect if it ever does. Only the
+    /// requests of a client that was killed or revoked can outlive their calls.
+    pub fn void_by(&self, op: &Op) -> Time {
+        let ends =
+            |fault: &Fault| self.kills(fault, op.client()) || self.revokes(fault, op.client());
+        if self.during(0, op.end).any(ends) { self.dead_by(op.client()) } else { op.end }
+    }
+
+    pub fn relic_was_lost(&self, from: Time, to: Time) -> bool {
+        let mut lost = self.history.faults.iter().filter(|fault| fault.effect == Effect::RelicLost);
+        lost.any(|f| f.begin <= to && from <= f.end.saturating_add(self.allowance))
     }
 
     pub fn store_was_full(&self, from: Time, to: Time) -> bool {

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::process_lock::ProcessLock;
 use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
-use super::{Access, Flavour, Handle, LockKind, Recorder, Rename, names};
+use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, names, trials};
 use crate::history::{
-    Call, File, FrameName, Key, LIFE, Line, Reply, SECOND, Seat, Shot, Stamp, now,
+    Call, File, FrameName, Key, LIFE, Line, LockId, Means, PROCESS_LOCK, Reply, SECOND, Seat,
+    Stamp, now,
 };
 
 pub struct Actor<'a> {
@@ -19,6 +21,8 @@ pub struct Actor<'a> {
     pub rng: Rng,
     /// It makes the same calls by rarer means: `O_DIRECT`, `sendfile` and `seekdir`.
     pub roundabout: bool,
+    /// The system calls behind its next reads and writes.
+    pub means: Means,
     writing: HashMap<File, Box<dyn Handle>>,
     /// Kept open for a while, so that reads find the kernel's cache as it was left.
     reading: HashMap<File, Box<dyn Handle>>,
@@ -26,6 +30,12 @@ pub struct Actor<'a> {
     synchronous: HashSet<File>,
     gripped: HashMap<FrameName, Box<dyn Handle>>,
     locked: Option<Box<dyn Handle>>,
+    process_lock: Option<ProcessLock>,
+    /// Kept open and unused between misfires, so that the kernel's idea of the size grows old.
+    misfiring: HashMap<File, Box<dyn Handle>>,
+    chain: Option<trials::Chain>,
+    /// The last draft that it made. The `Put` that publishes a draft has that draft's stamp.
+    draft: Stamp,
 }
 
 impl<'a> Actor<'a> {
@@ -34,10 +44,48 @@ impl<'a> Actor<'a> {
         let seed = options.seed << 32 ^ u64::from(options.client) << 8 ^ u64::from(number);
         let (rng, (roundabout, writing, reading, synchronous, gripped, locked)) =
             (Rng::with_seed(seed), Default::default());
-        Actor { recorder, number, rng, roundabout, writing, reading, synchronous, gripped, locked }
+        let (means, process_lock, misfiring, chain) = Default::default();
+        Actor {
+            recorder,
+            number,
+            rng,
+            roundabout,
+            means,
+            writing,
+            reading,
+            synchronous,
+            gripped,
+            locked,
+            process_lock,
+            misfiring,
+            chain,
+            draft: Stamp::GARBAGE,
+        }
     }
 
-    pub fn play(mut self, role: fn(&mut Actor)) {
+    /// Makes further threads of the same client, which are numbered from 100.
+    pub fn colleagues(&self) -> impl Fn(u8) -> Actor<'a> + Sync + use<'a> {
+        let recorder = self.recorder;
+        move |number| Actor::new(recorder, 100 + number)
+    }
+
+    pub fn options(&self) -> &'a Options {
+        self.recorder.options
+    }
+
+    pub fn is_mount(&self) -> bool {
+        self.recorder.fs.mountpoint().is_some()
+    }
+
+    pub fn alarms(&self) -> u32 {
+        self.recorder.alarms.load(Ordering::Relaxed)
+    }
+
+    pub fn raise_alarm(&self) {
+        self.recorder.alarms.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn play(mut self, role: impl FnOnce(&mut Actor)) {
         role(&mut self);
         for file in self.writing.keys().copied().collect::<Vec<_>>() {
             self.call(Call::Close(file));
@@ -90,6 +138,9 @@ impl<'a> Actor<'a> {
         let closes = matches!(call, Call::Close(_));
         let sync_before = sync.as_ref().filter(|_| closes).map(|sync| self.begin(sync));
         let stamp = self.begin(&call);
+        if self.means != Means::Plain {
+            self.recorder.writer.write(&Line::By(stamp, self.means));
+        }
         let sync_after = sync.as_ref().filter(|_| !closes).map(|sync| self.begin(sync));
         if let Some(sync) = sync_before.or(sync_after) {
             self.recorder.writer.write(&Line::Implies(stamp, sync));
@@ -103,7 +154,11 @@ impl<'a> Actor<'a> {
     }
 
     fn begin(&self, call: &Call) -> Stamp {
-        let (stamp, writer) = (self.new_stamp(), &self.recorder.writer);
+        let writer = &self.recorder.writer;
+        let stamp = match call {
+            Call::Put(Key::Saved(_)) => self.draft,
+            _ => self.new_stamp(),
+        };
         let begin = Line::Begin(stamp, self.number, now(), call.clone());
         if call.only_reads() {
             writer.write(&begin)
@@ -134,13 +189,17 @@ impl<'a> Actor<'a> {
         let Recorder { fs, ref writer, .. } = *self.recorder;
         let step = || writer.write(&Line::Step(stamp, now()));
         let done = |()| Reply::Done;
+        if let Some(handle) = call.writes().and_then(|file| self.writing.get(&file)) {
+            handle.choose(self.means);
+        }
         match *call {
             Call::Open(file) => {
                 let access = match file {
-                    File::Frame(_) | File::Orphan(_) => Access::Create,
-                    File::Log(..) | File::Scroll => Access::Append,
+                    File::Frame(_) | File::Orphan(_) | File::Draft(_) => Access::Create,
+                    File::Log(..) | File::Scroll | File::Burst(_) => Access::Append,
                     _ if self.roundabout => Access::Direct,
                     File::Cells(..) | File::Cut(_) | File::Mapped(..) => Access::Write,
+                    File::Job(..) | File::Hoard(_) => Access::Write,
                 };
                 let synchronous = self.one_in(10);
                 let handle = fs.open_with(&file.path(), access, synchronous)?;
@@ -148,12 +207,18 @@ impl<'a> Actor<'a> {
                     step();
                     fs.unlink(&file.path())?;
                 }
+                if let File::Draft(draft) = file {
+                    self.draft = draft;
+                }
                 self.writing.insert(file, handle);
                 self.synchronous.remove(&file);
                 self.synchronous.extend(synchronous.then_some(file));
                 Ok(Reply::Done)
             }
             Call::Close(file) => self.writing.remove(&file).expect("it is open").close().map(done),
+            Call::Write(file @ File::Draft(draft), _) => {
+                self.writing[&file].write(0, &tree::draft_bytes(draft)).map(done)
+            }
             Call::Write(file, ref slots) => {
                 let bytes: Vec<u8> =
                     slots.clone().flat_map(|slot| stamped(stamp, slot, SLOT)).collect();
@@ -166,9 +231,33 @@ impl<'a> Actor<'a> {
             Call::Append(file) => {
                 self.writing[&file].append(&stamped(stamp, 0, file.record())).map(done)
             }
-            Call::Truncate(file) => self.writing[&file].truncate().map(done),
+            Call::Truncate(file) => self.writing[&file].truncate(0).map(done),
+            Call::TruncatePath(file) => fs.truncate(&file.path()).map(done),
+            Call::Store(file) => self.writing[&file].dirty(&stamped(stamp, 0, SLOT)).map(done),
+            Call::Chown(file) => {
+                self.writing[&file].chown((stamp.client(), stamp.serial())).map(done)
+            }
+            Call::Chmod(file) => self.writing[&file].chmod(0o600 | self.rng.u16(..0o100)).map(done),
+            Call::Misfire(file) => self.misfire(file),
+            Call::Stock(name) => {
+                fs.open(&tree::spare_path(name), Access::Create).map(|_| Reply::Done)
+            }
+            Call::Discard(name) => fs.unlink(&tree::spare_path(name)).map(done),
+            Call::Try(trial) => trials::attempt(fs, trial, stamp, &mut self.chain, &step),
+            Call::ReadRelic => trials::read_relic(fs),
+            Call::Put(Key::Saved(how)) => names::publish(fs, how, stamp, &step),
+            Call::Lock(PROCESS_LOCK) | Call::Share(PROCESS_LOCK) => {
+                let root = fs.mountpoint().expect("only a mount has processes");
+                let exclusive = matches!(call, Call::Lock(_));
+                self.process_lock = None;
+                let lock = ProcessLock::open(&root.join(tree::lock_path(PROCESS_LOCK)), exclusive)?;
+                self.process_lock.insert(lock).take()
+            }
+            Call::Unlock(PROCESS_LOCK) => {
+                self.process_lock.as_mut().expect("it is locked").kill_holder().map(done)
+            }
             Call::Punch(file) => {
-                self.writing[&file].punch(u64::from(SLOTS) * SLOT as u64).map(done)
+                self.writing[&file].punch(0, u64::from(SLOTS) * SLOT as u64).map(done)
             }
             Call::Fill(frame) => {
                 self.writing[&File::Frame(frame)].write(0, &tree::frame_bytes(frame)).map(done)
@@ -251,7 +340,7 @@ impl<'a> Actor<'a> {
             Call::Roll => names::roll(fs, self.roundabout),
             Call::Inode(shot) => Ok(Reply::Value(Stamp(fs.stat(&in_shot(shot, "asset"))?.inode))),
             Call::Lock(shot) | Call::AwaitLock(shot) | Call::Share(shot) => {
-                let handle = fs.open(&in_shot(shot, "lock"), Access::Write)?;
+                let handle = fs.open(&tree::lock_path(shot), Access::Write)?;
                 let locked = match call {
                     Call::Share(_) => handle.share(lock_kind(shot)),
                     _ => handle.lock(lock_kind(shot), matches!(call, Call::AwaitLock(_))),
@@ -304,6 +393,7 @@ impl<'a> Actor<'a> {
             Some(handle) => handle,
             None => self.recorder.fs.open(&file.path(), access)?,
         };
+        handle.choose(self.means);
         let answer = read(&*handle)?;
         if was_open && now() > begin + SECOND {
             self.recorder.writer.write(&Line::Pathless(stamp));
@@ -314,12 +404,26 @@ impl<'a> Actor<'a> {
         Ok(answer)
     }
 
+    fn misfire(&mut self, file: File) -> io::Result<Reply> {
+        let access = if self.rng.bool() { Access::Append } else { Access::Write };
+        let handle = match self.misfiring.remove(&file) {
+            Some(handle) => handle,
+            None => self.recorder.fs.open(&file.path(), access)?,
+        };
+        let refused = handle.misfire(self.means).is_err();
+        if !self.one_in(4) {
+            self.misfiring.insert(file, handle);
+        }
+        Ok(if refused { Reply::Taken } else { Reply::Done })
+    }
+
     fn put(&mut self, key: Key, stamp: Stamp, step: &dyn Fn()) -> io::Result<()> {
         let fs = self.recorder.fs;
         let draft = in_shot(self.rng.u8(..), &format!("drafts/{}", stamp.0));
         match key {
             Key::Owner(_) => return fs.chown(&key.path(), (stamp.client(), stamp.serial())),
             Key::Xattr(_) => return fs.set_xattr(&key.path(), &stamped(stamp, 0, RECORD)),
+            Key::Saved(_) | Key::JobOwner(..) => unreachable!("{key:?} is set by another call"),
             Key::Link(_) => fs.symlink(&stamp.0.to_string(), &draft)?,
             Key::Published(_) => {
                 let handle = fs.open(&draft, Access::Create)?;
@@ -345,7 +449,10 @@ impl<'a> Actor<'a> {
     fn get(&self, key: Key) -> io::Result<Reply> {
         let (fs, path) = (self.recorder.fs, key.path());
         match key {
-            Key::Owner(_) => Ok(match fs.stat(&path)?.owner {
+            Key::Saved(_) => if_there(fs.open(&path, Access::Read), |handle| {
+                names::read_draft(&*handle).map(Reply::Value)
+            }),
+            Key::Owner(_) | Key::JobOwner(..) => Ok(match fs.stat(&path)?.owner {
                 (0, 0) => Reply::Absent,
                 (client, serial) => Reply::Value(Stamp::new(client, serial)),
             }),
@@ -362,8 +469,8 @@ impl<'a> Actor<'a> {
     }
 }
 
-fn lock_kind(shot: Shot) -> LockKind {
-    if shot < 3 { LockKind::Whole } else { LockKind::Range }
+fn lock_kind(lock: LockId) -> LockKind {
+    if lock % 6 < 3 { LockKind::Whole } else { LockKind::Range }
 }
 
 fn read_frame(handle: &dyn Handle, name: FrameName) -> io::Result<Reply> {
@@ -384,12 +491,16 @@ pub fn if_there<T>(
 
 pub fn read_to_end(handle: &dyn Handle, from: u64) -> io::Result<Vec<u8>> {
     const CHUNK: usize = 64 << 10;
+    // No file of the load gets so long. One that has must fail the check, and not fill the memory.
+    const LONGEST: usize = 1 << 30;
     let mut bytes = Vec::new();
     loop {
         let chunk = handle.read(from + bytes.len() as u64, CHUNK)?;
         bytes.extend(&chunk);
         if chunk.len() < CHUNK {
             return Ok(bytes);
+        } else if bytes.len() > LONGEST {
+            return Err(io::Error::from_raw_os_error(libc::EFBIG));
         }
     }
 }

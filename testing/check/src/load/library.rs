@@ -146,6 +146,10 @@ impl FileSystem for Library {
         self.change(path, AttrChange { uid: Some(user), gid: Some(group), ..AttrChange::default() })
     }
 
+    fn truncate(&self, path: &str) -> io::Result<()> {
+        self.wait(self.paths.truncate(path, 0))
+    }
+
     fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()> {
         let xattr = Some((XATTR.into(), Some(Bytes::copy_from_slice(value)), XattrMode::Any));
         self.change(path, AttrChange { xattr, ..AttrChange::default() })
@@ -204,12 +208,20 @@ impl Handle for Open {
         self.wrote()
     }
 
-    fn truncate(&self) -> io::Result<()> {
-        self.change(AttrChange { size: Some(0), ..AttrChange::default() })
+    fn seek_data(&self, offset: u64) -> io::Result<u64> {
+        wait(&self.runtime, self.file.seek_data(offset))
     }
 
-    fn punch(&self, len: u64) -> io::Result<()> {
-        wait(&self.runtime, self.file.punch_hole(0, len))
+    fn chmod(&self, mode: u16) -> io::Result<()> {
+        self.change(AttrChange { mode: Some(mode), ..AttrChange::default() })
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.change(AttrChange { size: Some(size), ..AttrChange::default() })
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        wait(&self.runtime, self.file.punch_hole(offset, len))
     }
 
     fn set_mtime(&self, mtime: i64) -> io::Result<()> {

@@ -2,21 +2,29 @@
 
 mod actor;
 mod cheat;
+mod extremes;
+mod jobs;
 mod library;
+mod means;
 mod mounted;
 mod names;
+mod process_lock;
 mod roles;
 pub mod tree;
+mod trials;
+mod varied;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use crate::history::{Client, Line, Reply, Seat, Through, Writer, now};
+use crate::history::{Client, Line, Means, Reply, Seat, Through, Writer, now};
 use actor::Actor;
+pub use extremes::Extreme;
+pub use process_lock::hold_lock;
 pub use tree::CROWD;
 
 const XATTR: &str = "user.stamp";
@@ -90,6 +98,11 @@ pub trait FileSystem: Sync {
     fn symlink(&self, target: &str, path: &str) -> io::Result<()>;
     fn read_link(&self, path: &str) -> io::Result<String>;
     fn chown(&self, path: &str, owner: (u32, u32)) -> io::Result<()>;
+    fn truncate(&self, path: &str) -> io::Result<()>;
+    /// Where it is mounted, for calls that only the kernel offers.
+    fn mountpoint(&self) -> Option<&Path> {
+        None
+    }
     fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()>;
     fn xattr(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
     fn sync_dir(&self, path: &str) -> io::Result<()>;
@@ -116,9 +129,22 @@ pub trait Handle {
     fn store(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write(offset, bytes).and_then(|()| self.sync())
     }
+    /// Stores into a mapping that lasts as long as the handle, and leaves the page dirty.
+    fn dirty(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write(0, bytes)
+    }
+    /// Chooses the system calls behind `read`, `write` and `append`, where there is a choice.
+    fn choose(&self, _means: Means) {}
+    /// Makes an asynchronous write that cannot succeed.
+    fn misfire(&self, _means: Means) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Where the next data begins. There being none is `ENXIO`.
+    fn seek_data(&self, offset: u64) -> io::Result<u64>;
+    fn chmod(&self, mode: u16) -> io::Result<()>;
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
-    fn truncate(&self) -> io::Result<()>;
-    fn punch(&self, len: u64) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
     fn set_mtime(&self, mtime: i64) -> io::Result<()>;
     fn chown(&self, owner: (u32, u32)) -> io::Result<()>;
     fn stat(&self) -> io::Result<Attributes>;
@@ -183,12 +209,14 @@ struct Recorder<'a> {
     writer: Writer,
     serial: AtomicU32,
     stopping: AtomicBool,
+    /// How often the thread that holds the job's lock has found that it may have lost it.
+    alarms: AtomicU32,
 }
 
 pub fn record(options: &Options) -> Result<()> {
     let name = format!("client-{}", options.client);
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
-        Some(root) => (Box::new(mounted::Mounted::new(root)?), Through::Mount),
+        Some(root) => (Box::new(mounted::Mounted::new(root, options.client)?), Through::Mount),
         None => (Box::new(library::Library::connect(options, name.clone())?), Through::Library),
     };
     if options.part == Part::Prepare {
@@ -204,15 +232,32 @@ pub fn record(options: &Options) -> Result<()> {
         started: now(),
         buffers_names,
     }));
-    let recorder =
-        &Recorder { fs: &*fs, options, writer, serial: 1.into(), stopping: false.into() };
+    let recorder = &Recorder {
+        fs: &*fs,
+        options,
+        writer,
+        serial: 1.into(),
+        stopping: false.into(),
+        alarms: 0.into(),
+    };
     if options.part == Part::Audit {
-        roles::audit(&mut Actor::new(recorder, 0));
+        for audit in [roles::audit, jobs::audit, varied::audit, extremes::audit] {
+            audit(&mut Actor::new(recorder, 0));
+        }
         return Ok(());
     }
     let deadline = Instant::now() + Duration::from_secs(options.seconds);
     std::thread::scope(|threads| {
-        for (number, role) in (0..).zip(roles::ROLES) {
+        // First of all, while no file of the load is open.
+        let (ready, is_ready) = std::sync::mpsc::channel();
+        threads.spawn(move || {
+            process_lock::keep_files_apart();
+            ready.send(()).expect("the main thread waits");
+            Actor::new(recorder, u8::MAX).play(process_lock::lock_and_die);
+        });
+        is_ready.recv().expect("a thread can have files of its own");
+        let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &[extremes::obey]].concat();
+        for (number, role) in (0..).zip(roles) {
             threads.spawn(move || Actor::new(recorder, number).play(role));
         }
         while Instant::now() < deadline && !options.history.join("stop").exists() {

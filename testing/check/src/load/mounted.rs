@@ -1,10 +1,10 @@
 //! Plain system calls, on any file system.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -14,18 +14,21 @@ use nix::fcntl::FcntlArg::{F_OFD_SETLK, F_OFD_SETLKW};
 use nix::fcntl::fcntl;
 use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags};
 
-use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR};
+use super::tree::SCRATCH_PATH;
+use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR, means};
+use crate::history::Means;
 
 pub struct Mounted {
     root: PathBuf,
+    client: u32,
     /// Held from the start, because `syncfs` reports only the errors since its file was opened.
     root_handle: File,
 }
 
 impl Mounted {
-    pub fn new(root: &Path) -> anyhow::Result<Mounted> {
+    pub fn new(root: &Path, client: u32) -> anyhow::Result<Mounted> {
         let opened = File::open(root).with_context(|| format!("cannot open {}", root.display()));
-        Ok(Mounted { root: root.to_owned(), root_handle: opened? })
+        Ok(Mounted { root: root.to_owned(), client, root_handle: opened? })
     }
 }
 
@@ -49,7 +52,19 @@ impl FileSystem for Mounted {
         let direct = matches!(access, Access::Direct | Access::DirectRead);
         let flag = |wanted, flag| if wanted { flag } else { 0 };
         options.custom_flags(flag(synchronous, sync) | flag(direct, libc::O_DIRECT));
-        Ok(Box::new(Opened { file: options.open(self.root.join(path))?, mapping: OnceCell::new() }))
+        let file = options.open(self.root.join(path))?;
+        let thread = rustix::thread::gettid().as_raw_nonzero();
+        let scratch =
+            means::Scratch(self.root.join(format!("{SCRATCH_PATH}/{}-{thread}", self.client)));
+        let (mapping, dirty, means) = Default::default();
+        Ok(Box::new(Opened {
+            file,
+            appends: access == Access::Append,
+            mapping,
+            dirty,
+            means,
+            scratch,
+        }))
     }
 
     fn stat(&self, path: &str) -> io::Result<Attributes> {
@@ -116,6 +131,14 @@ impl FileSystem for Mounted {
         std::os::unix::fs::chown(self.root.join(path), Some(user), Some(group))
     }
 
+    fn truncate(&self, path: &str) -> io::Result<()> {
+        Ok(nix::unistd::truncate(&self.root.join(path), 0)?)
+    }
+
+    fn mountpoint(&self) -> Option<&Path> {
+        Some(&self.root)
+    }
+
     fn set_xattr(&self, path: &str, value: &[u8]) -> io::Result<()> {
         Ok(rustix::fs::setxattr(self.root.join(path), XATTR, value, XattrFlags::empty())?)
     }
@@ -139,11 +162,15 @@ impl FileSystem for Mounted {
 
 struct Opened {
     file: File,
+    appends: bool,
     mapping: OnceCell<Mmap>,
+    dirty: RefCell<Option<MmapMut>>,
+    means: Cell<Means>,
+    scratch: means::Scratch,
 }
 
 /// Copies through a pipe, so that a page which cannot be had is an error and not a signal.
-fn copy(from: &[u8], to: &mut [u8]) -> io::Result<()> {
+pub fn copy(from: &[u8], to: &mut [u8]) -> io::Result<()> {
     let (mut out, mut into) = io::pipe()?;
     into.write_all(from).and_then(|()| out.read_exact(to)).map_err(|error| {
         let faulted = error.raw_os_error() == Some(libc::EFAULT);
@@ -157,14 +184,11 @@ fn range(kind: i32) -> libc::flock {
 
 impl Handle for Opened {
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        let read = self.file.read_at(&mut bytes, offset)?;
-        bytes.truncate(read);
-        Ok(bytes)
+        means::read(&self.file, self.means.get(), &self.scratch, offset, len)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        means::write(&self.file, self.means.get(), &self.scratch, offset, bytes)
     }
 
     #[allow(unsafe_code)]
@@ -195,17 +219,47 @@ impl Handle for Opened {
         mapping.flush()
     }
 
+    #[allow(unsafe_code)]
+    fn dirty(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut slot = self.dirty.borrow_mut();
+        let mapping = match &mut *slot {
+            Some(mapping) => mapping,
+            // SAFETY: as in `peek`.
+            None => slot.insert(unsafe { MmapMut::map_mut(&self.file) }?),
+        };
+        copy(bytes, &mut mapping[..bytes.len()])
+    }
+
+    fn choose(&self, means: Means) {
+        self.means.set(means);
+    }
+
+    fn misfire(&self, means: Means) -> io::Result<()> {
+        means::misfire(&self.file, means, self.appends)
+    }
+
+    fn seek_data(&self, offset: u64) -> io::Result<u64> {
+        Ok(rustix::fs::seek(&self.file, SeekFrom::Data(offset))?)
+    }
+
+    fn chmod(&self, mode: u16) -> io::Result<()> {
+        self.file.set_permissions(fs::Permissions::from_mode(mode.into()))
+    }
+
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&self.file).write_all(bytes)
+        match self.means.get() {
+            Means::Plain => (&self.file).write_all(bytes),
+            means => means::write(&self.file, means, &self.scratch, 0, bytes),
+        }
     }
 
-    fn truncate(&self) -> io::Result<()> {
-        self.file.set_len(0)
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
     }
 
-    fn punch(&self, len: u64) -> io::Result<()> {
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
         let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(rustix::fs::fallocate(&self.file, hole, 0, len)?)
+        Ok(rustix::fs::fallocate(&self.file, hole, offset, len)?)
     }
 
     fn set_mtime(&self, mtime: i64) -> io::Result<()> {

@@ -7,8 +7,8 @@ use fastrand::Rng;
 
 use super::actor::{if_there, read_to_end};
 use super::tree::{self, BACKDATE, CROWD_PATH, in_shot, nest_path, stamped};
-use super::{Access, FileSystem, Rename};
-use crate::history::{Batch, Reply, Spot, Stamp};
+use super::{Access, FileSystem, Handle, Rename};
+use crate::history::{Batch, File, Key, Publication, Reply, Spot, Stamp};
 
 /// Called between two changes, since each has a bound of its own.
 type Step<'a> = &'a dyn Fn();
@@ -50,6 +50,52 @@ pub fn claim(
             promote(fs, &draft, &path, step)
         }
     }
+}
+
+/// Gives a draft that was closed without a sync its public name.
+pub fn publish(
+    fs: &dyn FileSystem,
+    how: Publication,
+    stamp: Stamp,
+    step: Step,
+) -> io::Result<Reply> {
+    let (draft, path) = (File::Draft(stamp).path(), Key::Saved(how).path());
+    match how {
+        Publication::Rename => {
+            return fs.rename(&draft, &path, Rename::Replace).map(|()| Reply::Done);
+        }
+        Publication::Exchange => {
+            let (one, other) = if fastrand::bool() { (&draft, &path) } else { (&path, &draft) };
+            let exchanged = fs.rename(one, other, Rename::Exchange);
+            step();
+            match exchanged {
+                // Nothing has been published yet.
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    return fs.rename(&draft, &path, Rename::Replace).map(|()| Reply::Done);
+                }
+                exchanged => exchanged?,
+            }
+        }
+        Publication::Link => {
+            let second = format!("{draft}-linked");
+            fs.link(&draft, &second)?;
+            step();
+            if read_draft(&*fs.open(&second, Access::Read)?)? != stamp {
+                return Ok(Reply::Wrong("a file was linked without its data".into()));
+            }
+            step();
+            fs.rename(&second, &path, Rename::Replace)?;
+            step();
+        }
+    }
+    fs.unlink(&draft).map(|()| Reply::Done)
+}
+
+/// The stamp of a draft, if all of the draft is there.
+pub fn read_draft(handle: &dyn Handle) -> io::Result<Stamp> {
+    let bytes = read_to_end(handle, 0)?;
+    let stamp = bytes.first_chunk().map(|first| Stamp(u64::from_le_bytes(*first)));
+    Ok(stamp.filter(|&stamp| bytes == tree::draft_bytes(stamp)).unwrap_or(Stamp::GARBAGE))
 }
 
 /// Some travel inline, and some as blocks.

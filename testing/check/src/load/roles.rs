@@ -37,23 +37,23 @@ pub const ROLES: [fn(&mut Actor); 25] = [
     use_orphans,
 ];
 
-fn any_shot(actor: &mut Actor) -> Shot {
+pub fn any_shot(actor: &mut Actor) -> Shot {
     actor.rng.u8(..SHOTS.len() as u8)
 }
 
 /// Shared things are written in two shots at a time, which change every few seconds. A file that
 /// was always contended would never be cached, and so could never be stale.
-fn busy_shot(actor: &mut Actor) -> Shot {
+pub fn busy_shot(actor: &mut Actor) -> Shot {
     ((now() / (4 * SECOND) + 3 * actor.rng.u64(..2)) % SHOTS.len() as u64) as Shot
 }
 
-fn any<T>(actor: &mut Actor, choices: impl IntoIterator<Item = T>) -> T {
+pub fn any<T>(actor: &mut Actor, choices: impl IntoIterator<Item = T>) -> T {
     let choices: Vec<T> = choices.into_iter().collect();
     actor.rng.choice(choices).expect("there are choices")
 }
 
 /// Sleeps until the clock shows a whole period, as all other clients do, and gives its number.
-fn await_period(actor: &mut Actor, period: Time) -> Option<u64> {
+pub fn await_period(actor: &mut Actor, period: Time) -> Option<u64> {
     let next = now() / period + 1;
     while let Some(left) = (next * period).checked_sub(now()) {
         std::thread::sleep(std::time::Duration::from_nanos(left.min(SECOND / 10)));
@@ -64,18 +64,18 @@ fn await_period(actor: &mut Actor, period: Time) -> Option<u64> {
 
 /// Whether this client makes names that the judge takes to be durable at once. One that buffers
 /// them makes only those of [`unpack`], so that it excuses nothing elsewhere.
-fn makes_names(actor: &Actor) -> bool {
+pub fn makes_names(actor: &Actor) -> bool {
     !actor.buffers_names()
 }
 
 /// One write, then a sync and a close, each once in so many times.
-fn write(actor: &mut Actor, file: File, sync: u32, close: u32) {
+pub fn write(actor: &mut Actor, file: File, sync: u32, close: u32) {
     if !actor.has_open(file) && !actor.did(Call::Open(file)) {
         return;
     }
     let slot = any(actor, WATCHED_SLOTS);
     let call = match file {
-        File::Log(..) | File::Scroll => Call::Append(file),
+        File::Log(..) | File::Scroll | File::Burst(_) => Call::Append(file),
         File::Mapped(..) => Call::Write(file, slot..slot + 1),
         File::Cut(_) if actor.one_in(4) => Call::Truncate(file),
         File::Orphan(_) if actor.one_in(4) => Call::Write(file, 0..SLOTS),

@@ -5,7 +5,10 @@ use std::io;
 use fastrand::Rng;
 
 use super::{Access, FileSystem};
-use crate::history::{Batch, File, FrameName, Key, Seat, Shot, Spot, Stamp};
+use crate::history::{
+    Batch, File, FrameName, Job, Key, LockId, PROCESS_LOCK, Publication, Seat, Shot, Spot, Stamp,
+    Trial, VARIED, job_lock,
+};
 
 /// Some are nested, so that moves are too.
 pub const SHOTS: [&str; 6] = ["a", "b", "c", "a/d", "a/d/e", "b/f"];
@@ -25,6 +28,20 @@ pub const BACKDATE: i64 = 1_000_000_000_000_000_000;
 /// Each of the two directories that are renamed into each other: where it rests, and where it goes.
 pub const KNOTS: [(&str, &str); 2] = [("a/left", "c/right/left"), ("c/right", "a/left/right")];
 
+/// How many files there are of [`File::Burst`] and of [`File::Hoard`].
+pub const BURSTS: u8 = 48;
+pub const HOARDS: u8 = 100;
+/// The jobs whose files a successor writes.
+pub const JOBS: [Job; 5] =
+    [Job::Idle, Job::Truncating, Job::TruncatingPath, Job::Owning, Job::Mapping];
+pub const PUBLICATIONS: [Publication; 3] =
+    [Publication::Rename, Publication::Exchange, Publication::Link];
+/// The jobs' files are outside the shots, where no change of names keeps a path waiting.
+pub const JOBS_PATH: &str = "jobs";
+pub const SCRATCH_PATH: &str = "scratch";
+/// The one file of a directory that never changes, and whose object the store may lose.
+pub const RELIC: &str = "relics/a-name-found-nowhere-else";
+
 pub fn shots() -> impl Iterator<Item = Shot> {
     0..SHOTS.len() as Shot
 }
@@ -38,6 +55,31 @@ pub fn files(shot: Shot, seats: Seat) -> impl Iterator<Item = File> {
     let writers = (0..seats).map(Some).chain([None]);
     let files = writers.flat_map(move |seat| [File::Cells(shot, seat), File::Log(shot, seat)]);
     files.chain([File::Cut(shot)])
+}
+
+/// The files of a shot that are read and written by every means.
+pub fn varied(shot: Shot) -> [File; 2] {
+    [File::Cells(shot, Some(VARIED)), File::Log(shot, Some(VARIED))]
+}
+
+/// A job's lock is in a shot, and so mostly on another server than its files.
+pub fn lock_path(lock: LockId) -> String {
+    if lock < PROCESS_LOCK { in_shot(lock, "lock") } else { in_shot(lock, &format!("lock-{lock}")) }
+}
+
+pub fn spare_path(name: Stamp) -> String {
+    in_shot(shot_of(name.0), &format!("spares/{}", name.0))
+}
+
+/// Small trials and large ones run on different threads, so each kind has its own directories.
+pub fn trial_path(trial: Trial, stamp: Stamp) -> String {
+    let large = matches!(trial, Trial::Fragments(_) | Trial::Descend | Trial::Hoist);
+    in_shot(shot_of(stamp.0), &format!("{}/{}", if large { "extremes" } else { "trials" }, stamp.0))
+}
+
+/// Some drafts travel inline, and some as blocks.
+pub fn draft_bytes(draft: Stamp) -> Vec<u8> {
+    stamped(draft, 0, if draft.serial().is_multiple_of(2) { SLOT } else { 100_000 })
 }
 
 /// Each seat has one.
@@ -66,6 +108,10 @@ pub fn nest_draft(nest: u64) -> String {
     in_shot(shot_of(nest / 7), &format!("drafts/nest-{nest}"))
 }
 
+pub fn relic_dir() -> &'static str {
+    RELIC.split_once('/').expect("it is in a directory").0
+}
+
 pub const CROWD_PATH: &str = "b/crowd";
 
 /// Long, so that a few thousand make the directory split.
@@ -92,14 +138,19 @@ impl File {
             File::Cut(shot) => in_shot(shot, "cut"),
             File::Mapped(shot, seat) => in_shot(shot, &format!("mapped-{seat}")),
             File::Scroll => in_shot(2, "scroll"),
-            File::Orphan(name) => in_shot(shot_of(name.0), &format!("drafts/{}", name.0)),
+            File::Job(seat, job) => format!("{JOBS_PATH}/{seat}-{job:?}"),
+            File::Burst(number) => in_shot(2, &format!("extremes/burst-{number}")),
+            File::Hoard(number) => in_shot(number % 3, &format!("extremes/hoard-{number}")),
+            File::Orphan(name) | File::Draft(name) => {
+                in_shot(shot_of(name.0), &format!("drafts/{}", name.0))
+            }
             File::Frame(frame) => FrameName(frame, 0).path(),
         }
     }
 
     /// The length of each record, if it is a log.
     pub fn record(self) -> usize {
-        if self == File::Scroll { 512 << 10 } else { RECORD }
+        if matches!(self, File::Scroll | File::Burst(_)) { 512 << 10 } else { RECORD }
     }
 }
 
@@ -109,6 +160,8 @@ impl Key {
             Key::Published(shot) => in_shot(shot, "published"),
             Key::Link(shot) => in_shot(shot, "link"),
             Key::Owner(shot) | Key::Xattr(shot) => in_shot(shot, "attributes"),
+            Key::Saved(how) => in_shot(how as Shot, &format!("saved/{how:?}")),
+            Key::JobOwner(seat, job) => File::Job(seat, job).path(),
         }
     }
 }
@@ -157,11 +210,14 @@ pub fn frame_bytes(frame: Stamp) -> Vec<u8> {
 pub fn prepare(fs: &dyn FileSystem, seats: Seat) -> io::Result<()> {
     for shot in shots() {
         fs.mkdir(SHOTS[usize::from(shot)])?;
-        for dir in ["frames", "claims", "drafts", "batches", "nests"] {
+        for dir in [
+            "frames", "claims", "drafts", "batches", "nests", "saved", "spares", "trials",
+            "extremes",
+        ] {
             fs.mkdir(&in_shot(shot, dir))?;
         }
         let others = ["attributes", "lock", "overrun", "linked"].map(|name| in_shot(shot, name));
-        for path in files(shot, seats).map(File::path).chain(others) {
+        for path in files(shot, seats).chain(varied(shot)).map(File::path).chain(others) {
             fs.open(&path, Access::Create)?.close()?;
         }
         let asset = fs.open(&in_shot(shot, "asset"), Access::Create)?;
@@ -174,6 +230,25 @@ pub fn prepare(fs: &dyn FileSystem, seats: Seat) -> io::Result<()> {
         file.write(0, &vec![0; SLOTS as usize * SLOT])?;
         file.close()?;
     }
+    fs.mkdir(JOBS_PATH)?;
+    fs.mkdir(SCRATCH_PATH)?;
+    let jobs = (0..seats).flat_map(|seat| {
+        JOBS.into_iter().chain([Job::Probing]).map(move |job| File::Job(seat, job))
+    });
+    for file in jobs.chain((0..BURSTS).map(File::Burst)).chain((0..HOARDS).map(File::Hoard)) {
+        let handle = fs.open(&file.path(), Access::Create)?;
+        if let File::Job(_, Job::Mapping) = file {
+            handle.write(0, &[0; SLOT])?;
+        }
+        handle.close()?;
+    }
+    for lock in (0..seats).map(job_lock).chain([PROCESS_LOCK]) {
+        fs.open(&lock_path(lock), Access::Create)?.close()?;
+    }
+    fs.mkdir(relic_dir())?;
+    let relic = fs.open(RELIC, Access::Create)?;
+    relic.write(0, &stamped(ASSET, 0, ASSET_LEN))?;
+    relic.close()?;
     fs.mkdir(CROWD_PATH)?;
     (0..CROWD).try_for_each(|number| fs.symlink("-", &in_crowd("always", number.into())))?;
     KNOTS.iter().try_for_each(|(rest, _)| fs.mkdir(rest))?;

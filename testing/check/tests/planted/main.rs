@@ -1,126 +1,17 @@
 //! The judge must be able to fail. For every promise, a history that breaks it is condemned, and its
 //! nearest lawful neighbour is not. Times are in milliseconds.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+mod expiry;
+mod losses;
+mod story;
 
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Records, Taken, Value};
 use baton_check::history::*;
-use baton_check::judge::{Leases, judge};
 use baton_check::load::CROWD;
+use baton_check::load::tree::SLOTS;
 use baton_check::promise::Promise;
-
-const CELLS: File = File::Cells(0, None);
-const LOG: File = File::Log(0, None);
-const FRAME: Stamp = Stamp(77);
-const LEASES: Leases =
-    Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
-/// Clients, each in the seat of its number. Cat uses the library, and the others mounts.
-/// Bob buffers names.
-const ANN: u8 = 1;
-const BOB: u8 = 2;
-const CAT: u8 = 3;
-
-#[derive(Clone)]
-struct Story {
-    lines: Vec<Line>,
-    clock_error: Time,
-}
-
-fn at(millis: u64) -> Time {
-    1000 * SECOND + millis * 1_000_000
-}
-
-impl Story {
-    fn new() -> Story {
-        let client = |seat: u8| {
-            Line::Client(Client {
-                number: seat.into(),
-                seat,
-                through: if seat == CAT { Through::Library } else { Through::Mount },
-                started: 0,
-                buffers_names: seat == BOB,
-            })
-        };
-        Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
-    }
-
-    fn begin(&mut self, who: u8, begin: u64, call: Call) -> Stamp {
-        let stamp = Stamp::new(who.into(), self.lines.len() as u32);
-        self.lines.push(Line::Begin(stamp, 0, at(begin), call));
-        stamp
-    }
-
-    fn long(&mut self, who: u8, begin: u64, end: u64, call: Call, reply: Reply) -> Stamp {
-        let stamp = self.begin(who, begin, call);
-        self.lines.push(Line::End(stamp, at(end), reply));
-        stamp
-    }
-
-    fn does(&mut self, who: u8, when: u64, call: Call) -> Stamp {
-        self.long(who, when, when + 1, call, Done)
-    }
-
-    fn writes(&mut self, who: u8, when: u64) -> Stamp {
-        self.does(who, when, Write(CELLS, 0..1))
-    }
-
-    /// The story with one more call.
-    fn and(&self, who: u8, when: u64, call: Call, reply: Reply) -> Story {
-        let mut story = self.clone();
-        story.long(who, when, when + 1, call, reply);
-        story
-    }
-
-    fn and_reads(&self, who: u8, when: u64, value: Stamp) -> Story {
-        self.and(who, when, Read(CELLS, 0), Value(value))
-    }
-
-    fn under(&self, effect: Effect, begin: u64, end: u64) -> Story {
-        let (mut story, label) = (self.clone(), self.lines.len().to_string());
-        story.lines.push(Line::Fault {
-            label: label.clone(),
-            kind: "planted".into(),
-            effect,
-            at: at(begin),
-        });
-        story.lines.push(Line::Mended { label, at: at(end) });
-        story
-    }
-
-    fn verdict(&self) -> (BTreeSet<Promise>, String) {
-        let history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
-        let (verdict, mut text) = (judge(&history, LEASES), String::new());
-        verdict.witnesses(&history, &mut text).unwrap();
-        (verdict.violations.iter().map(|found| found.promise).collect(), text)
-    }
-
-    #[track_caller]
-    fn breaks(&self, promise: Promise) {
-        let (broken, text) = self.verdict();
-        assert_eq!(broken, [promise].into(), "{text}");
-    }
-
-    #[track_caller]
-    fn is_lawful(&self) {
-        let (broken, text) = self.verdict();
-        assert!(broken.is_empty(), "{text}");
-    }
-}
-
-/// Ann writes twice, the second time at 100.
-fn overwritten() -> (Story, Stamp, Stamp) {
-    let mut story = Story::new();
-    let old = story.writes(ANN, 0);
-    story.does(ANN, 10, Sync(CELLS));
-    let new = story.writes(ANN, 100);
-    (story, old, new)
-}
-
-fn stat(size: u64, mtime: i64) -> Reply {
-    Reply::Attributes { size, mtime }
-}
+use story::*;
 
 #[test]
 fn a_synced_write_survives_a_crash() {
@@ -178,16 +69,21 @@ fn not_even_a_rename_of_a_contested_directory_may_find_it_stale() {
 }
 
 #[test]
-fn a_loss_is_reported_once_even_if_its_handle_was_closed() {
+fn a_loss_is_reported_until_it_is_mended_even_if_its_handle_was_closed() {
     let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(ANN, 10, Close(CELLS), Done);
-    let mut story = story.under(Effect::Silent(ANN), 100, 30_000);
-    let mut reopen_and_fail = |when| {
-        story = story.and(ANN, when, Open(CELLS), Done);
-        story = story.and(ANN, when + 10, Sync(CELLS), Failed(libc::EIO));
-        story.clone()
+    let reopen_and_fail = |story: &Story, when| {
+        story.and(ANN, when, Open(CELLS), Done).and(ANN, when + 10, Sync(CELLS), Failed(libc::EIO))
     };
-    reopen_and_fail(40_000).is_lawful();
-    reopen_and_fail(50_000).breaks(Promise::NoFailure);
+    reopen_and_fail(&story, 40_000).breaks(Promise::NoFailure);
+    let told = reopen_and_fail(&story.under(Effect::Silent(ANN), 100, 30_000), 40_000);
+    reopen_and_fail(&told, 50_000).is_lawful();
+    for mend in [Truncate(CELLS), Write(CELLS, 0..SLOTS), Sync(CELLS)] {
+        reopen_and_fail(&told.and(ANN, 45_000, mend, Done), 50_000).breaks(Promise::NoFailure);
+    }
+    let syncs = told.and(ANN, 50_000, SyncAll, Failed(libc::EIO));
+    syncs.and(ANN, 60_000, SyncAll, Failed(libc::EIO)).is_lawful();
+    let mended = syncs.and(ANN, 55_000, SyncAll, Done);
+    mended.and(ANN, 60_000, SyncAll, Failed(libc::EIO)).breaks(Promise::NoFailure);
 }
 
 #[test]
@@ -207,8 +103,8 @@ fn a_synchronous_write_vouches_as_fsync_does_and_may_report_an_earlier_loss() {
 
     let evicted = Story::new().and(ANN, 0, Open(CELLS), Done).under(Effect::Evicted(ANN), 100, 200);
     synchronous(&evicted, 9000, Failed(libc::EIO)).0.is_lawful();
-    let reported = evicted.and(ANN, 8000, Sync(CELLS), Failed(libc::EIO));
-    synchronous(&reported, 9000, Failed(libc::EIO)).0.breaks(Promise::NoFailure);
+    let mended = evicted.and(ANN, 7000, Open(CELLS), Done).and(ANN, 8000, Sync(CELLS), Done);
+    synchronous(&mended, 9000, Failed(libc::EIO)).0.breaks(Promise::NoFailure);
 }
 
 #[test]
@@ -221,20 +117,6 @@ fn an_unsynced_write_is_seen_unless_its_own_client_is_in_trouble() {
     let excused = stale.under(Effect::Silent(ANN), 150, 900);
     excused.and_reads(ANN, 160, new).and_reads(BOB, 1000, new).is_lawful();
     excused.and_reads(CAT, 160, new).breaks(Promise::Fresh);
-}
-
-#[test]
-fn a_syncfs_vouches_for_nothing_that_was_reported_lost() {
-    let (story, old, _) = overwritten();
-    let story = story.under(Effect::Silent(ANN), 150, 30_000).and(ANN, 30_100, SyncAll, Done);
-    let silently_lost = story.and_reads(BOB, 31_000, old);
-    silently_lost.breaks(Promise::Fresh);
-    let after_failed = |call| silently_lost.and(ANN, 30_050, call, Failed(libc::EIO));
-    after_failed(SyncAll).is_lawful();
-    after_failed(Sync(CELLS)).is_lawful();
-    for unrelated in [Sync(LOG), Write(CELLS, 1..2), ReadAsset(0)] {
-        after_failed(unrelated).breaks(Promise::Fresh);
-    }
 }
 
 #[test]
@@ -489,7 +371,7 @@ fn only_expiry_and_a_full_store_fail_a_call() {
         Failed(libc::EIO),
     );
     story.under(Effect::Silent(ANN), 100, 30_000).is_lawful();
-    story.under(Effect::StoreFull, 100, 30_000).is_lawful();
+    story.under(Effect::StoreFull, 100, 30_000).breaks(Promise::FullStore);
     for effect in [Effect::Outage, Effect::Hindered(ANN), Effect::Silent(BOB)] {
         story.under(effect, 100, 30_000).breaks(Promise::NoFailure);
     }

@@ -1,0 +1,102 @@
+//! Faults that are loads of an extreme size, and the loss of an object from the store.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use super::lab::{PATIENCE, wait_for};
+use super::strike::Strike;
+use crate::history::{Effect, Seat};
+use crate::load::Extreme;
+use crate::load::tree::{RELIC, relic_dir};
+
+impl Strike<'_> {
+    /// Asks these clients for a load, and waits until all have finished it.
+    fn ask(&self, seats: &[Seat], extreme: Extreme) -> Result<()> {
+        let requests = || seats.iter().map(|&seat| Extreme::request(&self.cluster.history(), seat));
+        let text = serde_json::to_vec(&extreme)?;
+        requests().try_for_each(|request| fs::write(request, &text))?;
+        // The load is many calls, and the judge times each of them.
+        let deadline = Instant::now() + 5 * PATIENCE;
+        while requests().any(|request| request.exists()) {
+            ensure!(Instant::now() < deadline, "the load never finished");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+
+    fn impose(&self, seats: &[Seat], extreme: Extreme) -> Result<()> {
+        self.noted(Effect::Harmless, &format!("seats {seats:?}"), || self.ask(seats, extreme))
+    }
+
+    /// A library makes extents far faster than a mount does, so it is asked if there is one.
+    pub fn fragment_a_file(&self) -> Result<()> {
+        let options = self.cluster.options;
+        let seat = if options.libraries > 0 { options.mounts } else { 0 };
+        self.impose(&[seat], Extreme::Fragments(options.extents))
+    }
+
+    pub fn rename_from_very_deep(&self) -> Result<()> {
+        self.impose(&[0], Extreme::DeepRename)
+    }
+
+    pub fn append_in_bursts(&self) -> Result<()> {
+        self.impose(&[0, 1], Extreme::Bursts)
+    }
+
+    /// The calls of seat 0 that have nothing to do with the dead mount must not wait with the rest.
+    pub fn wait_for_a_dead_mount(&self) -> Result<()> {
+        self.ask(&[1], Extreme::Hoard)?;
+        std::thread::scope(|threads| {
+            let killer = threads.spawn({
+                let (cluster, seed) = (self.cluster, self.below(usize::MAX) as u64);
+                move || Strike::new(cluster, "wait-for-dead-mount", seed).kill_client(1, "")
+            });
+            std::thread::sleep(Duration::from_millis(100));
+            self.ask(&[0], Extreme::ClaimHoard).and(killer.join().expect("faults do not panic"))
+        })
+    }
+
+    /// Removes or damages the object of a directory, makes the servers read it and collect garbage,
+    /// and then puts it back, as a store that recovers it would.
+    pub fn spoil_relic(&self, damage: bool) -> Result<()> {
+        let cluster = self.cluster;
+        let (dir, mut pages) = (format!("/{}", relic_dir()), Vec::new());
+        // Moving the directory has its page written, and drops the page from the old owner's cache.
+        let pass_around = || {
+            for server in &cluster.servers {
+                let _ =
+                    cluster.baton(Duration::from_secs(3), &["move", &dir, "--to", &server.name]);
+            }
+        };
+        wait_for("the relic's page to be written", || {
+            pass_around();
+            pages = cluster.store.pages_with(&RELIC[dir.len()..]).unwrap_or_default();
+            !pages.is_empty()
+        })?;
+        let seats: Vec<_> = (0..cluster.seats.len() as Seat).collect();
+        cluster.store_switched.fetch_add(1, Ordering::Relaxed);
+        self.noted(Effect::RelicLost, &dir, || {
+            let sound = pages.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+            for (page, bytes) in pages.iter().zip(&sound) {
+                let mut bytes = bytes.clone();
+                let middle = bytes.len() / 2;
+                bytes[middle] ^= 0xff;
+                if damage { fs::write(page, bytes) } else { fs::remove_file(page) }?;
+            }
+            pass_around();
+            self.ask(&seats, Extreme::WatchRelic(2))?;
+            let _ = cluster.baton(Duration::from_secs(30), &["gc"]);
+            self.ask(&seats, Extreme::WatchRelic(2))?;
+            for (page, bytes) in pages.iter().zip(&sound) {
+                fs::write(page, bytes)?;
+                fs::File::open(page)?.sync_all()?;
+            }
+            Ok(())
+        })?;
+        cluster.store_switched.fetch_add(1, Ordering::Relaxed);
+        self.ask(&seats, Extreme::WatchRelic(6))
+    }
+}

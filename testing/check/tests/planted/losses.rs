@@ -1,0 +1,122 @@
+//! Lost writes, a full store, a lost object, and calls that check their own answers.
+
+use baton_check::history::Call::*;
+use baton_check::history::Reply::{Done, Failed, Taken, Value, Wrong};
+use baton_check::history::*;
+use baton_check::promise::Promise;
+use libc::{EIO, ENOSPC};
+
+use crate::story::*;
+
+/// Ann's second write is lost while she is frozen, as Bob finds at 40 s.
+fn lost() -> Story {
+    let (story, old, _) = overwritten();
+    story.under(Effect::Silent(ANN), 150, 30_000).and_reads(BOB, 40_000, old)
+}
+
+#[test]
+fn no_error_that_was_reported_lets_a_later_sync_hide_the_loss() {
+    for first in [SyncAll, Sync(CELLS)] {
+        let told = lost().and(ANN, 30_100, first, Failed(EIO));
+        for second in [SyncAll, Sync(CELLS)] {
+            told.and(ANN, 31_000, second.clone(), Failed(EIO)).is_lawful();
+            told.and(ANN, 31_000, second, Done).breaks(Promise::Reported);
+        }
+        told.and(ANN, 31_000, Sync(LOG), Done).is_lawful();
+    }
+    lost().and(ANN, 30_100, SyncAll, Done).breaks(Promise::Fresh);
+}
+
+#[test]
+fn an_fsync_vouches_for_writes_through_other_descriptors() {
+    let reopened = lost().and(ANN, 120, Close(CELLS), Done).and(ANN, 30_100, Open(CELLS), Done);
+    reopened.and(ANN, 30_200, Sync(CELLS), Failed(EIO)).is_lawful();
+    reopened.and(ANN, 30_200, Sync(CELLS), Done).breaks(Promise::Fresh);
+}
+
+#[test]
+fn a_client_whose_syncs_fail_must_still_show_its_later_writes() {
+    let (story, old, _) = overwritten();
+    let story = story.under(Effect::Silent(ANN), 150, 30_000);
+    let mut story = story.and(ANN, 30_100, SyncAll, Failed(EIO));
+    let new = story.writes(ANN, 40_000);
+    let story =
+        story.and(ANN, 40_100, SyncAll, Failed(EIO)).under(Effect::Killed(ANN), 41_000, 41_000);
+    story.and_reads(BOB, 42_000, new).is_lawful();
+    story.and_reads(BOB, 42_000, old).breaks(Promise::Coherent);
+}
+
+#[test]
+fn a_draft_is_published_whole_or_not_at_all() {
+    let key = Key::Saved(Publication::Link);
+    let mut story = Story::new();
+    let saved = story.does(ANN, 0, Put(key));
+    story.and(BOB, 10, Get(key), Value(saved)).is_lawful();
+    story.and(BOB, 10, Get(key), Value(Stamp::GARBAGE)).breaks(Promise::Reported);
+    story.and(ANN, 10, Put(key), Wrong("empty".into())).breaks(Promise::Reported);
+}
+
+#[test]
+fn only_a_loss_of_its_own_lets_a_rename_fail() {
+    let renames = |opened| {
+        let story = Story::new().and(ANN, opened, Open(File::Frame(FRAME)), Done);
+        story.and(ANN, 50_000, Advance(FRAME, 1), Failed(EIO)).under(
+            Effect::Silent(ANN),
+            100,
+            30_000,
+        )
+    };
+    renames(0).is_lawful();
+    renames(40_000).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_full_store_says_so_and_holds_up_no_read_or_removal() {
+    let full = |call, end, reply| {
+        let mut story = Story::new().under(Effect::StoreFull, 0, 20_000);
+        story.long(ANN, 100, end, call, reply);
+        story
+    };
+    full(Stock(FRAME), 200, Failed(ENOSPC)).is_lawful();
+    full(Stock(FRAME), 200, Failed(EIO)).breaks(Promise::FullStore);
+    full(Stock(FRAME), 20_000, Done).is_lawful();
+    for call in [Discard(FRAME), ReadAsset(0)] {
+        full(call.clone(), 4000, Done).is_lawful();
+        full(call.clone(), 200, Failed(ENOSPC)).breaks(Promise::FullStore);
+        full(call, 20_000, Done).breaks(Promise::NoHang);
+    }
+}
+
+#[test]
+fn a_lost_object_is_an_error_for_what_it_held_while_it_is_lost() {
+    let answers = |when, call, reply| {
+        Story::new().under(Effect::RelicLost, 0, 9000).and(ANN, when, call, reply)
+    };
+    answers(100, ReadRelic, Failed(EIO)).is_lawful();
+    answers(100, ReadRelic, Wrong("empty".into())).breaks(Promise::Contained);
+    answers(14_000, ReadRelic, Failed(EIO)).breaks(Promise::Contained);
+    answers(100, ReadAsset(0), Failed(EIO)).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_trial_and_a_write_that_must_fail_are_judged_by_their_answers() {
+    let answers = |call, reply| Story::new().and(ANN, 0, call, reply);
+    answers(Try(Trial::Blocks), Done).is_lawful();
+    answers(Try(Trial::Blocks), Wrong("no blocks".into())).breaks(Promise::Intact);
+    answers(Misfire(LOG), Taken).is_lawful();
+    answers(Misfire(LOG), Done).breaks(Promise::Intact);
+}
+
+#[test]
+fn an_extreme_load_excuses_no_bystander() {
+    let bystander = |call, end| {
+        let mut story = Story::new().under(Effect::Harmless, 0, 9000);
+        let trial = story.long(ANN, 0, 6000, Try(Trial::Fragments(1000)), Done);
+        story.lines.push(Line::Step(trial, at(3000)));
+        story.long(ANN, 100, end, call, Done);
+        story
+    };
+    bystander(Sync(CELLS), 4000).is_lawful();
+    bystander(Sync(CELLS), 4200).breaks(Promise::Bounded);
+    bystander(ReadAsset(0), 6100).breaks(Promise::NoHang);
+}
