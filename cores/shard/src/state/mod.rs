@@ -324,7 +324,9 @@ impl SubtreeState {
         self.orphans.extend(subtree.orphans);
         self.backlogs.extend(subtree.backlogs);
         self.transactions.extend(subtree.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
-        self.intents.extend(subtree.intents);
+        // The simulator does not encode a bundle, so a field that is never sent is cleared here.
+        let intents = subtree.intents.into_iter();
+        self.intents.extend(intents.map(|(key, it)| (key, Intent { lingers: false, ..it })));
     }
 }
 
