@@ -7,8 +7,10 @@
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
 
+use crate::commit::Clients;
+use crate::context::Context;
 use crate::interface::Stop;
-use crate::shard::Shard;
+use crate::sessions::Sessions;
 use crate::state::{Edit, Lsn};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -18,65 +20,48 @@ pub enum Resignation {
     Asked,
     /// Leases are running out, which should take until then.
     Lapsing(Tick),
+    /// The shard serves no more, and stops once this edit is durable.
     Logged(Lsn),
 }
 
 impl Resignation {
+    /// When the resignation should next be advanced, if it waits for a time.
     pub fn due(self) -> Option<Tick> {
         if let Resignation::Lapsing(until) = self { Some(until) } else { None }
     }
-}
 
-impl Shard {
-    pub(crate) fn resign(&mut self) {
-        if self.resignation == Resignation::None {
-            self.resignation = Resignation::Asked;
+    pub fn ask(&mut self) {
+        if *self == Resignation::None {
+            *self = Resignation::Asked;
         }
     }
 
-    pub(crate) fn advance_resignation(&mut self) {
-        if self.resignation == Resignation::Asked {
-            let until = self.last_lease();
-            self.cx.promise_no_more_than(until);
-            self.resignation = Resignation::Lapsing(until);
+    pub fn advance(&mut self, cx: &mut Context, clients: &mut Clients) {
+        if *self == Resignation::Asked {
+            let until = last_lease(cx, &clients.sessions);
+            cx.promise_no_more_than(until);
+            *self = Resignation::Lapsing(until);
         }
-        match self.resignation {
-            Resignation::Lapsing(until) if until <= self.cx.now() => {
+        match *self {
+            Resignation::Lapsing(until) if until <= cx.now() => {
                 // A move may have brought in later leases meanwhile.
-                self.resignation = Resignation::Lapsing(self.last_lease());
-                if self.resignation == Resignation::Lapsing(self.cx.now()) {
-                    self.log_silences();
-                    self.cx.log(Edit::Resign);
-                    self.resignation = Resignation::Logged(self.cx.log.latest);
+                *self = Resignation::Lapsing(last_lease(cx, &clients.sessions));
+                if *self == Resignation::Lapsing(cx.now()) {
+                    clients.liveness.log_silences(cx, &clients.sessions);
+                    cx.log(Edit::Resign);
+                    *self = Resignation::Logged(cx.log.latest);
                 }
             }
-            Resignation::Logged(lsn) if lsn <= self.cx.log.durable => {
-                self.cx.io.stop(Stop::Resigned)
-            }
+            Resignation::Logged(lsn) if lsn <= cx.log.durable => cx.io.stop(Stop::Resigned),
             _ => {}
         }
     }
+}
 
-    /// Otherwise whoever waits for a dead writer would wait out its write lease all over again.
-    fn log_silences(&mut self) {
-        // Readers wait for a buffering writer by when its session was heard, and of that the
-        // successor will know only what the holds say.
-        for ((_, session), hold) in &mut self.cx.clocks_mut().holds {
-            if let Some(writer) = self.readers.of(*session).filter(|_| hold.buffers()) {
-                hold.renew(writer.heard);
-            }
-        }
-        let holds = self.cx.state.own.holds.iter();
-        let silences =
-            holds.map(|(key, hold)| (*key, self.cx.served().since(hold.heard))).collect();
-        self.cx.log(Edit::Silences(silences));
+/// From when no client, of this shard or of a predecessor, can be using what it has cached.
+fn last_lease(cx: &Context, sessions: &Sessions) -> Tick {
+    if is_off(Defence::ResignerWaits) {
+        return cx.now();
     }
-
-    /// From when no reader, ours or a predecessor's, can be using what it has cached.
-    fn last_lease(&self) -> Tick {
-        if is_off(Defence::ResignerWaits) {
-            return self.cx.now();
-        }
-        self.readers.last_lease().max(self.cx.grace_until()).max(self.cx.now())
-    }
+    sessions.last_lease().max(cx.grace_until()).max(cx.now())
 }

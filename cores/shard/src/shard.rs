@@ -1,50 +1,48 @@
-//! The shard itself: its inputs, its timers, and the one way in which its state changes.
+//! The shard itself. It owns the components, hands each input to the one that it concerns, and tries
+//! the work that they make ready. It decides nothing else.
 
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, ToClient, ToShard};
-use baton_protocol::{Id, Now, SessionId, ShardId, Tick};
-use rustc_hash::FxHashMap;
+use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::{Id, Now, Region, ShardId, Tick};
 
-use crate::budget::Budget;
-use crate::caps::Listings;
-use crate::commit::Turns;
+use crate::commit::Clients;
 use crate::context::Context;
 use crate::format::Claim;
-use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status};
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
-use crate::maintenance::{Compaction, Maintenance};
-use crate::migration::Handoff;
-use crate::namespace::{Change, Draft};
+use crate::maintenance::{
+    Compaction, Maintenance, expire_hold, explain_absence, fold_backlog, may_write_back,
+    reap_orphan,
+};
+use crate::migration::{Exporter, Importer};
+use crate::peer::Message;
+use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
-use crate::sessions::Readers;
-use crate::state::{Edit, Step};
-use crate::storage::{Cache, Loaded, WriteBack};
-use crate::txn::TxnQueue;
-use crate::waiting::{MaintenanceJob, Wait, Work};
-use crate::writers::{Callbacks, Evictions};
+use crate::routing::Routing;
+use crate::storage::{Cache, Collector, Loaded, Turn, WriteBack};
+use crate::txn::Transactions;
+use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
 
 /// The most damaged objects that a status names.
 const DAMAGE_LISTED: usize = 64;
 
+/// The components, each of which may use only those above it in this list.
 pub struct Shard {
-    pub(crate) cx: Context,
-    pub(crate) cache: Cache,
-    pub(crate) budget: Budget,
-    pub(crate) write_back: WriteBack,
-    pub(crate) readers: Readers,
-    pub(crate) listings: Listings,
-    pub(crate) callbacks: Callbacks,
-    pub(crate) txn_queue: TxnQueue,
-    pub(crate) turns: Turns,
-    pub(crate) handoff: Handoff,
-    pub(crate) maintenance: Maintenance,
-    pub(crate) evictions: Evictions,
-    pub(crate) compaction: Compaction,
-    pub(crate) load: FxHashMap<Id, u64>,
-    pub(crate) resignation: Resignation,
+    cx: Context,
+    cache: Cache,
+    write_back: WriteBack,
+    collector: Collector,
+    routing: Routing,
+    clients: Clients,
+    transactions: Transactions,
+    exporter: Exporter,
+    importer: Importer,
+    compaction: Compaction,
+    maintenance: Maintenance,
+    intake: Intake,
+    resignation: Resignation,
     stage: Stage,
     next_tick: Tick,
     ticks: u64,
@@ -60,18 +58,16 @@ impl Shard {
     pub fn new(config: Config) -> Shard {
         Shard {
             cache: Cache::default(),
-            budget: Budget::new(config.limits.keys_per_turn),
             write_back: WriteBack::default(),
-            readers: Readers::new(config.timing()),
-            listings: Listings::default(),
-            callbacks: Callbacks::default(),
-            txn_queue: TxnQueue::default(),
-            turns: Turns::default(),
-            handoff: Handoff::default(),
-            maintenance: Maintenance::default(),
-            evictions: Evictions::default(),
+            collector: Collector::default(),
+            routing: Routing::default(),
+            clients: Clients::new(config.timing()),
+            transactions: Transactions::default(),
+            exporter: Exporter::default(),
+            importer: Importer::default(),
             compaction: Compaction::default(),
-            load: FxHashMap::default(),
+            maintenance: Maintenance::default(),
+            intake: Intake::default(),
             resignation: Resignation::None,
             stage: Stage::New,
             next_tick: Tick(0),
@@ -86,15 +82,12 @@ impl Shard {
     /// room shrinks, each shard keeps less dirty and trims its log sooner. At the end it refuses changes
     /// that take room.
     pub fn set_room(&mut self, room: u64) {
-        self.cx.set_room(room, self.handoff.peers.len());
+        self.cx.set_room(room, self.routing.peers().len());
     }
 
     /// The shards that exist, to be told what this one owns and to be moved to.
     pub fn set_peers(&mut self, peers: Vec<ShardId>) {
-        if self.handoff.peers != peers {
-            self.handoff.peers = peers;
-            self.announce_soon();
-        }
+        self.routing.set_peers(peers);
     }
 
     pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
@@ -102,27 +95,31 @@ impl Shard {
             return;
         }
         self.set_clocks(now);
+        let Shard { cx, cache, routing, clients, exporter, .. } = self;
         match input {
             Input::Linked { link, session, name, rights } => {
-                let map = ToClient::Map(self.map());
-                let reader = self.readers.link(link, session, map, &mut self.cx.io);
-                (reader.name, reader.rights, reader.heard) = (name, rights, self.cx.served());
+                let map = ToClient::Map(routing.map(cx));
+                if let Some(client) = clients.sessions.link(cx, link, (session, name, rights), map)
+                {
+                    clients.caps.repeat_revocations(cx, client, link);
+                }
             }
-            Input::Client { link, message } => self.listen(link, message),
-            Input::Unlinked(link) => self.readers.unlink(link),
-            Input::Peer { from, message } => {
-                self.cx.io.counters.messages += 1;
-                self.hear(from, message.0);
-            }
+            Input::Client { link, message } => self.client_said(link, message),
+            Input::Unlinked(link) => clients.sessions.unlink(link),
+            Input::Peer { from, message } => self.peer_said(from, message.0),
             Input::Stored { ticket, result } => {
                 if let Some((purpose, answer)) = self.cx.io.stored(now.tick, ticket, result) {
                     self.stored(purpose, answer);
                 }
             }
-            Input::Move { dir, to } => self.offer(dir, to),
-            Input::Evict { session, number } => self.evict(session, number),
+            Input::Move { dir, to } => exporter.offer(cx, cache, routing, dir, to),
+            Input::Evict { session, number } => {
+                if clients.evictions.evict(cx, &mut clients.sessions, session, number) {
+                    self.start_what_is_due();
+                }
+            }
             Input::Warn => self.cx.warn_of_takeover(),
-            Input::Resign => self.resign(),
+            Input::Resign => self.resignation.ask(),
         }
         self.run();
         out.append(&mut self.cx.io.effects);
@@ -145,14 +142,15 @@ impl Shard {
             }
         }
         if matches!(self.stage, Stage::Running) && !self.cx.io.stopped {
-            self.advance_deliveries();
-            self.announce();
+            self.exporter.send_bundles(&mut self.cx, &mut self.clients);
+            self.importer.acknowledge(&mut self.cx, &mut self.routing);
+            self.routing.announce(&mut self.cx);
             self.run();
-            self.advance_resignation();
+            self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
         }
         out.append(&mut self.cx.io.effects);
-        self.budget.begin_turn();
+        self.cx.budget.begin_turn();
         self.cx.waiting.begin_turn();
         if !self.cx.waiting.ready.is_empty() && !self.cx.io.stopped {
             return now.tick;
@@ -164,48 +162,73 @@ impl Shard {
 
     fn set_clocks(&mut self, now: Now) {
         self.cx.set_time(now);
-        self.cache.now = now.tick;
+        self.cache.set_time(now.tick);
         if matches!(self.stage, Stage::New) {
             self.stage = Stage::Recovering(Box::new(self.cx.begin_recovery()));
         }
     }
 
-    fn listen(&mut self, link: LinkId, message: ToShard) {
-        let Some(id) = self.readers.on_link(link) else { return };
-        let Some(reader) = self.readers.get_mut(id) else { return };
-        reader.heard = self.cx.served();
-        let session = reader.session;
-        self.cx.io.counters.messages += 1;
+    fn client_said(&mut self, link: LinkId, message: ToShard) {
+        let Shard { cx, clients, .. } = self;
+        let Some((id, client)) = clients.sessions.hear(cx, link) else { return };
+        let session = client.session();
+        cx.io.counters.messages += 1;
         match message {
-            ToShard::Request(request) => {
-                let admitted = self.admit(link, id, request);
-                self.cx.waiting.ready.extend(admitted.map(Work::Request));
+            ToShard::Request(request) => self.intake.admit(cx, clients, (link, id), request),
+            ToShard::Renew { nonce } => clients.sessions.renew(cx, id, nonce),
+            ToShard::Revoked { number } => clients.caps.revoked(cx, id, number),
+            ToShard::FlushDone { id, nonce } => {
+                clients.callbacks.flush_done(cx, id, session, nonce)
             }
-            ToShard::Renew { nonce } => {
-                self.readers.renew(
-                    id,
-                    nonce,
-                    self.cx.now(),
-                    self.cx.log.lease_until(),
-                    &mut self.cx.io,
-                );
+            ToShard::Answered(watermark) if watermark.is_well_formed() => {
+                cx.advance_watermark(session, &watermark)
             }
-            ToShard::Revoked { number } => {
-                if let Some(cap) = self.readers.revoked(id, number) {
-                    self.cx.waiting.wake(Wait::Revocation(cap));
+            ToShard::Answered(_) => clients.sessions.close(cx, session),
+            ToShard::Ack { bytes } => {
+                client.acknowledge(bytes);
+                cx.waiting.wake(Wait::Ack(id));
+            }
+            ToShard::Goodbye => clients.goodbye(cx, session),
+            ToShard::Visiting => client.mark_visiting(),
+        }
+    }
+
+    fn peer_said(&mut self, from: ShardId, message: Message) {
+        let Shard { cx, routing, clients, transactions, exporter, importer, .. } = self;
+        cx.io.counters.messages += 1;
+        match message {
+            Message::Owns { subtrees, served_for } => {
+                clients.liveness.exporter_is_alive(cx, from, served_for);
+                routing.hear(cx, from, subtrees);
+            }
+            Message::Goodbye(session) => clients.goodbye(cx, session),
+            _ if !cx.is_serving() => {}
+            Message::Txn { to, txn_message, hops } => {
+                transactions.deliver(cx, routing, to, txn_message, hops)
+            }
+            Message::Offer { .. } if self.resignation != Resignation::None => {}
+            Message::Offer { dir } => importer.offered(cx, routing, from, dir),
+            Message::Withdraw { dir } => importer.withdrawn(cx, routing, from, dir),
+            Message::PrecopyChunk { dir, cursor, dirty } => {
+                importer.precopy(cx, routing, (from, dir), (cursor, dirty))
+            }
+            Message::Bundle(bundle) => {
+                importer.import(cx, (routing, clients, transactions), from, bundle)
+            }
+            Message::Accept { dir } => {
+                if exporter.accepted(cx, from, dir) {
+                    self.advance_offers();
                 }
             }
-            ToShard::FlushDone { id, nonce } => self.flush_requested(id, session, nonce),
-            ToShard::Answered(watermark) if watermark.is_well_formed() => {
-                self.cx.advance_watermark(session, &watermark);
+            Message::PrecopyAck(cursor) => {
+                if exporter.chunk_logged(from, cursor) {
+                    self.advance_offers();
+                }
             }
-            ToShard::Answered(_) => self.readers.close(session, &mut self.cx.io),
-            ToShard::Ack { bytes } => {
-                reader.window.acknowledge(bytes);
-                self.cx.waiting.wake(Wait::Ack(id));
+            Message::Imported { number, owns } => {
+                routing.hear(cx, from, owns);
+                exporter.delivered(cx, routing, &mut clients.evictions, (from, number));
             }
-            ToShard::Goodbye => self.readers.say_goodbye(session, &mut self.cx.io),
-            ToShard::Visiting => reader.is_visiting = true,
         }
     }
 
@@ -224,16 +247,20 @@ impl Shard {
                 self.cx.waiting.wake(Wait::Page(page));
                 self.cx.waiting.wake_some(Wait::AnyPage, 2);
             }
-            Purpose::WriteLeaf(home) => self.leaf_written(home),
-            Purpose::CreateHead(home) => self.head_created(home, answer),
+            Purpose::WriteLeaf(home) => self.write_back.leaf_written(&mut self.cx, home),
+            Purpose::CreateHead(home) => {
+                self.write_back.head_created(&mut self.cx, &mut self.cache, home, answer)
+            }
             Purpose::WriteHead(home) => {
-                self.head_written(home, answer);
+                self.write_back.head_written(&mut self.cx, &mut self.cache, home, answer);
                 self.cx.waiting.wake(Wait::Log);
                 self.write_back_some();
             }
-            Purpose::Fetch(window, block) => self.fetched(window, block, answer),
-            Purpose::Rewrite(window) => self.rewritten(window),
-            Purpose::Collect(file, block) => self.collected(file, block),
+            Purpose::Fetch(window, block) => {
+                self.compaction.fetched(&mut self.cx, window, block, answer)
+            }
+            Purpose::Rewrite(window) => self.compaction.rewritten(&mut self.cx, window),
+            Purpose::Collect(file, block) => self.collector.deleted(&mut self.cx, file, block),
             Purpose::Discard => {}
         }
     }
@@ -249,13 +276,12 @@ impl Shard {
         } else {
             self.cx.log_answered(what, answer);
         }
-        let until = self.cx.log.lease_until();
-        self.readers.release(self.cx.log.durable, now, until, &mut self.cx.io);
-        if !had_lease && now < until {
-            self.readers.renew_owed(now, until, &mut self.cx.io);
+        self.clients.sessions.release_replies(&mut self.cx);
+        if !had_lease && now < self.cx.log.lease_until() {
+            self.clients.sessions.renew_owed(&mut self.cx);
         }
-        self.answer_evictions();
-        // Changes wait for this, and only what is durable can be written back.
+        self.clients.evictions.answer(&mut self.cx);
+        // Changes wait for room among the dirty keys, and only what is durable can be written back.
         if self.cx.writable_bytes() >= self.cx.config.limits.dirty_bytes && self.cx.is_serving() {
             self.write_back_some();
         }
@@ -263,10 +289,11 @@ impl Shard {
     }
 
     fn recovered(&mut self, recovered: Recovered) {
-        self.evictions.forget_before(self.cx.now());
+        self.clients.evictions.forget_before(self.cx.now());
         self.cx.recovered(recovered);
         self.stage = Stage::Running;
-        self.expect_any_unnotified();
+        self.clients.liveness.recovered(&self.cx, &self.clients.sessions);
+        self.exporter.recovered(&self.cx);
     }
 
     /// A replay lasts as long as the store is away, and clients go on dialling all that time.
@@ -274,52 +301,38 @@ impl Shard {
         // Trying a request again drops it if its link has gone.
         self.cx.waiting.wake_all();
         self.run();
-        // Nobody has been promised anything yet, so nobody need be remembered for a lease.
-        let lease = self.cx.timing().read_lease().as_nanos() as u64;
-        self.readers
-            .forget_departed(self.cx.now(), crate::state::ServiceTime(self.cx.served().0 + lease));
+        self.clients.sessions.forget_unlinked(&self.cx);
     }
 
+    /// Runs once in each [`tick`](crate::timing::Timing::tick). What is costly runs in every eighth.
     fn keep_house(&mut self) {
-        let now = self.cx.now();
         self.ticks += 1;
-        for cap in self.readers.expire(now, &mut self.cx.io) {
-            self.cx.waiting.wake(Wait::Revocation(cap));
-        }
+        let is_eighth = self.ticks.is_multiple_of(8);
+        self.clients.caps.expire(&mut self.cx, &mut self.clients.sessions);
         if self.cx.is_serving() {
             self.advance_offers();
-            self.discard_unclaimed_precopies();
-            self.repeat_commands();
-            if self.ticks.is_multiple_of(8) {
-                self.repeat_votes();
+            self.importer.lapse(&mut self.cx, &mut self.routing);
+            self.transactions.repeat_commands(&self.cx);
+            if is_eighth {
+                self.transactions.repeat_votes(&self.cx);
             }
             self.write_back_some();
-            self.collect_garbage();
+            self.collector.delete_some(&mut self.cx);
         }
-        if self.ticks.is_multiple_of(8) {
+        if is_eighth {
             self.start_what_is_due();
             self.cache.recheck_damage(&mut self.cx.io);
-            self.forget_old_callbacks();
-            self.forget_unnotified();
-            self.forget_early_txn_messages();
-            self.readers.forget_departed(now, self.cx.served());
-            self.listings.forget_old(now);
-            self.evictions.forget_old(now);
-            self.readers.sweep(now);
+            self.transactions.forget_old();
+            self.clients.forget_old(&self.cx);
         }
         if self.ticks.is_multiple_of(4) {
-            // Coming back takes a few appends. If nobody could do it in time, nobody would ever win.
-            self.turns.skip_absent(self.cx.timing().rename_turn() + 8 * self.cx.log.latency, now);
-            self.pass_over_absent_lock_waiters();
+            // Coming back takes a few appends. If no rename could do it in time, none would ever win.
+            let turn = self.cx.timing().rename_turn() + 8 * self.cx.log.latency;
+            self.clients.renames.skip_absent(turn, self.cx.now());
+            self.clients.locks.pass_over_absent(&mut self.cx, &mut self.clients.sessions);
             self.cx.waiting.wake_all();
         }
-        for _ in 0..16 {
-            if self.readers.capabilities() > self.cx.config.limits.capabilities
-                && let Some(coldest) = self.readers.sweep(now)
-            {
-                self.readers.recall(coldest, now, &mut self.cx.io);
-            }
-        }
+        self.clients.caps.shed(&mut self.cx, &mut self.clients.sessions);
         self.run();
         self.cache.evict(self.cx.config.limits.cache_bytes, self.cx.waiting.oldest(Wait::Log));
     }
@@ -328,14 +341,21 @@ impl Shard {
     /// goes.
     fn run(&mut self) {
         self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
-        while !self.cx.io.stopped && (!self.cx.waiting.ready.is_empty() || self.send_txn_messages())
+        while !self.cx.io.stopped
+            && (!self.cx.waiting.ready.is_empty()
+                || self.transactions.send_messages(&mut self.cx, &self.routing))
         {
             let Some(work) = self.cx.waiting.ready.pop_front() else { continue };
-            let has_room = self.budget.begin_work(matches!(work, Work::Maintenance(_)));
+            let has_room = self.cx.budget.begin_work(matches!(work, Work::Maintenance(_)));
             let tried = match &work {
                 _ if !has_room => Err(Wait::Untried),
                 Work::Request(admitted) => self.serve(admitted),
-                Work::Part(call, part) => self.participate(*call, *part),
+                Work::Part(call, part) => self.transactions.participate(
+                    &mut self.cx,
+                    &self.cache,
+                    &mut self.clients,
+                    (*call, *part),
+                ),
                 Work::Maintenance(job) => self.do_job(*job),
             };
             match tried {
@@ -348,62 +368,97 @@ impl Shard {
         }
     }
 
-    pub(crate) fn draft(&self) -> Draft<'_> {
-        Draft::new(&self.cx.state.own, &self.cache, &self.budget, self.cx.wall())
+    fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
+        let Shard {
+            cx,
+            cache,
+            write_back,
+            routing,
+            clients,
+            transactions,
+            exporter,
+            compaction,
+            ..
+        } = self;
+        Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction }
+            .serve(admitted)
     }
 
-    /// Makes a drafted change, unless a transaction or a reader is still in its way.
-    pub(crate) fn commit(
-        &mut self,
-        change: Change,
-        session: SessionId,
-        spare: impl Fn(Cap) -> Option<ClientId>,
-    ) -> Result<(), Wait> {
-        for cap in &change.ends {
-            if let Cap::Inode(id) = *cap
-                && self.cx.state.own.intents_on(id).any(|step| matches!(step, Step::Verify(_)))
-            {
-                return Err(Wait::File(id));
+    fn do_job(&mut self, job: MaintenanceJob) -> Result<(), Wait> {
+        let Shard { cx, cache, write_back, routing, clients, exporter, compaction, .. } = self;
+        let done = match job {
+            _ if !cx.owns(job.subject()) => Ok(()),
+            _ if !cx.is_serving() => Err(Wait::Log.into()),
+            MaintenanceJob::WriteBack(home) if !may_write_back(write_back, exporter, home) => {
+                Ok(())
             }
-        }
-        self.recall_directories(&change.ends, session)?;
-        self.clear_and_apply(change, session, spare)
-    }
-
-    pub(crate) fn clear_and_apply(
-        &mut self,
-        Change { puts, edits, ends }: Change,
-        session: SessionId,
-        spare: impl Fn(Cap) -> Option<ClientId>,
-    ) -> Result<(), Wait> {
-        ends.iter().for_each(|cap| self.listings.forget(cap.home()));
-        self.readers.clear(&ends, spare, self.cx.now(), &mut self.cx.io)?;
-        self.readers.changed(&ends, session, self.cx.now());
-        let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
-        for edit in puts.chain(edits) {
-            let relocked = if let Edit::Hold { id, .. } = edit { Some(id) } else { None };
-            match edit {
-                Edit::Put { home, .. } => self.listings.forget(home),
-                Edit::Hold { id, .. } => {
-                    self.listings.forget(id.home());
-                    self.hold_changed(id);
+            MaintenanceJob::WriteBack(home) => write_back.begin(cx, cache, home).map(|turn| {
+                if turn == Turn::Stray {
+                    exporter.offer_back(cx, cache, routing, home);
                 }
-                Edit::Backlog { file, .. } => self.backlog_changed(file),
-                _ => {}
+            }),
+            MaintenanceJob::ExplainAbsence(home) => explain_absence(cx, cache, home),
+            MaintenanceJob::Expire(id, session) => expire_hold(cx, cache, clients, id, session),
+            MaintenanceJob::Reap(id) => {
+                reap_orphan(cx, (cache, write_back), clients, (routing, exporter), id)
             }
-            self.cx.log(edit);
-            relocked.into_iter().for_each(|id| self.give_lock_turns(id));
-        }
-        for cap in ends {
-            match cap {
-                Cap::Inode(id) => self.cx.waiting.wake(Wait::File(id)),
-                Cap::Name(dir, hash) if self.turns.taken((dir, hash), session, self.cx.now()) => {
-                    self.cx.waiting.wake(Wait::File(dir));
-                }
-                _ => {}
+            MaintenanceJob::Fold(file) => fold_backlog(cx, (cache, write_back), clients, file),
+            MaintenanceJob::Compact(window) => {
+                compaction.compact(cx, (cache, write_back), clients, window)
             }
+        };
+        if let Err(Halt::Wait(wait)) = done {
+            return Err(wait);
         }
+        cx.waiting.job_finished(job);
         Ok(())
+    }
+
+    fn write_back_some(&mut self) {
+        self.maintenance.write_back_some(&mut self.cx, &self.write_back, &self.exporter);
+    }
+
+    fn start_what_is_due(&mut self) {
+        self.maintenance.start_what_is_due(&mut self.cx, &mut self.clients, &mut self.compaction);
+    }
+
+    fn advance_offers(&mut self) {
+        for to in self.exporter.offered_to() {
+            if let Some(region) = self.exporter.advance_offer(&mut self.cx, &mut self.cache, to) {
+                self.export(to, region);
+            }
+        }
+    }
+
+    /// Has every component let go of a region, and commits its move. The pattern names every field,
+    /// so that a new component does not compile until it has been considered here.
+    fn export(&mut self, to: ShardId, region: Region) {
+        let Shard {
+            cx,
+            cache,
+            write_back,
+            clients,
+            transactions,
+            exporter,
+            compaction,
+            // These keep nothing by id, or check its owner before they use it.
+            collector: _,
+            routing: _,
+            importer: _,
+            maintenance: _,
+            intake: _,
+            resignation: _,
+            stage: _,
+            next_tick: _,
+            ticks: _,
+        } = self;
+        cx.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
+        cache.export(&region);
+        write_back.export(&region);
+        compaction.export(&region);
+        clients.export(&region);
+        transactions.export(&region);
+        exporter.commit(cx, to, region);
     }
 
     pub fn status(&self, now: Now) -> Status {
@@ -420,10 +475,10 @@ impl Shard {
             stalled_for,
             log_position: self.cx.log.position,
             subtrees: self.cx.state.ownership.roots(),
-            moves_in_flight: self.moves_in_flight() as u64,
+            moves_in_flight: self.exporter.in_flight(&self.cx) as u64,
             transactions_in_flight: self.cx.state.own.transactions.len() as u64,
-            clients: self.readers.link_count() as u64,
-            capabilities: self.readers.capabilities() as u64,
+            clients: self.clients.sessions.link_count() as u64,
+            capabilities: self.clients.caps.count() as u64,
             holds: self.cx.state.own.holds.len() as u64,
             waiting: self.cx.waiting.iter().count() as u64,
             cache_bytes: self.cache.bytes() as u64,
@@ -441,16 +496,46 @@ impl Shard {
     /// Panics if any component is in a state that it should never reach. It takes time in
     /// proportion to the state, so it is for the simulator and for tests.
     pub fn check_invariants(&self) {
-        self.cx.check_invariants();
+        if self.cx.io.stopped {
+            return;
+        }
+        let Shard {
+            cx,
+            cache,
+            write_back,
+            collector,
+            routing,
+            clients,
+            transactions,
+            exporter,
+            importer,
+            compaction,
+            maintenance: _,
+            intake,
+            resignation: _,
+            stage: _,
+            next_tick: _,
+            ticks: _,
+        } = self;
+        cx.check_invariants();
+        cache.check_invariants(cx);
+        write_back.check_invariants(cx);
+        collector.check_invariants(cx);
+        routing.check_invariants(cx);
+        clients.check_invariants(cx);
+        transactions.check_invariants(cx);
+        exporter.check_invariants(cx);
+        importer.check_invariants(cx);
+        compaction.check_invariants(cx);
+        intake.check_invariants();
     }
 
     pub fn clients(&self, now: Now) -> Vec<ClientStatus> {
-        self.readers.statuses(now.tick)
+        self.clients.sessions.statuses(now.tick)
     }
 
     /// Requests since the last call, by the directory that they were about.
     pub fn take_load(&mut self) -> Vec<(Id, u64)> {
-        let ownership = &self.cx.state.ownership;
-        self.load.drain().filter(|(home, _)| ownership.owns(*home)).collect()
+        self.intake.take_load(&self.cx)
     }
 }

@@ -6,7 +6,8 @@
 //! It is bounded by its sources: so many requests and bytes per link, one message per part of a transaction,
 //! and a few maintenance jobs of each kind.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::discriminant;
 
 use baton_protocol::message::{Cap, Request, Rights};
 use baton_protocol::{Error, Id, SessionId, Tick};
@@ -67,7 +68,7 @@ pub enum Work {
 
 /// A request that the shard has taken on, and will answer unless its link breaks first.
 pub struct Admitted {
-    pub reader: ClientId,
+    pub client: ClientId,
     pub link: LinkId,
     pub session: SessionId,
     pub rights: Rights,
@@ -94,13 +95,69 @@ pub enum MaintenanceJob {
     Compact(Window),
 }
 
+impl MaintenanceJob {
+    /// The id whose owner does the job.
+    pub fn subject(&self) -> Id {
+        match *self {
+            MaintenanceJob::WriteBack(id)
+            | MaintenanceJob::ExplainAbsence(id)
+            | MaintenanceJob::Expire(id, _)
+            | MaintenanceJob::Reap(id)
+            | MaintenanceJob::Fold(id) => id,
+            MaintenanceJob::Compact(window) => window.file,
+        }
+    }
+
+    /// How many of its kind may be under way.
+    pub fn limit(&self) -> usize {
+        match self {
+            MaintenanceJob::WriteBack(_) => 16,
+            MaintenanceJob::Compact(_) | MaintenanceJob::Fold(_) => 16,
+            // One follows each load that finds nothing, so the work that asks for pages bounds them.
+            MaintenanceJob::ExplainAbsence(_) => usize::MAX,
+            MaintenanceJob::Expire(..) | MaintenanceJob::Reap(_) => 4096,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Waiting {
+    /// The maintenance jobs that are ready or parked.
+    started: BTreeSet<MaintenanceJob>,
     parked: BTreeMap<Wait, VecDeque<Work>>,
     pub ready: VecDeque<Work>,
 }
 
 impl Waiting {
+    /// Queues those of the jobs, all of one kind, that there is room for.
+    pub fn start_jobs(&mut self, jobs: impl Iterator<Item = MaintenanceJob>) {
+        let mut room = None;
+        for job in jobs {
+            let room = room.get_or_insert_with(|| {
+                let started = self.started.iter();
+                let alike = started.filter(|it| discriminant(*it) == discriminant(&job)).count();
+                job.limit().saturating_sub(alike)
+            });
+            if *room > 0 && self.started.insert(job) {
+                *room -= 1;
+                self.ready.push_back(Work::Maintenance(job));
+            }
+        }
+    }
+
+    /// The job is over. If a damaged page stopped it, it is still due and will be started again.
+    pub fn job_finished(&mut self, job: MaintenanceJob) {
+        self.started.remove(&job);
+    }
+
+    pub fn check_invariants(&self) {
+        let work = self.iter().chain(&self.ready);
+        let queued: BTreeSet<_> = work
+            .filter_map(|it| if let Work::Maintenance(job) = it { Some(*job) } else { None })
+            .collect();
+        assert!(self.started.is_subset(&queued), "a job that was started is lost");
+    }
+
     pub fn park(&mut self, wait: Wait, work: Work) {
         self.parked.entry(wait).or_default().push_back(work);
     }

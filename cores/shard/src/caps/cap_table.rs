@@ -1,4 +1,4 @@
-//! Who may cache what of one home. Each further holder of a capability costs four bytes, and a
+//! Who may cache what of one home directory. Each further holder of a capability costs four bytes, and a
 //! listing, which covers a whole directory, is one capability.
 
 use std::collections::BTreeSet;
@@ -8,9 +8,10 @@ use baton_protocol::message::Cap;
 use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
+use super::Caps;
 use crate::ids::{ClientId, Holders, Slot};
 use crate::peer::ExportedCapTable;
-use crate::sessions::{ClientSession, Readers};
+use crate::sessions::Sessions;
 
 /// After this many names have been revoked from a directory's listings, the listings go too.
 /// Otherwise each create in a directory that is being filled would revoke from all of them.
@@ -23,7 +24,7 @@ const TABLES_SWEPT: usize = 256;
 #[derive(Default)]
 pub struct CapTable {
     pub slots: FxHashMap<Slot, Holders>,
-    /// What no holder of the listing has by that grant.
+    /// The slots that a grant of the listing does not cover.
     holes: BTreeSet<Slot>,
     pub capabilities: usize,
     changes: u32,
@@ -60,10 +61,15 @@ impl CapTable {
         }
     }
 
-    fn add(&mut self, slot: Slot, reader: ClientId) -> usize {
+    pub(super) fn check_invariants(&self) {
+        assert_eq!(self.capabilities, self.slots.values().map(Holders::len).sum::<usize>());
+        assert!(self.slots.values().all(|holders| holders.is_sorted_by(|a, b| a < b)));
+    }
+
+    fn add(&mut self, slot: Slot, client: ClientId) -> usize {
         let holders = self.slots.entry(slot).or_default();
-        let Err(at) = holders.binary_search(&reader) else { return 0 };
-        holders.insert(at, reader);
+        let Err(at) = holders.binary_search(&client) else { return 0 };
+        holders.insert(at, client);
         self.capabilities += 1;
         1
     }
@@ -74,7 +80,7 @@ impl CapTable {
         holders
     }
 
-    /// Those who have the slot by way of the listing.
+    /// The clients that have the slot by way of the listing.
     fn listed(&self, slot: Slot) -> &[ClientId] {
         let is_listed = slot > Slot::LISTING && !self.holes.contains(&slot);
         self.slots.get(&Slot::LISTING).filter(|_| is_listed).map_or(&[], Holders::as_slice)
@@ -90,19 +96,19 @@ impl CapTable {
     }
 }
 
-impl Readers {
-    pub fn grant(&mut self, cap: Cap, reader: ClientId, now: Tick) {
+impl Caps {
+    pub fn grant(&mut self, cap: Cap, client: ClientId, now: Tick) {
         let cap_table = self.cap_tables.entry(cap.home()).or_default();
         cap_table.granted = now;
-        self.capabilities += cap_table.add(Slot::of(cap), reader);
+        self.capabilities += cap_table.add(Slot::of(cap), client);
     }
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
-    pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], reader: ClientId, now: Tick) {
+    pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], client: ClientId, now: Tick) {
         let listers =
             self.cap_tables.get(&dir).and_then(|cap_table| cap_table.slots.get(&Slot::LISTING));
         let is_first = listers.is_none_or(Holders::is_empty);
-        self.grant(Cap::Home(dir), reader, now);
+        self.grant(Cap::Home(dir), client, now);
         let cap_table = self.cap_tables.get_mut(&dir).expect("just granted");
         if is_first {
             cap_table.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
@@ -114,7 +120,7 @@ impl Readers {
     pub fn file_born(&mut self, file: Id, creator: ClientId) {
         let slot = Slot::of(Cap::Inode(file));
         if let Some(cap_table) = self.cap_tables.get_mut(&file.home())
-            && cap_table.listed(slot).iter().any(|reader| *reader != creator)
+            && cap_table.listed(slot).iter().any(|client| *client != creator)
             && cap_table.has_room_for_hole(slot)
         {
             cap_table.holes.insert(slot);
@@ -133,7 +139,7 @@ impl Readers {
             } else {
                 of_cap = cap_table.take(slot);
             }
-            if cap_table.listed(slot).iter().any(|reader| Some(*reader) != spared) {
+            if cap_table.listed(slot).iter().any(|client| Some(*client) != spared) {
                 if cap_table.has_room_for_hole(slot) {
                     of_cap.extend_from_slice(cap_table.listed(slot));
                     cap_table.holes.insert(slot);
@@ -144,7 +150,7 @@ impl Readers {
             if let Some(spared) = spared {
                 for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::LISTING)] {
                     if holders.contains(&spared) {
-                        holders.retain(|reader| *reader != spared);
+                        holders.retain(|client| *client != spared);
                         cap_table.add(slot, spared);
                     }
                 }
@@ -154,12 +160,13 @@ impl Readers {
         [(cap, of_cap), (Cap::Home(home), of_home)]
     }
 
-    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = (&ClientSession, Tick)> {
+    /// The clients that have been granted `cap`, singly or by way of a listing.
+    pub fn holders(&self, cap: Cap) -> impl Iterator<Item = ClientId> {
         let (cap_table, slot) = (self.cap_tables.get(&cap.home()), Slot::of(cap));
         let single =
             cap_table.and_then(|cap_table| cap_table.slots.get(&slot)).into_iter().flatten();
         let ids = single.chain(cap_table.map_or(&[][..], |cap_table| cap_table.listed(slot)));
-        ids.filter_map(|id| self.all.get(id)).map(|reader| (reader, reader.lease_until))
+        ids.copied()
     }
 
     /// A name in the directory has changed, or will at some time up to `until`.
@@ -178,22 +185,23 @@ impl Readers {
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.
-    pub fn is_alone_in(&self, dir: Id, reader: ClientId) -> bool {
+    pub fn is_alone_in(&self, sessions: &Sessions, dir: Id, client: ClientId) -> bool {
         let slots = self.cap_tables.get(&dir).into_iter().flat_map(|cap_table| &cap_table.slots);
         let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
         let mut holders = names.flat_map(|(_, holders)| holders);
-        holders.all(|holder| *holder == reader || !self.all.contains_key(holder))
+        holders.all(|holder| *holder == client || !sessions.contains(*holder))
             && !self.revocations.keys().any(|cap| cap.home() == dir)
     }
 
-    /// Worth a listing.
+    /// Whether the directory's names have been still for long enough to be worth a listing.
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
         self.cap_tables
             .get(&dir)
             .is_none_or(|cap_table| !cap_table.changed_within(now, self.timing.contention()))
     }
 
-    /// Being filled by several clients: neither its times nor an absent name is worth granting.
+    /// Whether several clients are filling the directory. If so, neither its times nor the absence
+    /// of a name is worth granting.
     pub fn is_busy(&self, dir: Id, now: Tick) -> bool {
         self.cap_tables.get(&dir).is_some_and(|cap_table| {
             let is_crowded = cap_table.changers_differ && cap_table.changes >= BUSY_CHANGES;
@@ -203,15 +211,15 @@ impl Readers {
 
     /// Drops departed readers from a few capability tables, and returns the one that was granted
     /// longest ago.
-    pub fn sweep(&mut self, now: Tick) -> Option<Id> {
+    pub fn sweep(&mut self, sessions: &Sessions, now: Tick) -> Option<Id> {
         let mut turn = self.cap_tables.range_mut(self.swept..);
         let (mut coldest, mut unused) = (None, Vec::new());
         for (home, cap_table) in turn.by_ref().take(TABLES_SWEPT) {
-            // One that is in use is left to the recall, because visiting a large one takes time.
+            // A table that is in use is left to the recall, because visiting a large one takes time.
             if now - cap_table.granted > self.timing.read_lease() && cap_table.capabilities <= 4096
             {
                 cap_table.slots.retain(|_, holders| {
-                    holders.retain(|reader| self.all.contains_key(reader));
+                    holders.retain(|client| sessions.contains(*client));
                     !holders.is_empty()
                 });
                 self.capabilities -= cap_table.capabilities;

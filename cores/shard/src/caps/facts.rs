@@ -8,11 +8,13 @@ use baton_protocol::message::{Cap, Fact, Listing};
 use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
 use bytes::Bytes;
 
+use super::Caps;
+use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::{Draft, layout_weight};
-use crate::sessions::Readers;
 use crate::state::{Lsn, ids_in};
-use crate::waiting::Halt;
+use crate::storage::Cache;
+use crate::waiting::{Admitted, Halt};
 
 /// A plain listing has room for where a file's blocks are, and for next to no data: most of those
 /// who look in a directory read few of its files.
@@ -49,8 +51,14 @@ impl Listings {
         }
     }
 
-    pub fn forget_region(&mut self, region: &Region) {
+    pub fn export(&mut self, region: &Region) {
         ids_in(&self.by_dir, region).into_iter().for_each(|dir| self.forget(dir));
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let encoded = self.by_dir.values().flat_map(|(_, it)| it);
+        assert_eq!(self.bytes, encoded.map(|it| it.bytes.len()).sum::<usize>());
+        assert!(self.by_dir.keys().all(|dir| cx.owns(*dir)));
     }
 
     pub fn forget_old(&mut self, now: Tick) {
@@ -63,18 +71,29 @@ impl Listings {
 /// request that has to wait leaves no capability behind.
 pub struct Facts<'a> {
     pub view: Draft<'a>,
-    pub readers: &'a mut Readers,
-    pub listings: &'a mut Listings,
-    pub reader: ClientId,
-    pub session: SessionId,
-    pub now: Tick,
-    pub told: Vec<Fact>,
+    caps: &'a mut Caps,
+    listings: &'a mut Listings,
+    client: ClientId,
+    session: SessionId,
+    now: Tick,
+    told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
-    pub left_out: Option<Vec<u64>>,
+    left_out: Option<Vec<u64>>,
 }
 
-impl Facts<'_> {
-    /// Whether somebody else may have writes to it that the shard has not seen.
+impl<'a> Facts<'a> {
+    pub fn new(
+        cx: &'a Context,
+        cache: &'a Cache,
+        (caps, listings): (&'a mut Caps, &'a mut Listings),
+        admitted: &Admitted,
+    ) -> Facts<'a> {
+        let (view, now) = (Draft::of(cx, cache), cx.now());
+        let (client, session) = (admitted.client, admitted.session);
+        Facts { view, caps, listings, client, session, now, told: Vec::new(), left_out: None }
+    }
+
+    /// Whether somebody else may have writes to `id` that the shard has not seen.
     pub fn is_buffered_elsewhere(&self, id: Id) -> bool {
         self.view.own.buffering(id).is_some_and(|(writer, _)| writer != self.session)
     }
@@ -90,8 +109,8 @@ impl Facts<'_> {
     pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
         let granted = worth_it
             && !self.is_buffered_elsewhere(dir)
-            && (entry.is_some() || !self.readers.is_busy(dir, self.now))
-            && self.readers.may_grant(Cap::Name(dir, name.hashed()), self.now);
+            && (entry.is_some() || !self.caps.is_busy(dir, self.now))
+            && self.caps.may_grant(Cap::Name(dir, name.hashed()), self.now);
         self.told.push(Fact::Name { dir, name, entry, granted });
     }
 
@@ -102,7 +121,7 @@ impl Facts<'_> {
         Ok(())
     }
 
-    /// Says nothing where that would take a page, a flush request or a wait.
+    /// Tells the inode, unless that would take a page, a flush request or a wait.
     pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
         if is_owned && !self.is_buffered_elsewhere(id) {
             _ = self.inode(id);
@@ -112,23 +131,23 @@ impl Facts<'_> {
     pub fn known_inode(&mut self, id: Id, inode: Inode, layout: Option<Layout>) {
         let (cap, now) = (Cap::Inode(id), self.now);
         let granted = match self.view.own.buffering(id) {
-            Some((writer, _)) => writer == self.session && !self.readers.is_wanted(cap, now),
+            Some((writer, _)) => writer == self.session && !self.caps.is_wanted(cap, now),
             // A client that caches an open file takes no hold on it, and this one would need to.
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
                 false
             }
-            None => self.readers.may_grant(cap, now),
+            None => self.caps.may_grant(cap, now),
         };
         let times_granted = granted
             && id.is_directory()
-            && !self.readers.is_busy(id, now)
-            && self.readers.may_grant(Cap::Times(id), now);
+            && !self.caps.is_busy(id, now)
+            && self.caps.may_grant(Cap::Times(id), now);
         self.told.push(Fact::Inode { id, inode, layout, granted, times_granted });
     }
 
     fn may_list(&self, dir: Id) -> Result<bool, Halt> {
         Ok(dir.is_directory()
-            && self.readers.is_quiet(dir, self.now)
+            && self.caps.is_quiet(dir, self.now)
             && !self.is_buffered_elsewhere(dir)
             && self.view.own.intents_on(dir).next().is_none()
             && self.view.cache.leaf_count(dir)? <= LISTING_LEAVES)
@@ -153,7 +172,8 @@ impl Facts<'_> {
         Ok(true)
     }
 
-    /// It is not kept, since it would crowd out a hundred plain ones.
+    /// Tells a listing with the data of its small files. Such a listing is not kept, since it would
+    /// crowd out a hundred plain ones.
     pub fn listing_with_data_if_at_hand(&mut self, dir: Id) {
         if self.listings.guessed_until < self.now + GUESSED_AHEAD
             && let Ok(true) = self.may_list(dir)
@@ -187,7 +207,7 @@ impl Facts<'_> {
                 || weight > budget
                 || own.holds_on(id).any(|(_, hold)| hold.grant.is_some())
                 || own.intents_on(id).next().is_some()
-                || !self.readers.may_grant(Cap::Inode(id), self.now)
+                || !self.caps.may_grant(Cap::Inode(id), self.now)
             {
                 left_out.push(id.serial());
                 continue;
@@ -204,23 +224,23 @@ impl Facts<'_> {
 
     /// Records the grants. Returns the facts, and the last edit that they depend on.
     pub fn grant(self) -> (Vec<Fact>, Lsn) {
-        let (reader, now) = (self.reader, self.now);
+        let (client, now) = (self.client, self.now);
         for fact in &self.told {
             match fact {
                 Fact::Name { dir, name, granted: true, .. } => {
-                    self.readers.grant(Cap::Name(*dir, name.hashed()), reader, now);
+                    self.caps.grant(Cap::Name(*dir, name.hashed()), client, now);
                 }
                 &Fact::Inode { id, granted: true, times_granted, .. } => {
-                    self.readers.grant(Cap::Inode(id), reader, now);
+                    self.caps.grant(Cap::Inode(id), client, now);
                     if times_granted {
-                        self.readers.grant(Cap::Times(id), reader, now);
+                        self.caps.grant(Cap::Times(id), client, now);
                     }
                 }
                 Fact::Listing { dir, .. } => {
                     let encoded = self.listings.by_dir.get(dir).and_then(|(_, it)| it.as_ref());
                     let left_out = self.left_out.as_ref().or(encoded.map(|it| &it.left_out));
                     let left_out = left_out.map_or(&[][..], Vec::as_slice);
-                    self.readers.grant_listing(*dir, left_out, reader, now);
+                    self.caps.grant_listing(*dir, left_out, client, now);
                 }
                 _ => {}
             }

@@ -1,10 +1,77 @@
-//! Read capabilities: who may cache what, and how a capability is taken back.
+//! Read capabilities: which client may cache what, and how a capability is taken back. None of it
+//! is logged; a successor waits out one read lease instead.
 
 mod cap_table;
 mod exported_caps;
 mod facts;
 mod revocation;
 
-pub use self::cap_table::CapTable;
+use std::collections::BTreeMap;
+
+use baton_protocol::Id;
+use baton_protocol::message::Cap;
+use rustc_hash::FxHashMap;
+
+use self::cap_table::CapTable;
 pub use self::facts::{Facts, Listings};
-pub use self::revocation::{Contention, Revocation};
+use self::revocation::{Contention, Revocation};
+use crate::context::Context;
+use crate::sessions::Sessions;
+use crate::timing::Timing;
+
+pub struct Caps {
+    timing: Timing,
+    /// By home directory.
+    cap_tables: BTreeMap<Id, CapTable>,
+    /// Where the search for tables that nobody needs goes on.
+    swept: Id,
+    /// The sum over all the tables.
+    capabilities: usize,
+    revocations: BTreeMap<Cap, Revocation>,
+    revocations_made: u64,
+    /// The revocations under way, by the number that a client's answer quotes.
+    by_number: FxHashMap<u64, Cap>,
+    contended: BTreeMap<Cap, Contention>,
+}
+
+impl Caps {
+    pub fn new(timing: Timing) -> Caps {
+        Caps {
+            timing,
+            cap_tables: BTreeMap::new(),
+            swept: Id::ROOT,
+            capabilities: 0,
+            revocations: BTreeMap::new(),
+            revocations_made: 0,
+            by_number: FxHashMap::default(),
+            contended: BTreeMap::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.capabilities
+    }
+
+    /// Recalls a few of the coldest directories, if there are more capabilities than the limit.
+    pub fn shed(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        for _ in 0..16 {
+            if self.capabilities > cx.config.limits.capabilities
+                && let Some(coldest) = self.sweep(sessions, cx.now())
+            {
+                self.recall(cx, sessions, coldest);
+            }
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        self.cap_tables.values().for_each(CapTable::check_invariants);
+        assert_eq!(
+            self.capabilities,
+            self.cap_tables.values().map(|it| it.capabilities).sum::<usize>()
+        );
+        assert_eq!(self.by_number.len(), self.revocations.len());
+        for (cap, revocation) in &self.revocations {
+            assert_eq!(self.by_number.get(&revocation.number), Some(cap));
+        }
+    }
+}

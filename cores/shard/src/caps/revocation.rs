@@ -8,11 +8,11 @@ use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Id, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
+use super::Caps;
+use crate::context::Context;
 use crate::ids::ClientId;
-use crate::interface::Event;
-use crate::io::Io;
-use crate::peer::Message;
-use crate::sessions::{ClientSession, Readers};
+use crate::interface::{Event, LinkId};
+use crate::sessions::Sessions;
 use crate::waiting::Wait;
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when
@@ -24,26 +24,29 @@ const STRIKES: u32 = 3;
 
 pub struct Revocation {
     pub number: u64,
+    /// The holders that have not answered, and until when each is waited for.
     pub waiting: FxHashMap<ClientId, Tick>,
 }
 
+/// How much a capability has lately been in the way of changes.
 #[derive(Clone, Copy, Default)]
 pub struct Contention {
-    /// A change is waiting for it, so new readers are served uncached and restart nothing.
+    /// Until then a change is waiting for the capability, so it is granted to no new client.
     wanted_until: Tick,
     strikes: u32,
     last: Tick,
 }
 
-impl Readers {
+impl Caps {
     /// Begins to revoke whichever of `caps` anybody holds. `Ok` once nobody can be using them.
     pub fn clear(
         &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
         caps: &[Cap],
         spare: impl Fn(Cap) -> Option<ClientId>,
-        now: Tick,
-        io: &mut Io,
     ) -> Result<(), Wait> {
+        let now = cx.now();
         for &cap in caps {
             let mut is_contended = false;
             for (dropped, holders) in self.strike(cap, spare(cap)) {
@@ -52,8 +55,8 @@ impl Readers {
                     Cap::Times(_) => Duration::ZERO,
                     _ => Duration::MAX,
                 };
-                let holders = holders.into_iter().map(|reader| (reader, now + patience));
-                is_contended |= self.revoke(dropped, holders.collect(), now, io);
+                let holders = holders.into_iter().map(|client| (client, now + patience));
+                is_contended |= self.revoke(cx, sessions, dropped, holders.collect());
             }
             if is_contended && !matches!(cap, Cap::Times(_)) {
                 let contention = self.contended.entry(cap).or_default();
@@ -105,20 +108,20 @@ impl Readers {
     }
 
     /// Takes back everything of a home, to bound memory or the size of a bundle.
-    pub fn recall(&mut self, home: Id, now: Tick, io: &mut Io) {
-        _ = self.clear(&[Cap::Home(home)], |_| None, now, io);
+    pub fn recall(&mut self, cx: &mut Context, sessions: &mut Sessions, home: Id) {
+        _ = self.clear(cx, sessions, &[Cap::Home(home)], |_| None);
     }
 
     /// Each holder is waited for until its lease ends, or the time beside it if that is sooner.
     /// Returns whether any of them was still there.
     pub(super) fn revoke(
         &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
         cap: Cap,
         mut holders: Vec<(ClientId, Tick)>,
-        now: Tick,
-        io: &mut Io,
     ) -> bool {
-        holders.retain(|(reader, _)| self.all.contains_key(reader));
+        holders.retain(|(client, _)| sessions.contains(*client));
         if holders.is_empty() {
             return false;
         }
@@ -134,12 +137,12 @@ impl Readers {
             holders.extend(earlier.waiting);
         }
         for (id, limit) in holders {
-            let Some(reader) = self.all.get_mut(&id) else { continue };
-            reader.withdraw(cap);
-            reader.send(ToClient::Revoke { number, cap }, io);
-            io.counters.revocations += 1;
-            let deadline = reader.lease_until.min(limit);
-            if deadline > now {
+            let Some(client) = sessions.get_mut(id) else { continue };
+            client.withdraw(cap);
+            client.send(ToClient::Revoke { number, cap }, &mut cx.io);
+            cx.io.counters.revocations += 1;
+            let deadline = client.lease_until().min(limit);
+            if deadline > cx.now() {
                 let latest = waiting.entry(id).or_insert(deadline);
                 *latest = deadline.max(*latest);
             }
@@ -151,53 +154,61 @@ impl Readers {
         true
     }
 
-    /// Returns the capability if this was the last answer that its revocation needed.
-    pub fn revoked(&mut self, reader: ClientId, number: u64) -> Option<Cap> {
-        let cap = *self.by_number.get(&number)?;
-        let revocation = self.revocations.get_mut(&cap)?;
-        revocation.waiting.remove(&reader);
-        revocation.waiting.is_empty().then(|| self.end_revocation(cap))?;
-        Some(cap)
+    /// Takes a client's answer to a revocation, and wakes the changes that needed only that.
+    pub fn revoked(&mut self, cx: &mut Context, client: ClientId, number: u64) {
+        let Some(&cap) = self.by_number.get(&number) else { return };
+        let Some(revocation) = self.revocations.get_mut(&cap) else { return };
+        revocation.waiting.remove(&client);
+        if revocation.waiting.is_empty() {
+            self.end_revocation(cap);
+            cx.waiting.wake(Wait::Revocation(cap));
+        }
     }
 
     pub(super) fn end_revocation(&mut self, cap: Cap) -> Option<Revocation> {
         self.revocations.remove(&cap).inspect(|ended| _ = self.by_number.remove(&ended.number))
     }
 
-    /// The session may have ended before it heard of a move, so the news follows the move.
-    pub fn say_goodbye(&mut self, session: SessionId, io: &mut Io) {
-        self.close(session, io);
-        let Some(&id) = self.by_session.get(&session) else { return };
-        self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&id));
-        let reader = self.all.get_mut(&id).expect("a session names only a known reader");
-        reader.lease_until = Tick(0);
-        reader.carried_to.drain(..).for_each(|to| io.tell(to, Message::Goodbye(session)));
+    /// The client has dropped everything, so no revocation need wait for it.
+    pub fn stop_waiting_for(&mut self, client: ClientId) {
+        self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&client));
     }
 
-    /// Returns the capabilities whose last holders' leases have just run out.
-    pub fn expire(&mut self, now: Tick, io: &mut Io) -> Vec<Cap> {
-        let calm = self.timing.contention();
+    /// Sends a client its unanswered revocations again, after its link has broken.
+    pub fn repeat_revocations(&self, cx: &mut Context, client: ClientId, link: LinkId) {
+        for (&cap, revocation) in &self.revocations {
+            if revocation.waiting.contains_key(&client) {
+                cx.io.send(link, ToClient::Revoke { number: revocation.number, cap });
+            }
+        }
+    }
+
+    /// Stops waiting for holders whose leases have run out, and wakes the changes that this frees.
+    pub fn expire(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let (now, calm) = (cx.now(), self.timing.contention());
         self.contended.retain(|_, it| now < it.wanted_until || now < it.last + calm);
         let mut over = Vec::new();
         for (cap, revocation) in &mut self.revocations {
             for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
-                if let Some(reader) = self.all.get_mut(&id)
+                if let Some(client) = sessions.get_mut(id)
                     && !matches!(cap, Cap::Times(_))
                 {
-                    reader.slow_revocations += 1;
-                    io.report(Event::SlowReader { session: reader.session, home: cap.home() });
+                    client.count_slow_revocation();
+                    cx.io.report(Event::SlowReader { session: client.session(), home: cap.home() });
                 }
             }
             over.extend(revocation.waiting.is_empty().then_some(*cap));
         }
-        over.iter().for_each(|cap| _ = self.end_revocation(*cap));
-        over
+        for cap in over {
+            self.end_revocation(cap);
+            cx.waiting.wake(Wait::Revocation(cap));
+        }
     }
 
-    /// Who is being waited for, and until when.
-    pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (&ClientSession, Tick)> {
+    /// The clients that a revocation of `cap` is waiting for, and until when.
+    pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (ClientId, Tick)> {
         let revocations = [cap, Cap::Home(cap.home())].map(|cap| self.revocations.get(&cap));
         let waiting = revocations.into_iter().flatten().flat_map(|it| &it.waiting);
-        waiting.filter_map(|(id, deadline)| Some((self.all.get(id)?, *deadline)))
+        waiting.map(|(id, deadline)| (*id, *deadline))
     }
 }

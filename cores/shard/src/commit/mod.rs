@@ -1,5 +1,182 @@
-//! What stands between a drafted change and the log.
+//! The one path from a drafted change to the log.
+//!
+//! A change may be made only once no client can be relying on what it changes. So committing involves
+//! every component that knows about clients, and [`Clients`] groups those.
 
 mod rename_queue;
 
-pub use self::rename_queue::Turns;
+use baton_protocol::message::Cap;
+use baton_protocol::{Id, Region, SessionId};
+
+use self::rename_queue::RenameQueue;
+use crate::caps::{Caps, Listings};
+use crate::context::Context;
+use crate::ids::ClientId;
+use crate::namespace::Change;
+use crate::sessions::Sessions;
+use crate::state::{Edit, Step};
+use crate::timing::Timing;
+use crate::waiting::{Admitted, MaintenanceJob, Wait};
+use crate::writers::{Callbacks, Evictions, Liveness, LockQueues};
+
+/// All that the shard knows of its clients besides what is logged.
+pub struct Clients {
+    pub sessions: Sessions,
+    pub caps: Caps,
+    pub listings: Listings,
+    pub liveness: Liveness,
+    pub callbacks: Callbacks,
+    pub locks: LockQueues,
+    pub evictions: Evictions,
+    pub renames: RenameQueue,
+}
+
+impl Clients {
+    pub fn new(timing: Timing) -> Clients {
+        Clients {
+            sessions: Sessions::default(),
+            caps: Caps::new(timing),
+            listings: Listings::default(),
+            liveness: Liveness::default(),
+            callbacks: Callbacks::default(),
+            locks: LockQueues::default(),
+            evictions: Evictions::default(),
+            renames: RenameQueue::default(),
+        }
+    }
+
+    /// Makes a change on behalf of `session`, unless a transaction, a delegation or a capability is
+    /// still in its way. `spare` names a client that may keep a capability, because it has seen to
+    /// its own cache.
+    pub fn commit(
+        &mut self,
+        cx: &mut Context,
+        change: Change,
+        session: SessionId,
+        spare: impl Fn(Cap) -> Option<ClientId>,
+    ) -> Result<(), Wait> {
+        for cap in &change.ends {
+            if let Cap::Inode(id) = *cap
+                && cx.state.own.intents_on(id).any(|step| matches!(step, Step::Verify(_)))
+            {
+                return Err(Wait::File(id));
+            }
+        }
+        self.recall_directories(cx, &change.ends, session)?;
+        self.revoke_and_log(cx, change, session, spare)
+    }
+
+    /// The second half of [`Clients::commit`], for a transaction that has won its intents already.
+    pub fn revoke_and_log(
+        &mut self,
+        cx: &mut Context,
+        Change { puts, edits, ends }: Change,
+        session: SessionId,
+        spare: impl Fn(Cap) -> Option<ClientId>,
+    ) -> Result<(), Wait> {
+        ends.iter().for_each(|cap| self.listings.forget(cap.home()));
+        self.caps.clear(cx, &mut self.sessions, &ends, spare)?;
+        self.caps.changed(&ends, session, cx.now());
+        let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
+        for edit in puts.chain(edits) {
+            let relocked = if let Edit::Hold { id, .. } = edit { Some(id) } else { None };
+            match edit {
+                Edit::Put { home, .. } => self.listings.forget(home),
+                Edit::Hold { id, .. } => {
+                    self.listings.forget(id.home());
+                    self.callbacks.hold_changed(cx, id);
+                }
+                Edit::Backlog { file, .. } => {
+                    cx.waiting.wake(Wait::File(file));
+                    cx.waiting.start_jobs([MaintenanceJob::Fold(file)].into_iter());
+                }
+                _ => {}
+            }
+            cx.log(edit);
+            if let Some(id) = relocked {
+                self.locks.notify(cx, &mut self.sessions, id);
+            }
+        }
+        for cap in ends {
+            match cap {
+                Cap::Inode(id) => cx.waiting.wake(Wait::File(id)),
+                Cap::Name(dir, hash) if self.renames.taken((dir, hash), session, cx.now()) => {
+                    cx.waiting.wake(Wait::File(dir));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// `Ok` once no session but this one may buffer changes to `id`.
+    pub fn recall_buffer(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        session: SessionId,
+    ) -> Result<(), Wait> {
+        self.callbacks.recall_buffer(cx, &mut self.sessions, id, session)
+    }
+
+    /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
+    pub fn recall_directories(
+        &mut self,
+        cx: &mut Context,
+        ends: &[Cap],
+        session: SessionId,
+    ) -> Result<(), Wait> {
+        ends.iter().try_for_each(|cap| match *cap {
+            Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
+                self.recall_buffer(cx, dir, session)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// `Ok` once the read would see every buffered write to `id` that it must.
+    pub fn see_buffered_writes(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        read: &Admitted,
+    ) -> Result<(), Wait> {
+        self.callbacks.see_buffered_writes(cx, (&mut self.sessions, &self.liveness), id, read)
+    }
+
+    /// The client has unmounted, and caches nothing any more.
+    pub fn goodbye(&mut self, cx: &mut Context, session: SessionId) {
+        if let Some(client) = self.sessions.end(cx, session) {
+            self.caps.stop_waiting_for(client);
+        }
+    }
+
+    /// Drops what has outlived its use, which keeps each component bounded.
+    pub fn forget_old(&mut self, cx: &Context) {
+        self.callbacks.forget_old(cx);
+        self.liveness.forget_old(cx, &self.sessions);
+        self.sessions.forget_departed(cx);
+        self.listings.forget_old(cx.now());
+        self.evictions.forget_old(cx.now());
+        self.caps.sweep(&self.sessions, cx.now());
+    }
+
+    /// The region is leaving. Its capabilities stay until the export is durable, and then go in the
+    /// bundle. Callbacks and queues of renames are not carried, and lapse by themselves.
+    pub fn export(&mut self, region: &Region) {
+        self.listings.export(region);
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let Clients { sessions, caps, listings, liveness, callbacks, locks, evictions, renames } =
+            self;
+        sessions.check_invariants(cx);
+        caps.check_invariants();
+        listings.check_invariants(cx);
+        liveness.check_invariants(cx);
+        callbacks.check_invariants();
+        locks.check_invariants();
+        evictions.check_invariants(cx);
+        renames.check_invariants();
+    }
+}

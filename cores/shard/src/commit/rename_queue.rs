@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use baton_protocol::{Error, Id, NameHash, SessionId, Tick};
 
-use crate::shard::Shard;
+use crate::context::Context;
+use crate::namespace::Draft;
 use crate::state::Step;
+use crate::storage::Cache;
 use crate::waiting::{Halt, Wait};
 
 const NAMES_MAX: usize = 1 << 16;
@@ -18,14 +20,14 @@ const LOSERS_MAX: usize = 1024;
 
 struct Queue {
     losers: VecDeque<SessionId>,
-    /// Since when the name has been kept for the first.
+    /// Since when the name has been kept for the first loser.
     since: Tick,
 }
 
 #[derive(Default)]
-pub struct Turns(BTreeMap<(Id, NameHash), Queue>);
+pub struct RenameQueue(BTreeMap<(Id, NameHash), Queue>);
 
-impl Turns {
+impl RenameQueue {
     /// The session has had its turn. Returns whether that lets another go.
     pub fn taken(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) -> bool {
         let Some(queue) = self.0.get_mut(&name) else { return false };
@@ -33,11 +35,13 @@ impl Turns {
         queue.losers.pop_front_if(|first| *first == session).is_some()
     }
 
+    /// Whether the session must wait for other losers.
     /// A loser that came back early would take intents that the first needs, only to be refused.
     pub fn is_behind(&self, name: (Id, NameHash), session: SessionId) -> bool {
         self.0.get(&name).is_some_and(|queue| queue.losers.iter().skip(1).any(|it| *it == session))
     }
 
+    /// Takes the session out of the queue.
     /// Most losers find, when they look again, that there is nothing left to rename.
     pub fn leave(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) {
         let Some(queue) = self.0.get_mut(&name) else { return };
@@ -47,23 +51,29 @@ impl Turns {
         queue.losers.retain(|loser| *loser != session);
     }
 
+    pub fn check_invariants(&self) {
+        assert!(self.0.len() <= NAMES_MAX);
+        assert!(self.0.values().all(|queue| queue.losers.len() <= LOSERS_MAX));
+    }
+
     /// Passes over whoever has not come back in time.
-    pub fn skip_absent(&mut self, patience: Duration, now: Tick) {
+    pub fn skip_absent(&mut self, limit: Duration, now: Tick) {
         self.0.retain(|_, queue| {
-            if now - queue.since > patience {
+            if now - queue.since > limit {
                 queue.losers.pop_front();
                 queue.since = now;
             }
             !queue.losers.is_empty()
         });
     }
-}
 
-impl Shard {
+    /// `Ok` if no earlier loser is ahead of the session for any name that the steps replace.
+    ///
     /// A rename that `has_intents` must not wait, since the first in the queue may need one of
     /// them: both replace the same inode. It counts as a loser instead, and lets go.
-    pub(crate) fn await_turn(
+    pub fn await_turn(
         &mut self,
+        (cx, cache): (&Context, &Cache),
         dir: Id,
         steps: &[Step],
         session: SessionId,
@@ -72,8 +82,8 @@ impl Shard {
         for step in steps {
             let Step::Name { name, from, to: Some(_), or: Error::Raced } = step else { continue };
             let key = (dir, name.hashed());
-            let has_lost = self.draft().name(dir, key.1)?.map(|(_, entry)| entry) != *from;
-            let (turns, since) = (&mut self.turns.0, self.cx.now());
+            let has_lost = Draft::of(cx, cache).name(dir, key.1)?.map(|(_, entry)| entry) != *from;
+            let (turns, since) = (&mut self.0, cx.now());
             let first = turns.get(&key).and_then(|queue| queue.losers.front());
             let is_early = !has_lost && first.is_some_and(|first| *first != session);
             if (has_lost || is_early && has_intents) && turns.len() < NAMES_MAX {

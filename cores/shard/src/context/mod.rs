@@ -12,6 +12,7 @@ use std::time::Duration;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, Tick, Timestamp};
 
+use crate::budget::Budget;
 use crate::interface::{Config, Event, Limits};
 use crate::io::{Answer, Io, LogIo};
 use crate::log::{Log, Recovered, Recovery};
@@ -45,6 +46,7 @@ pub struct Context {
     pub log: ReadOnly<Log>,
     pub io: Io,
     pub waiting: Waiting,
+    pub budget: Budget,
     configured: Limits,
     store_is_full: bool,
     stranded_bytes: usize,
@@ -61,6 +63,7 @@ impl Context {
         config.timing().check_relations();
         Context {
             configured: config.limits,
+            budget: Budget::new(config.limits.keys_per_turn),
             config: ReadOnly(config),
             state: ReadOnly(State::default()),
             log: ReadOnly(Log::default()),
@@ -175,6 +178,7 @@ impl Context {
         assert!(self.read_barrier.max(self.txn_barrier) <= self.log.latest);
         assert!(self.log.durable_epoch <= self.state.epoch);
         self.log.check_invariants();
+        self.waiting.check_invariants();
         self.state.check_invariants(self.log.latest);
     }
 }

@@ -12,13 +12,14 @@ use baton_protocol::store::Condition;
 use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, WINDOW, block};
 use bytes::Bytes;
 
+use crate::commit::Clients;
+use crate::context::Context;
 use crate::ids::Window;
 use crate::interface::{Event, Limits};
 use crate::io::{Answer, Purpose};
-use crate::maintenance::BULK_EXTENTS;
-use crate::namespace::{Wear, Written, window_range};
-use crate::shard::Shard;
+use crate::namespace::{Draft, Wear, Written, window_range};
 use crate::state::{Edit, ServiceTime};
+use crate::storage::{BULK_EXTENTS, Cache, WriteBack};
 use crate::waiting::{Halt, MaintenanceJob, Wait};
 
 /// A window that is at rest keeps this much in the directory's pages.
@@ -96,39 +97,49 @@ impl Compaction {
         self.jobs.values().any(|job| job.block == *block)
     }
 
-    pub fn forget(&mut self, region: &Region) {
+    pub fn export(&mut self, region: &Region) {
         self.worn.retain(|window, _| !region.contains(&window.file));
         self.jobs.retain(|window, _| !region.contains(&window.file));
     }
-}
 
-impl Shard {
-    pub(crate) fn compact(&mut self, window: Window) -> Result<(), Halt> {
-        self.cx.may_change()?;
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(self.worn.len() <= WINDOWS_TRACKED);
+        assert!(self.worn.keys().chain(self.jobs.keys()).all(|window| cx.owns(window.file)));
+    }
+
+    /// Takes the next step in compacting a window. It waits while the new block is being made.
+    pub fn compact(
+        &mut self,
+        cx: &mut Context,
+        (cache, write_back): (&Cache, &mut WriteBack),
+        clients: &mut Clients,
+        window: Window,
+    ) -> Result<(), Halt> {
+        cx.may_change()?;
         let file = window.file;
-        let written = self.compaction.jobs.get(&window).filter(|job| job.stage == Stage::Written);
+        let written = self.jobs.get(&window).filter(|job| job.stage == Stage::Written);
         if written.is_some_and(|job| job.old.len() > BULK_EXTENTS) {
-            self.pace_bulk_work(file.home())?;
+            write_back.pace_bulk_work(cx, file.home())?;
         }
-        let mut draft = self.draft();
+        let mut draft = Draft::of(cx, cache);
         let rest = window.offset..window_range(window.offset / WINDOW).end;
         // Each extent is read twice and removed, with a few tombstones perhaps crossed on the way.
-        let most = (self.budget.limit() / 16).max(2);
+        let most = (cx.budget.limit() / 16).max(2);
         let (current, reached) = match draft.is_partly_reaped(file)? {
             true => (Vec::new(), rest.end),
             false => draft.extents(file, rest.clone(), most)?,
         };
         let next = (reached < rest.end).then_some(Window { file, offset: reached });
-        let (old, new) = match self.compaction.jobs.get(&window) {
+        let (old, new) = match self.jobs.get(&window) {
             Some(job) if job.stage == Stage::Copying => return Err(Wait::File(file).into()),
             Some(job) if job.stage == Stage::Written => job.replacements(&current),
             Some(_) => (Vec::new(), Vec::new()),
             None => {
-                let old = worth_rewriting(current, &self.cx.config.limits);
+                let old = worth_rewriting(current, &cx.config.limits);
                 let bytes: u64 = old.iter().map(|extent| extent.len).sum();
                 if bytes > INLINE_KEPT || old.iter().any(|extent| extent.block().is_some()) {
-                    self.compaction.advance(window, next);
-                    self.start_rewriting(window, old);
+                    self.advance(window, next);
+                    self.start_rewriting(cx, window, old);
                     return Err(Wait::File(file).into());
                 }
                 (old.clone(), joined(old))
@@ -138,37 +149,37 @@ impl Shard {
             draft.replace_extents(file, &old, &new)?;
         }
         let mut change = draft.change;
-        match self.compaction.jobs.remove(&window) {
+        match self.jobs.remove(&window) {
             Some(job) if new.is_empty() => {
                 change.edits.push(Edit::Garbage { file, block: job.block })
             }
             Some(_) => {}
-            None => self.compaction.advance(window, next),
+            None => self.advance(window, next),
         }
         if old != new {
-            self.cx.io.report(Event::Compacted { file, extents: old.len() as u64 });
+            cx.io.report(Event::Compacted { file, extents: old.len() as u64 });
         }
-        Ok(self.commit(change, SessionId(0), |_| None)?)
+        Ok(clients.commit(cx, change, SessionId(0), |_| None)?)
     }
 
-    fn start_rewriting(&mut self, window: Window, old: Vec<Extent>) {
-        self.compaction.blocks_made += 1;
+    fn start_rewriting(&mut self, cx: &mut Context, window: Window, old: Vec<Extent>) {
+        self.blocks_made += 1;
         // No client has session zero, and no other start of any shard has this token.
-        let token = Token(self.cx.log.term << 16 | u64::from(self.cx.config.id.0));
+        let token = Token(cx.log.term << 16 | u64::from(cx.config.id.0));
         // But a client's disk cache may have known another file system, or this one before a restore.
-        let number = (self.cx.config.nonce >> 16) + self.compaction.blocks_made;
+        let number = (cx.config.nonce >> 16) + self.blocks_made;
         let block = BlockId { session: SessionId(0), token, number };
         let fetched: BTreeMap<_, _> =
             old.iter().filter_map(|it| Some((it.block()?, None))).collect();
         for source in fetched.keys() {
-            self.cx.io.get(Purpose::Fetch(window, *source), source.key(window.file));
+            cx.io.get(Purpose::Fetch(window, *source), source.key(window.file));
         }
-        self.compaction.jobs.insert(window, Job { old, fetched, block, stage: Stage::Copying });
-        self.rewrite_once_fetched(window);
+        self.jobs.insert(window, Job { old, fetched, block, stage: Stage::Copying });
+        self.rewrite_once_fetched(cx, window);
     }
 
-    pub(crate) fn fetched(&mut self, window: Window, source: BlockId, answer: Answer) {
-        let Some(job) = self.compaction.jobs.get_mut(&window) else { return };
+    pub fn fetched(&mut self, cx: &mut Context, window: Window, source: BlockId, answer: Answer) {
+        let Some(job) = self.jobs.get_mut(&window) else { return };
         let key = source.key(window.file);
         let len = job.old.iter().find_map(|extent| match extent.source {
             Source::Block { block, block_len, .. } if block == source => Some(block_len),
@@ -179,17 +190,17 @@ impl Shard {
             match block::decode(&key, block::stripes(0..len.into()), len, object) {
                 Ok(stripes) => {
                     job.fetched.insert(source, Some(stripes.concat().into()));
-                    return self.rewrite_once_fetched(window);
+                    return self.rewrite_once_fetched(cx, window);
                 }
-                Err(why) => self.cx.io.report(Event::Damaged { key, why: why.to_string() }),
+                Err(why) => cx.io.report(Event::Damaged { key, why: why.to_string() }),
             }
         }
-        self.cx.io.cancel(|purpose| matches!(purpose, Purpose::Fetch(of, _) if *of == window));
-        self.end_rewriting(window, Stage::Failed);
+        cx.io.cancel(|purpose| matches!(purpose, Purpose::Fetch(of, _) if *of == window));
+        self.end_rewriting(cx, window, Stage::Failed);
     }
 
-    fn rewrite_once_fetched(&mut self, window: Window) {
-        let job = &self.compaction.jobs[&window];
+    fn rewrite_once_fetched(&mut self, cx: &mut Context, window: Window) {
+        let job = &self.jobs[&window];
         if job.fetched.values().any(Option::is_none) {
             return;
         }
@@ -201,21 +212,21 @@ impl Shard {
             Source::Hole => None,
         });
         let Some(pieces) = pieces.collect::<Option<Vec<_>>>() else {
-            return self.end_rewriting(window, Stage::Failed);
+            return self.end_rewriting(cx, window, Stage::Failed);
         };
         let key = job.block.key(window.file);
         let body = block::encode(&key, &pieces.concat());
-        self.cx.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
+        cx.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
     }
 
-    pub(crate) fn rewritten(&mut self, window: Window) {
-        self.end_rewriting(window, Stage::Written);
+    pub fn rewritten(&mut self, cx: &mut Context, window: Window) {
+        self.end_rewriting(cx, window, Stage::Written);
     }
 
-    fn end_rewriting(&mut self, window: Window, stage: Stage) {
-        if let Some(job) = self.compaction.jobs.get_mut(&window) {
+    fn end_rewriting(&mut self, cx: &mut Context, window: Window, stage: Stage) {
+        if let Some(job) = self.jobs.get_mut(&window) {
             job.stage = stage;
-            self.cx.waiting.wake(Wait::File(window.file));
+            cx.waiting.wake(Wait::File(window.file));
         }
     }
 }

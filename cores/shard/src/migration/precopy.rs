@@ -11,12 +11,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Region, ShardId};
 
+use crate::context::Context;
 use crate::peer::Message;
-use crate::shard::Shard;
-use crate::state::{Dirty, Edit, ExportedState, Lsn, PrecopyCursor, ids_in};
+use crate::state::{Dirty, ExportedState, Lsn, PrecopyCursor, ids_in};
+
+/// Dirty keys up to this size go in the bundle. It is also about the size of one chunk.
+pub fn light_bytes(cx: &Context) -> usize {
+    cx.config.limits.dirty_bytes / 32
+}
 
 /// The exporter's record of what the importer has.
 pub struct Series {
@@ -28,8 +32,41 @@ pub struct Series {
 }
 
 impl Series {
-    /// A exported state that is whole again once the precopy buffer is added, if there is a precopy
-    /// buffer.
+    /// `name` is above that of every earlier series from this shard.
+    pub fn new(name: (u64, u64)) -> Series {
+        let cursor = PrecopyCursor { series: name, count: 0 };
+        Series { cursor, homes: BTreeMap::new(), sending: None }
+    }
+
+    /// Sends the next chunk, unless one is on its way. Returns whether what is left is so light that
+    /// the bundle can carry it.
+    pub fn send_chunk(&mut self, cx: &mut Context, to: ShardId, region: &Region) -> bool {
+        if self.sending.is_some() {
+            return false;
+        }
+        let (dirty, light) = (&cx.state.own.dirty, light_bytes(cx));
+        let mut homes = ids_in(&dirty.homes, region);
+        homes.sort_by_cached_key(|home| self.homes.get(home).copied());
+        let owed = self.owed(dirty, homes.into_iter(), light);
+        if owed.bytes() <= light {
+            return true;
+        }
+        self.sending = Some((owed.homes.keys().copied().collect(), cx.log.latest));
+        let (dir, cursor) = (region.root, self.cursor.next());
+        cx.io.tell(to, Message::PrecopyChunk { dir, cursor, dirty: Arc::new(owed) });
+        false
+    }
+
+    /// The importer has logged a chunk. Returns whether it was the one that was on its way.
+    pub fn acknowledged(&mut self, cursor: PrecopyCursor) -> bool {
+        let sent = self.sending.take_if(|_| self.cursor.next() == cursor);
+        let Some((homes, as_of)) = sent else { return false };
+        self.cursor = cursor;
+        self.homes.extend(homes.into_iter().map(|home| (home, as_of)));
+        true
+    }
+
+    /// The exported state less what the importer has in its precopy buffer, if it has anything.
     pub fn shorten(self, whole: &ExportedState) -> Option<(PrecopyCursor, Arc<ExportedState>)> {
         (self.cursor.count > 0).then(|| {
             let dirty = &whole.subtree.dirty;
@@ -52,101 +89,5 @@ impl Series {
             }
         }
         owed
-    }
-}
-
-impl Shard {
-    /// Sends the next chunk, if it is time to. Returns whether the rest is light enough for
-    /// the bundle.
-    pub(super) fn precopy_next_chunk(&mut self, to: ShardId, region: &Region) -> bool {
-        let (dirty, light) = (&self.cx.state.own.dirty, self.cx.config.limits.dirty_bytes / 32);
-        let Some(offer) = self.handoff.offers.get_mut(&to) else { return false };
-        if offer.series.is_none() && dirty.bytes_in(region) <= light {
-            return true;
-        }
-        let series = offer.series.get_or_insert_with(|| {
-            self.handoff.series_begun += 1;
-            let cursor =
-                PrecopyCursor { series: (self.cx.log.term, self.handoff.series_begun), count: 0 };
-            Series { cursor, homes: BTreeMap::new(), sending: None }
-        });
-        if series.sending.is_some() {
-            return false;
-        }
-        let mut homes = ids_in(&dirty.homes, region);
-        homes.sort_by_cached_key(|home| series.homes.get(home).copied());
-        let owed = series.owed(dirty, homes.into_iter(), light);
-        if owed.bytes() <= light {
-            return true;
-        }
-        series.sending = Some((owed.homes.keys().copied().collect(), self.cx.log.latest));
-        let (dir, cursor) = (offer.dir, series.cursor.next());
-        self.cx.io.tell(to, Message::PrecopyChunk { dir, cursor, dirty: Arc::new(owed) });
-        false
-    }
-
-    pub(super) fn chunk_logged(&mut self, to: ShardId, cursor: PrecopyCursor) {
-        let series = self.handoff.offers.get_mut(&to).and_then(|offer| offer.series.as_mut());
-        if let Some(series) = series.filter(|series| series.cursor.next() == cursor)
-            && let Some((homes, as_of)) = series.sending.take()
-        {
-            series.cursor = cursor;
-            series.homes.extend(homes.into_iter().map(|home| (home, as_of)));
-            self.advance_offers();
-        }
-    }
-
-    pub(crate) fn is_being_sent_ahead(&self, home: Id) -> bool {
-        let mut offers = self.handoff.offers.values();
-        offers.any(|offer| offer.series.is_some() && home.is_under(&offer.dir))
-            && !is_off(Defence::WhatIsSentAheadStaysDirty)
-    }
-
-    /// What leaves may change, be written back, and return.
-    pub(super) fn end_series_that_overlap(&mut self, dir: Id) {
-        for offer in self.handoff.offers.values_mut() {
-            offer.series.take_if(|_| dir.is_under(&offer.dir) || offer.dir.is_under(&dir));
-        }
-    }
-
-    pub(super) fn precopy(
-        &mut self,
-        from: ShardId,
-        dir: Id,
-        cursor: PrecopyCursor,
-        dirty: Arc<Dirty>,
-    ) {
-        let has = self
-            .cx
-            .state
-            .precopy_buffers
-            .get(&from)
-            .map_or(PrecopyCursor::default(), |it| it.cursor);
-        let is_next = cursor == has.next() || cursor.count == 1 && cursor.series > has.series;
-        let expected = self.handoff.expected.get_mut(&from).filter(|(it, _)| *it == dir);
-        if let Some((_, until)) = expected.filter(|_| is_next) {
-            *until = self.cx.now() + self.cx.timing().acceptance_life();
-            self.cx.log(Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) });
-            self.handoff.precopy_acks.insert(from, (cursor, self.cx.log.latest));
-        }
-    }
-
-    /// The answer waits for the log so that the import will not have to.
-    pub(super) fn acknowledge_chunks(&mut self) {
-        let durable = self.cx.log.durable;
-        for (exporter, (cursor, _)) in
-            self.handoff.precopy_acks.extract_if(.., |_, it| it.1 <= durable)
-        {
-            self.cx.io.tell(exporter, Message::PrecopyAck(cursor));
-        }
-    }
-
-    pub(crate) fn discard_unclaimed_precopies(&mut self) {
-        let is_expected =
-            |from| self.handoff.expected.get(from).is_some_and(|(_, until)| self.cx.now() < *until);
-        let unclaimed = self.cx.state.precopy_buffers.keys().filter(|from| !is_expected(from));
-        for from in unclaimed.copied().collect::<Vec<_>>() {
-            self.cx.log(Edit::PrecopyBuffer { from, chunk: None });
-        }
     }
 }

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::budget::Budget;
+use crate::context::Context;
 use crate::format::{Key, are_counts, overlay};
 use crate::state::{Edit, Lsn, SubtreeState};
 use crate::storage::Cache;
@@ -21,6 +22,9 @@ use crate::waiting::{Halt, Wait};
 const GAP_MIN: usize = 8;
 /// Finding, or changing, one key costs about as much as stepping over this many.
 const SEEK_COST: usize = 4;
+
+/// With more than this waiting for damaged pages, the shard refuses every change to any page.
+const STRANDED_MAX: usize = 256 << 20;
 
 /// What a draft would do.
 #[derive(Default)]
@@ -55,6 +59,11 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         let (change, seen) = Default::default();
         Draft { own, cache, budget, wall, heeds_intents: true, change, seen }
+    }
+
+    /// An empty draft of the state as it is now.
+    pub fn of(cx: &'a Context, cache: &'a Cache) -> Draft<'a> {
+        Draft::new(&cx.state.own, cache, &cx.budget, cx.wall())
     }
 
     /// The last edit that anything read so far depends on.
@@ -185,6 +194,17 @@ impl<'a> Draft<'a> {
         if !self.change.ends.contains(&cap) {
             self.change.ends.push(cap);
         }
+    }
+
+    /// Refuses a change that could not be written back. A change to keys that are dirty already
+    /// reads no page, and so would not notice the damage by itself.
+    pub fn check_writable(&self) -> Result<(), Halt> {
+        let damaged = self.cache.damaged();
+        if damaged.stranded_bytes() > STRANDED_MAX && !self.change.puts.is_empty() {
+            return Err(Error::Corrupt.into());
+        }
+        let mut doubtful = self.change.puts.keys().filter(|(home, _)| damaged.is_any_in(*home));
+        doubtful.try_for_each(|&(home, key)| self.cache.page(home, key).map(drop))
     }
 
     /// Waits for any transaction that has declared a matching step on `id`.

@@ -35,21 +35,12 @@ pub enum Message {
     },
     PrecopyChunk {
         dir: Id,
-        /// Once this one is added.
+        /// What the importer has once this chunk is added.
         cursor: PrecopyCursor,
         dirty: Arc<Dirty>,
     },
     PrecopyAck(PrecopyCursor),
-    /// The exported capabilities are missing if the exporter was taken over, in which case the
-    /// successor has waited for the region's readers to lapse. `age` is theirs, or else how long
-    /// that successor has served.
-    Bundle {
-        number: u64,
-        exported: Arc<ExportedState>,
-        counts_on: Option<PrecopyCursor>,
-        exported_caps: Option<Arc<ExportedCaps>>,
-        age: Duration,
-    },
+    Bundle(Bundle),
     Imported {
         number: u64,
         owns: Subtrees,
@@ -62,6 +53,20 @@ pub enum Message {
     Goodbye(SessionId),
 }
 
+/// A committed move, as the exporter or its successor sends it until the importer has logged it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bundle {
+    /// Counts the exporter's moves.
+    pub number: u64,
+    pub exported: Arc<ExportedState>,
+    /// The chunks that `exported` leaves out, because they are in the importer's precopy buffer.
+    pub counts_on: Option<PrecopyCursor>,
+    /// Missing if the exporter was taken over. Its successor has then waited for them to lapse.
+    pub exported_caps: Option<Arc<ExportedCaps>>,
+    /// The age of the capabilities, or else for how long that successor has served.
+    pub age: Duration,
+}
+
 impl PeerMessage {
     /// For traces, and for tests that hold back one step of a protocol.
     pub fn kind(&self) -> &'static str {
@@ -72,9 +77,9 @@ impl PeerMessage {
             Message::Withdraw { .. } => "withdraw",
             Message::PrecopyChunk { .. } => "precopy",
             Message::PrecopyAck(_) => "precopy-ack",
-            Message::Bundle { .. } => "bundle",
+            Message::Bundle(_) => "bundle",
             Message::Imported { .. } => "imported",
-            Message::Txn { txn_message: TxnMessage::TxnCommand(_), .. } => "order",
+            Message::Txn { txn_message: TxnMessage::Command(_), .. } => "order",
             Message::Txn { txn_message: TxnMessage::Prepared { .. }, .. } => "prepared",
             Message::Txn { txn_message: TxnMessage::Finished { .. }, .. } => "finished",
             Message::Goodbye(_) => "goodbye",

@@ -23,7 +23,7 @@ pub struct TxnCommand {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TxnMessage {
-    TxnCommand(TxnCommand),
+    Command(TxnCommand),
     /// With `goes_on`, the next part needs no command of its own.
     Prepared {
         call: Call,

@@ -4,22 +4,22 @@
 use baton_protocol::message::{Cap, Fact, Request};
 use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, Token};
 
-use super::Answer;
+use super::{Handler, Response};
 use crate::ids::ClientId;
-use crate::maintenance::BULK_EXTENTS;
 use crate::namespace::{Change, Written, plan};
-use crate::shard::Shard;
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
+use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
+use crate::writers::next_delegation;
 
-impl Shard {
-    pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+impl Handler<'_> {
+    pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let Request { answered_below, age, ref op, ref handled, .. } = admitted.request;
         let (call, id) = (admitted.call(), op.target());
         match self.cx.state.own.progress(call, None, answered_below) {
             Progress::Completed(record) => {
                 self.cx.io.counters.repeats += 1;
-                return Ok(self.plainly(record.outcome.clone()));
+                return Ok(self.after_all_edits(record.outcome.clone()));
             }
             Progress::Answered => return Err(Error::Forgotten.into()),
             _ if self.cx.state.own.transactions.contains_key(&(id, call)) => {
@@ -39,7 +39,9 @@ impl Shard {
                 // Taking the right to buffer changes nothing that the taker caches.
                 let takes_hold = matches!(op, Op::Acquire { .. });
                 let is_spared = |cap| takes_hold || handled.contains(&cap);
-                self.commit(change, call.session, |cap| is_spared(cap).then_some(admitted.reader))?;
+                self.clients.commit(self.cx, change, call.session, |cap| {
+                    is_spared(cap).then_some(admitted.client)
+                })?;
                 (Ok(outcome), written)
             }
             // A refusal is logged too, or a stray copy of the request could succeed later.
@@ -51,13 +53,18 @@ impl Shard {
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
-            self.born(op, outcome, admitted.reader);
+            self.born(op, outcome, admitted.client);
         }
-        let mut answer = self.plainly(outcome);
+        let mut answer = self.after_all_edits(outcome);
         if let Ok(outcome) = &answer.outcome {
             answer.facts = self.facts_after(admitted, outcome);
             if let Op::Lock { lock, .. } = *op {
-                self.leave_lock_queue(id, (call.session, lock));
+                self.clients.locks.stop_waiting(
+                    self.cx,
+                    &mut self.clients.sessions,
+                    id,
+                    (call.session, lock),
+                );
             }
         }
         Ok(answer)
@@ -79,25 +86,28 @@ impl Shard {
                 let a_write_could_undo_it =
                     change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
                 if a_write_could_undo_it || is_delegated {
-                    self.recall_buffer(id, session)?;
+                    self.clients.recall_buffer(self.cx, id, session)?;
                 }
             }
             Op::Flush(ref flush) if flush.extents.len() > BULK_EXTENTS => {
-                self.pace_bulk_work(flush.id.home())?;
+                self.write_back.pace_bulk_work(self.cx, flush.id.home())?;
             }
             Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
                 let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);
-                if is_taken || !id.is_subtree() || !self.readers.is_alone_in(id, admitted.reader) {
+                if is_taken
+                    || !id.is_subtree()
+                    || !self.clients.caps.is_alone_in(&self.clients.sessions, id, admitted.client)
+                {
                     return Err(Error::Raced.into());
                 }
             }
             Op::Acquire { id, write_to: Some(_), token } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
-                self.recall_buffer(id, session)?;
+                self.clients.recall_buffer(self.cx, id, session)?;
             }
             _ => {}
         }
-        let delegation = self.next_delegation(admitted.rights.root);
+        let delegation = next_delegation(self.cx, admitted.rights.root);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
@@ -172,16 +182,23 @@ impl Shard {
                     plan.entry(rename.to_dir).or_default().push(Step::Unprivileged);
                 }
                 if !plan.keys().all(|id| self.cx.owns(*id)) {
-                    self.begin(op.target(), admitted.call(), admitted.request.answered_below, plan);
+                    self.transactions.begin(self.cx, admitted, plan);
                     return Err(Wait::File(op.target()).into());
                 }
-                plan.iter()
-                    .try_for_each(|(id, steps)| self.await_turn(*id, steps, session, false))?;
+                plan.iter().try_for_each(|(id, steps)| {
+                    self.clients.renames.await_turn(
+                        (self.cx, self.cache),
+                        *id,
+                        steps,
+                        session,
+                        false,
+                    )
+                })?;
                 draft = self.draft();
                 draft.steps(&plan)?;
             }
         }
-        self.check_writable(&draft.change)?;
+        draft.check_writable()?;
         Ok((draft.change, outcome, written))
     }
 
@@ -199,7 +216,7 @@ impl Shard {
         }
         match outcome {
             Outcome::Created { .. } if id.is_directory() => self.cache.born(id),
-            Outcome::Created { .. } => self.readers.file_born(id, creator),
+            Outcome::Created { .. } => self.clients.caps.file_born(id, creator),
             _ => {}
         }
     }

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, Fact};
-use baton_protocol::{BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionId, Timestamp};
+use baton_protocol::{
+    BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionId, ShardId, Tick, Timestamp,
+};
 
-use super::Answer;
+use super::{Handler, Response};
 use crate::caps::Facts;
+use crate::commit::Clients;
 use crate::sessions::ClientSession;
-use crate::shard::Shard;
 use crate::state::{Lsn, Ownership};
+use crate::storage::check_dead;
 use crate::waiting::{Admitted, Halt, Wait, Work};
 
 const NAMES_PER_REPLY: usize = 1024;
@@ -17,8 +20,8 @@ const LAYOUT_BYTES: u64 = 1 << 20;
 /// A file that changed this recently may be about to be renamed, so a lister is not granted it.
 const SETTLING_NANOS: i64 = 1_000_000_000;
 
-impl Shard {
-    pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+impl Handler<'_> {
+    pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let outcome = match *op {
             Op::Locate { id } => Outcome::Owner {
@@ -31,25 +34,31 @@ impl Shard {
             }
             Op::QueueForLock { id, lock } => {
                 // The answer is only advice, so it need not wait for the log.
-                let outcome = self.queue_for_lock(id, (session, lock)).map(|()| Outcome::Done);
-                return Ok(Answer { outcome, facts: Vec::new(), after: Lsn::default() });
+                let outcome =
+                    self.clients.locks.wait(self.cx, id, (session, lock)).map(|()| Outcome::Done);
+                return Ok(Response { outcome, facts: Vec::new(), after: Lsn::default() });
             }
             Op::LeaveLockQueue { id, lock } => {
-                self.leave_lock_queue(id, (session, lock));
+                self.clients.locks.stop_waiting(
+                    self.cx,
+                    &mut self.clients.sessions,
+                    id,
+                    (session, lock),
+                );
                 Outcome::Done
             }
             Op::AwaitRecall { dir } => {
-                self.recall_directories(&[Cap::Inode(dir)], session)?;
+                self.clients.recall_directories(self.cx, &[Cap::Inode(dir)], session)?;
                 Outcome::Done
             }
             Op::AwaitTurn { dir, ref name }
-                if self.turns.is_behind((dir, name.hashed()), session) =>
+                if self.clients.renames.is_behind((dir, name.hashed()), session) =>
             {
                 return Err(Wait::File(dir).into());
             }
             Op::AwaitTurn { .. } => Outcome::Done,
             Op::Forgo { dir, ref name } => {
-                self.turns.leave((dir, name.hashed()), session, self.cx.now());
+                self.clients.renames.leave((dir, name.hashed()), session, self.cx.now());
                 self.cx.waiting.wake(Wait::File(dir));
                 Outcome::Done
             }
@@ -57,23 +66,23 @@ impl Shard {
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
             _ => return self.read_namespace(admitted),
         };
-        Ok(self.plainly(Ok(outcome)))
+        Ok(self.after_all_edits(Ok(outcome)))
     }
 
-    fn read_namespace(&mut self, admitted: &Admitted) -> Result<Answer, Halt> {
+    fn read_namespace(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         match *op {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::Lookup { dir: id, .. }
             | Op::ReadDir { dir: id, .. } => {
-                self.see_buffered_writes(id, (session, admitted.arrived))?;
+                self.clients.see_buffered_writes(self.cx, id, admitted)?;
             }
             // A buffering writer is asking for its capability back, and most changes are made the
             // moment that it has given it up. While one waits for others, it writes through.
             Op::RenewHold { id, token }
                 if self.draft().hold(id, session, token)?.buffers()
-                    && self.readers.is_revoking(Cap::Inode(id)) =>
+                    && self.clients.caps.is_revoking(Cap::Inode(id)) =>
             {
                 return Err(Wait::Revocation(Cap::Inode(id)).into());
             }
@@ -125,13 +134,28 @@ impl Shard {
         let (facts, after) = facts.grant();
         let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));
         self.cx.io.counters.listings += listings.count() as u64;
-        Ok(Answer { outcome: Ok(outcome), facts, after })
+        Ok(Response { outcome: Ok(outcome), facts, after })
+    }
+
+    /// An operator's request ends here only if this shard is its target: after the export it is redirected.
+    fn move_for(&mut self, dir: Id, to: ShardId, asked: Tick) -> Result<Outcome, Halt> {
+        if to == self.cx.config.id {
+            Ok(Outcome::Done)
+        } else if !dir.is_subtree() {
+            Err(Error::Invalid.into())
+        } else if self.cx.now() - asked > self.cx.timing().operator_move_wait() {
+            Err(Error::MoveRefused.into())
+        } else {
+            self.exporter.offer(self.cx, self.cache, self.routing, dir, to);
+            Err(Wait::Move.into())
+        }
     }
 
     fn find_garbage(&self, id: Id, blocks: &[BlockId], offset: u64) -> Result<Outcome, Halt> {
         if id.is_directory() {
             let blocks = blocks.to_vec();
-            return self.check_dead(id).map(|()| Outcome::Garbage { blocks, resume_at: None });
+            return check_dead(self.cx, self.cache, id)
+                .map(|()| Outcome::Garbage { blocks, resume_at: None });
         }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
@@ -148,32 +172,36 @@ impl Shard {
         fn of<'a>(
             holders: &'a mut BTreeMap<SessionId, Holder>,
             session: SessionId,
-            reader: Option<&ClientSession>,
+            client: Option<&ClientSession>,
         ) -> &'a mut Holder {
-            let name = reader.map(|reader| reader.name.clone()).unwrap_or_default();
+            let name = client.map(|client| client.name().to_owned()).unwrap_or_default();
             holders.entry(session).or_insert(Holder { session, name, ..Holder::default() })
         }
-        for (reader, until) in self.readers.holders(Cap::Inode(id)) {
-            of(&mut holders, reader.session, Some(reader)).caches_for = Some(until - now);
+        let Clients { sessions, caps, liveness, locks, .. } = &*self.clients;
+        for client in caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it)) {
+            of(&mut holders, client.session(), Some(client)).caches_for =
+                Some(client.lease_until() - now);
         }
-        for (reader, until) in self.readers.awaited(Cap::Inode(id)) {
-            of(&mut holders, reader.session, Some(reader)).revoking_for = Some(until - now);
+        for (awaited, until) in caps.awaited(Cap::Inode(id)) {
+            if let Some(client) = sessions.get(awaited) {
+                of(&mut holders, client.session(), Some(client)).revoking_for = Some(until - now);
+            }
         }
         for (session, hold) in self.cx.state.own.holds_on(id) {
-            let holder = of(&mut holders, session, self.readers.of(session));
-            let silence = self.cx.served().since(hold.heard);
+            let holder = of(&mut holders, session, sessions.of(session));
+            let silence = liveness.unrenewed_for(self.cx, id, session);
             holder.holds_for = Some(self.cx.timing().write_lease().saturating_sub(silence));
             (holder.grant, holder.locks) = (hold.grant, hold.locks.clone());
         }
-        for (session, since) in self.callbacks.lock_queues.waiters(id) {
-            let holder = of(&mut holders, session, self.readers.of(session));
+        for (session, since) in locks.waiters(id) {
+            let holder = of(&mut holders, session, sessions.of(session));
             holder.waited = holder.waited.max(Some(now - since));
         }
         for work in self.cx.waiting.iter() {
             if let Work::Request(waiter) = work
                 && waiter.request.op.target() == id
             {
-                let holder = of(&mut holders, waiter.session, self.readers.get(waiter.reader));
+                let holder = of(&mut holders, waiter.session, sessions.get(waiter.client));
                 holder.waited = holder.waited.max(Some(now - waiter.since));
             }
         }

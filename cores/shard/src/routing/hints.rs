@@ -11,11 +11,11 @@ use crate::state::longest_prefix;
 #[derive(Default)]
 pub struct Hints {
     heard: BTreeMap<ShardId, Subtrees>,
-    pub map: BTreeMap<Id, ShardId>,
+    map: BTreeMap<Id, ShardId>,
 }
 
 impl Hints {
-    /// Returns whether that was news.
+    /// Takes a shard's word on what it owns, and returns whether that changed the map.
     pub fn hear(&mut self, from: ShardId, subtrees: Subtrees) -> bool {
         let known = self.heard.entry(from).or_default();
         if subtrees.version <= known.version {
@@ -33,6 +33,11 @@ impl Hints {
         !is_current
     }
 
+    pub fn map(&self) -> &BTreeMap<Id, ShardId> {
+        &self.map
+    }
+
+    /// The subtree that `id` is probably in, and its owner.
     pub fn guess(&self, id: Id) -> Option<(Id, ShardId)> {
         longest_prefix(&self.map, id)
     }

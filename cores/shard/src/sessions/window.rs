@@ -12,7 +12,7 @@ const PARKED_BYTES_MAX: usize = REQUEST_WINDOW_BYTES;
 const ACK_EVERY_BYTES: u64 = REPLY_WINDOW_BYTES as u64 / 4;
 
 #[derive(Default)]
-pub struct Window {
+pub struct FlowWindow {
     /// The requests that are waiting, or whose replies are, each with its bulk bytes.
     in_flight: Vec<(Seq, usize)>,
     /// The same, for those that wait for other clients and have left the window.
@@ -44,7 +44,7 @@ fn position(requests: &[(Seq, usize)], seq: Seq) -> Option<usize> {
     requests.iter().position(|(of, _)| *of == seq)
 }
 
-impl Window {
+impl FlowWindow {
     pub fn admit(&mut self, seq: Seq, bulk_bytes: usize) -> Admission {
         if position(&self.in_flight, seq).is_some() {
             Admission::Repeat

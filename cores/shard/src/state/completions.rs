@@ -79,6 +79,11 @@ impl SubtreeState {
         self.sessions.entry(id).or_default()
     }
 
+    /// Which of the session's calls its client is known to have had answers to.
+    pub fn watermark(&self, id: SessionId) -> Watermark {
+        self.sessions.get(&id).map(|it| it.answered.clone()).unwrap_or_default()
+    }
+
     /// `answered_below` is the watermark that came with the call.
     pub fn progress(&self, call: Call, part: Part, answered_below: Seq) -> Progress<'_> {
         let session = self.sessions.get(&call.session);

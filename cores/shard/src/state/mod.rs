@@ -323,10 +323,8 @@ impl SubtreeState {
         self.holds.extend(subtree.holds);
         self.orphans.extend(subtree.orphans);
         self.backlogs.extend(subtree.backlogs);
-        self.transactions.extend(subtree.transactions.into_iter().map(|(k, it)| (k, it.resumed())));
-        // The simulator does not encode a bundle, so a field that is never sent is cleared here.
-        let intents = subtree.intents.into_iter();
-        self.intents.extend(intents.map(|(key, it)| (key, Intent { lingers: false, ..it })));
+        self.transactions.extend(subtree.transactions);
+        self.intents.extend(subtree.intents);
     }
 }
 

@@ -1,36 +1,24 @@
 //! What is logged of a transaction: the coordinator's record of it, and each participant's intent.
 
-use std::collections::BTreeSet;
-
 use baton_protocol::message::Cap;
-use baton_protocol::{Entry, Error, Id, Name, Tick};
+use baton_protocol::{Entry, Error, Id, Name};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
+    /// The steps to take on each id, in the order in which they are prepared.
     pub parts: Vec<(Id, Vec<Step>)>,
+    /// `None` until every part is prepared, or one has refused.
     pub verdict: Option<Result<(), Error>>,
-    /// Lost in a move or a takeover, after which the same commands are simply given again.
-    #[serde(skip)]
-    pub acknowledged: BTreeSet<u16>,
-    #[serde(skip)]
-    pub resend_at: Tick,
 }
 
-impl Transaction {
-    pub fn resumed(self) -> Transaction {
-        Transaction { acknowledged: BTreeSet::new(), resend_at: Tick(0), ..self }
-    }
-}
-
+/// A prepared part of a transaction. It hides what its steps will change until the verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
     pub steps: Vec<Step>,
+    /// The id whose owner coordinates the transaction.
     pub coordinator: Id,
     pub part: u16,
-    /// The last round of reminders saw it too.
-    #[serde(skip)]
-    pub lingers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
 use super::damage::DamagedPages;
+use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, open};
 use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
@@ -40,7 +41,7 @@ pub enum Loaded {
 
 #[derive(Default)]
 pub struct Cache {
-    pub now: Tick,
+    now: Tick,
     bytes: usize,
     /// With its version, if the store has it.
     heads: BTreeMap<Id, Cached<(Head, Option<Version>)>>,
@@ -60,6 +61,18 @@ pub struct Cache {
 }
 
 impl Cache {
+    /// Pages that are used from now on count as used at this time.
+    pub fn set_time(&mut self, now: Tick) {
+        self.now = now;
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let heads = self.heads.values().map(|it| it.bytes);
+        assert_eq!(self.bytes, heads.chain(self.leaves.values().map(|it| it.bytes)).sum::<usize>());
+        assert!(self.loading.len() <= LOADS_IN_FLIGHT);
+        assert!(self.heads.keys().all(|home| cx.owns(*home)), "a head may be changed by its owner");
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -169,18 +182,12 @@ impl Cache {
         Loaded::Absent
     }
 
-    pub(super) fn is_unexplained(&self, home: Id) -> bool {
+    pub fn is_unexplained(&self, home: Id) -> bool {
         self.unexplained.contains_key(&home)
     }
 
     /// With `Ok`, the absent head counts as empty. Otherwise it is damaged, for the reason given.
-    pub(super) fn explain(
-        &mut self,
-        home: Id,
-        explained: Result<(), &str>,
-        dirty: &Dirty,
-        io: &mut Io,
-    ) {
+    pub fn explain(&mut self, home: Id, explained: Result<(), &str>, dirty: &Dirty, io: &mut Io) {
         let Some((head, version, _)) = self.unexplained.remove(&home) else { return };
         match explained {
             Ok(()) => self.set_head(home, head, version),
@@ -265,7 +272,7 @@ impl Cache {
     }
 
     /// Leaves never change, but the new owner replaces them, and then they would only fill the cache.
-    pub fn forget(&mut self, region: &Region) {
+    pub fn export(&mut self, region: &Region) {
         for home in ids_in(&self.heads, region) {
             for (_, leaf) in self.heads[&home].item.0.leaves.clone() {
                 self.remove(PageId::leaf(home, leaf));

@@ -1,9 +1,13 @@
-//! Directory pages in memory: the cache of clean pages, and the write-back of dirty keys.
+//! What the shard keeps in the store besides its log: the cache of clean pages, the write-back of
+//! dirty keys into pages, and the deletion of blocks that are no longer used.
 
 mod absence;
 mod cache;
+mod collector;
 mod damage;
 mod write_back;
 
+pub use self::absence::{Turn, check_dead, may_part_from_birthplace, owned_birthplace};
 pub use self::cache::{Cache, Loaded};
-pub use self::write_back::WriteBack;
+pub use self::collector::Collector;
+pub use self::write_back::{BULK_EXTENTS, WriteBack};

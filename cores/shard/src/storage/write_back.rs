@@ -14,15 +14,22 @@ use baton_protocol::codec::seal;
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Error, Id, Region};
 
+use super::absence::{Turn, declare_dead, forget_dead};
+use super::cache::Cache;
+use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, merge};
 use crate::interface::{Event, Stop};
 use crate::io::{Answer, Purpose};
-use crate::shard::Shard;
-use crate::state::Lsn;
+use crate::state::{Lsn, ServiceTime};
 use crate::waiting::{Halt, MaintenanceJob, Wait, Work};
 
 /// Bounds the pages that one turn needs in memory, and the time for which it holds the core.
 const LEAVES_PER_TURN: usize = 16;
+
+/// Work on more extents than this at a time is bulk work.
+pub const BULK_EXTENTS: usize = 256;
+/// Bulk work waits while more edits than this are on their way to the log.
+const BULK_EDITS_UNLOGGED: u64 = 8192;
 
 #[derive(Default)]
 struct Job {
@@ -37,12 +44,35 @@ struct Job {
 
 #[derive(Default)]
 pub struct WriteBack {
+    /// When bulk work was last let through.
+    bulk_admitted: ServiceTime,
     jobs: BTreeMap<Id, Job>,
     leaves_made: u64,
     heads_tried: u64,
 }
 
 impl WriteBack {
+    /// Work that changes thousands of keys at a time waits until the log has caught up, and until
+    /// its directory has no more than its share of the dirty keys. So it never brings the shard to
+    /// the limits at which every change must wait. Others may keep the shard that busy for ever,
+    /// so now and then a step is let through regardless.
+    pub fn pace_bulk_work(&mut self, cx: &mut Context, home: Id) -> Result<(), Wait> {
+        let dirty = &cx.state.own.dirty;
+        let (own_bytes, limit) =
+            (dirty.homes.get(&home).map_or(0, |it| it.bytes), cx.config.limits.dirty_bytes);
+        let is_crowded = own_bytes >= limit / 8 || dirty.bytes() >= limit / 4 * 3;
+        if own_bytes >= limit / 16 && self.in_flight() < MaintenanceJob::WriteBack(home).limit() {
+            cx.waiting.start_jobs([MaintenanceJob::WriteBack(home)].into_iter());
+        }
+        let is_log_behind = cx.log.latest.0 - cx.log.durable.0 > BULK_EDITS_UNLOGGED;
+        let waited = cx.served().since(self.bulk_admitted);
+        if (is_crowded || is_log_behind) && waited < cx.timing().bulk_wait() {
+            return Err(Wait::Log);
+        }
+        self.bulk_admitted = cx.served();
+        Ok(())
+    }
+
     pub fn in_flight(&self) -> usize {
         self.jobs.len()
     }
@@ -51,39 +81,44 @@ impl WriteBack {
         self.jobs.contains_key(&home)
     }
 
-    pub fn forget(&mut self, region: &Region) {
+    pub fn export(&mut self, region: &Region) {
         self.jobs.retain(|home, _| !region.contains(home));
     }
-}
 
-impl Shard {
-    pub(crate) fn write_back(&mut self, home: Id) -> Result<(), Halt> {
-        let as_of = self.cx.log.durable;
-        let Some(dirty) = self.cx.state.own.dirty.homes.get(&home) else { return Ok(()) };
+    pub fn check_invariants(&self, cx: &Context) {
+        for (home, job) in &self.jobs {
+            assert!(cx.owns(*home) && job.as_of <= cx.log.durable);
+        }
+    }
+
+    /// Begins to write the durable dirty keys of one home directory into its pages.
+    pub fn begin(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) -> Result<Turn, Halt> {
+        let as_of = cx.log.durable;
+        let Some(dirty) = cx.state.own.dirty.homes.get(&home) else { return Ok(Turn::Taken) };
         let durable = |keys: Range<Key>| {
             let entries = dirty.entries.range(keys).filter(move |(_, entry)| entry.lsn <= as_of);
             entries.map(|(key, entry)| (*key, entry.value.as_deref()))
         };
         let first_from = |key: Key| durable(key..Key::END).next().map(|(key, _)| key);
         if first_from(Key::default()).is_none() {
-            return Ok(());
+            return Ok(Turn::Taken);
         }
-        let (head, version) = self.cache.head(home)?;
-        if head.epoch > self.cx.log.durable_epoch {
-            self.cx.io.stop(Stop::Deposed);
-            return Ok(());
+        let (head, version) = cache.head(home)?;
+        if head.epoch > cx.log.durable_epoch {
+            cx.io.stop(Stop::Deposed);
+            return Ok(Turn::Taken);
         }
 
         if version.is_none() && dirty.entries.values().any(|entry| entry.value.is_some()) {
-            self.create_head(home);
-            return Ok(());
+            self.create_head(cx, home);
+            return Ok(Turn::Taken);
         }
 
         // Each old page with a change in it. One turn covers one range of keys, so it starts after
         // any damaged leaves and ends before the next. Their keys stay dirty.
         let keys_of = |at: usize| head.keys_of(at);
         let is_damaged = |at: &usize| {
-            let leaf = head.leaves.get(*at).map(|(_, leaf)| self.cache.leaf(home, *leaf));
+            let leaf = head.leaves.get(*at).map(|(_, leaf)| cache.leaf(home, *leaf));
             matches!(leaf, Some(Err(Halt::Refuse(_))))
         };
         let changed_from = |key: Key| -> Vec<usize> {
@@ -97,29 +132,25 @@ impl Shard {
         // One leaf may gain any number of keys, as when a file is written from end to end.
         let keys = keys_of(changed[0]).start..keys_of(changed[changed.len() - 1]).end;
         let mut added = durable(keys.clone()).filter(|(_, value)| value.is_some());
-        let keys = keys.start..added.nth(self.budget.limit()).map_or(keys.end, |(key, _)| key);
+        let keys = keys.start..added.nth(cx.budget.limit()).map_or(keys.end, |(key, _)| key);
         drop(added);
         changed.retain(|at| keys_of(*at).start < keys.end);
         let keys_of = |at: usize| keys_of(at).start..keys_of(at).end.min(keys.end);
         let pages: Vec<_> = (changed.iter().map(|at| head.leaves.get(*at)))
-            .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| self.cache.leaf(home, *leaf)))
+            .map(|leaf| leaf.map_or(Ok(&head.page), |(_, leaf)| cache.leaf(home, *leaf)))
             .collect();
         if let Some(&Err(halt)) = pages.iter().find(|page| page.is_err()) {
             let wanted: Vec<Halt> = pages.into_iter().filter_map(Result::err).collect();
             for halt in wanted {
                 if let Halt::Wait(Wait::Page(page)) = halt {
-                    self.cache.load(page, &mut self.cx.io);
+                    cache.load(page, &mut cx.io);
                 }
             }
             return Err(halt);
         }
 
         let mut job = Job {
-            head: Head {
-                epoch: self.cx.log.durable_epoch,
-                writes: head.writes + 1,
-                ..head.clone()
-            },
+            head: Head { epoch: cx.log.durable_epoch, writes: head.writes + 1, ..head.clone() },
             replaces: version.clone(),
             keys: keys.clone(),
             as_of,
@@ -130,18 +161,17 @@ impl Shard {
         job.head.page = Page::default();
         for (&at, page) in changed.iter().rev().zip(pages.into_iter().rev().flatten()) {
             let entries: Vec<_> = merge(page.from(Key::default()), durable(keys_of(at))).collect();
-            self.budget.charge_turn(entries.len());
-            let mut parts = split(&entries, self.cx.config.limits.page_bytes);
+            cx.budget.charge_turn(entries.len());
+            let mut parts = split(&entries, cx.config.limits.page_bytes);
             if head.leaves.len() <= 1 && parts.len() <= 1 {
                 job.head.leaves.clear();
                 job.head.page = parts.pop().map_or_else(Page::default, |(_, page)| page);
                 break;
             }
             let listed = parts.into_iter().map(|(least, page)| {
-                self.write_back.leaves_made += 1;
-                let (number, born) = (self.write_back.leaves_made, job.head.writes);
-                let leaf =
-                    LeafId { shard: self.cx.config.id, term: self.cx.log.term, number, born };
+                self.leaves_made += 1;
+                let (number, born) = (self.leaves_made, job.head.writes);
+                let leaf = LeafId { shard: cx.config.id, term: cx.log.term, number, born };
                 job.new.push((leaf, page));
                 (least, leaf)
             });
@@ -149,7 +179,7 @@ impl Shard {
             job.head.leaves.splice(at..head.leaves.len().min(at + 1), listed);
         }
         if job.head.leaves.len() > head.leaves.len() {
-            self.cx.io.report(Event::Split { dir: home, pages: job.head.leaves.len() as u64 });
+            cx.io.report(Event::Split { dir: home, pages: job.head.leaves.len() as u64 });
         }
 
         // With no key left, not even the directory's own, nothing can ever be born here again.
@@ -157,102 +187,96 @@ impl Shard {
         if is_dead {
             // A predecessor that is still within its lease would take the deletion for a loss.
             let is_settled = durable(job.keys.clone()).count() == dirty.entries.len()
-                && self.cx.now() >= self.cx.grace_until();
+                && cx.now() >= cx.grace_until();
             if !is_settled {
-                return Ok(());
+                return Ok(Turn::Taken);
             } else if !dirty.entries.contains_key(&Key::AllDirty) {
-                self.declare_dead(home);
-                return Ok(());
+                declare_dead(cx, home);
+                return Ok(Turn::Taken);
             } else if version.is_none() {
-                self.forget_dead(home);
-                return Ok(());
+                return Ok(forget_dead(cx, home));
             }
         }
         for (leaf, page) in &job.new {
             let key = PageId::leaf(home, *leaf).key();
             let body = seal(&key, page);
-            self.cx.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
+            cx.io.put(Purpose::WriteLeaf(home), key, body, Condition::Always);
         }
         job.unwritten = job.new.len();
-        self.cx.io.counters.pages_written += 1 + job.new.len() as u64;
-        self.write_back.jobs.insert(home, job);
+        cx.io.counters.pages_written += 1 + job.new.len() as u64;
+        self.jobs.insert(home, job);
         if is_dead {
-            self.cx.io.delete(Purpose::WriteHead(home), PageId::head(home).key());
+            cx.io.delete(Purpose::WriteHead(home), PageId::head(home).key());
         } else {
-            self.write_head_once_ready(home);
+            self.write_head_once_ready(cx, home);
         }
-        Ok(())
+        Ok(Turn::Taken)
     }
 
-    fn create_head(&mut self, home: Id) {
-        self.write_back.heads_tried += 1;
-        let (epoch, attempt) = (self.cx.log.durable_epoch, self.write_back.heads_tried);
+    fn create_head(&mut self, cx: &mut Context, home: Id) {
+        self.heads_tried += 1;
+        let (epoch, attempt) = (cx.log.durable_epoch, self.heads_tried);
         let (key, head) = (PageId::head(home).key(), Head { epoch, attempt, ..Head::default() });
-        self.cx.io.put(
-            Purpose::CreateHead(home),
-            key.clone(),
-            seal(&key, &head),
-            Condition::Absent,
-        );
-        self.write_back.jobs.insert(home, Job { head, ..Job::default() });
+        cx.io.put(Purpose::CreateHead(home), key.clone(), seal(&key, &head), Condition::Absent);
+        self.jobs.insert(home, Job { head, ..Job::default() });
     }
 
     /// What fills it is drafted afresh, since we may have been deposed while this was on its way.
-    pub(crate) fn head_created(&mut self, home: Id, answer: Answer) {
-        if let Some(job) = self.end_job(home)
+    pub fn head_created(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
+        if let Some(job) = self.end_job(cx, cache, home)
             && let Answer::Won(version) = answer
         {
-            self.cache.set_head(home, job.head, Some(version));
-            self.cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+            cache.set_head(home, job.head, Some(version));
+            cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
         }
     }
 
-    fn end_job(&mut self, home: Id) -> Option<Job> {
-        let job = self.write_back.jobs.remove(&home)?;
-        self.cache.drop_head(home, &mut self.cx.io);
-        self.cx.waiting.wake(Wait::Page(PageId::head(home)));
+    fn end_job(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) -> Option<Job> {
+        let job = self.jobs.remove(&home)?;
+        cache.drop_head(home, &mut cx.io);
+        cx.waiting.wake(Wait::Page(PageId::head(home)));
         Some(job)
     }
 
-    pub(crate) fn leaf_written(&mut self, home: Id) {
-        if let Some(job) = self.write_back.jobs.get_mut(&home) {
+    pub fn leaf_written(&mut self, cx: &mut Context, home: Id) {
+        if let Some(job) = self.jobs.get_mut(&home) {
             job.unwritten -= 1;
-            self.write_head_once_ready(home);
+            self.write_head_once_ready(cx, home);
         }
     }
 
-    fn write_head_once_ready(&mut self, home: Id) {
-        let job = &self.write_back.jobs[&home];
+    fn write_head_once_ready(&mut self, cx: &mut Context, home: Id) {
+        let job = &self.jobs[&home];
         if job.unwritten == 0 {
             let key = PageId::head(home).key();
             let body = seal(&key, &job.head);
             let when = job.replaces.clone().map_or(Condition::Absent, Condition::Matches);
-            self.cx.io.put(Purpose::WriteHead(home), key, body, when);
+            cx.io.put(Purpose::WriteHead(home), key, body, when);
         }
     }
 
-    pub(crate) fn head_written(&mut self, home: Id, answer: Answer) {
-        let Some(job) = self.end_job(home) else { return };
+    pub fn head_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
+        let Some(job) = self.end_job(cx, cache, home) else { return };
         match answer {
             Answer::Won(version) => {
-                self.cache.set_head(home, job.head, Some(version));
-                self.cx.forget_written(home, job.keys, job.as_of);
+                cache.set_head(home, job.head, Some(version));
+                cx.forget_written(home, job.keys, job.as_of);
             }
             Answer::Deleted => {
                 // The keys stay dirty until the next turn has told the birthplace.
-                self.cache.set_head(home, Head::default(), None);
-                self.cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+                cache.set_head(home, Head::default(), None);
+                cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
             }
             // The last owner's final write came late. The next turn starts from that. The new
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
-            _ => return self.cache.expect_writes(home, job.head.writes - 1),
+            _ => return cache.expect_writes(home, job.head.writes - 1),
         }
         for (leaf, page) in job.new {
-            self.cache.set_leaf(home, leaf, page);
+            cache.set_leaf(home, leaf, page);
         }
         for leaf in job.old {
-            self.cache.remove(PageId::leaf(home, leaf));
-            self.cx.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
+            cache.remove(PageId::leaf(home, leaf));
+            cx.io.delete(Purpose::Discard, PageId::leaf(home, leaf).key());
         }
     }
 }

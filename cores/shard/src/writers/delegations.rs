@@ -5,14 +5,15 @@ use baton_protocol::{
     AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Token,
 };
 
+use crate::context::Context;
 use crate::format::Key;
 use crate::namespace::Draft;
-use crate::shard::Shard;
 use crate::state::Hold;
-use crate::waiting::{Halt, Wait};
+use crate::waiting::Halt;
 
 impl Draft<'_> {
-    /// Nobody else caches a name in the directory, and any other delegation has been recalled.
+    /// Delegates a directory. The caller has checked that nobody else caches a name in it, and that
+    /// no other session has its delegation.
     pub fn delegate(
         &mut self,
         (dir, session): (Id, SessionId),
@@ -29,7 +30,8 @@ impl Draft<'_> {
         Ok(hold.grant)
     }
 
-    /// The file's hold, if it asks for one, is called `token`.
+    /// Makes a file that a client has already created under its delegation. If the client asks for
+    /// a hold on the file, that hold is called `token`.
     pub fn register(
         &mut self,
         create: &AsyncCreate,
@@ -44,7 +46,7 @@ impl Draft<'_> {
         if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
             return Err(Error::Invalid.into());
         }
-        // Its creator has shown these times already.
+        // The file's creator has shown these times already.
         self.wall = at;
         let entry = self.create(dir, name, new, ino)?;
         let mut hold = Hold::new(token);
@@ -57,19 +59,8 @@ impl Draft<'_> {
     }
 }
 
-impl Shard {
-    /// Its numbers follow the one that a create in the same request would draw.
-    pub(crate) fn next_delegation(&self, root: bool) -> Delegation {
-        Delegation { first_ino: Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 2), root }
-    }
-
-    /// `Ok` once no other session may have buffered a change to a directory that `ends` touch.
-    pub(crate) fn recall_directories(&mut self, ends: &[Cap], by: SessionId) -> Result<(), Wait> {
-        ends.iter().try_for_each(|cap| match *cap {
-            Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
-                self.recall_buffer(dir, by)
-            }
-            _ => Ok(()),
-        })
-    }
+/// The delegation that a request would be given now. Its inode numbers follow the one that a create
+/// in the same request would draw.
+pub fn next_delegation(cx: &Context, root: bool) -> Delegation {
+    Delegation { first_ino: Ino::drawn(cx.config.id, cx.state.inos_drawn + 2), root }
 }

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use baton_protocol::{SessionId, Tick};
 
+use crate::context::Context;
 use crate::interface::Event;
-use crate::shard::Shard;
+use crate::sessions::Sessions;
 use crate::state::{Edit, Lsn, SubtreeState};
 
-/// Longer than any round that an operator waits for.
+/// How long departures are remembered. It is longer than any round that an operator waits for.
 const MEMORY: Duration = Duration::from_secs(10);
 const UNANSWERED_MAX: usize = 1024;
 
@@ -21,13 +22,14 @@ const UNANSWERED_MAX: usize = 1024;
 pub struct Evictions {
     /// When a move last finished taking away a hold of each session.
     departures: BTreeMap<SessionId, Tick>,
-    /// What left before then is not known.
+    /// Which holds left before then is not known.
     known_since: Tick,
-    /// To report once the log is durable that far.
+    /// The answers to give once the log is durable that far.
     unanswered: VecDeque<(Lsn, Event)>,
 }
 
 impl Evictions {
+    /// A move has finished taking this state away.
     pub fn departed(&mut self, subtree: &SubtreeState, now: Tick) {
         self.departures.extend(holders(subtree).map(|session| (session, now)));
     }
@@ -46,29 +48,43 @@ fn holders(subtree: &SubtreeState) -> impl Iterator<Item = SessionId> {
     subtree.holds.iter().filter(|(_, hold)| !hold.is_evicted).map(|((_, session), _)| *session)
 }
 
-impl Shard {
-    pub(crate) fn evict(&mut self, session: SessionId, number: u64) {
-        if !self.cx.is_serving() || self.evictions.unanswered.len() >= UNANSWERED_MAX {
-            return self.cx.io.report(Event::Evicted { number, settled_for: None });
+impl Evictions {
+    /// Marks the session's holds to be ended, and breaks its link. Returns whether it could.
+    pub fn evict(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        session: SessionId,
+        number: u64,
+    ) -> bool {
+        if !cx.is_serving() || self.unanswered.len() >= UNANSWERED_MAX {
+            cx.io.report(Event::Evicted { number, settled_for: None });
+            return false;
         }
-        self.cx.log(Edit::Evict(session));
-        self.readers.close(session, &mut self.cx.io);
-        self.start_what_is_due();
+        cx.log(Edit::Evict(session));
+        sessions.close(cx, session);
 
-        let Evictions { departures, known_since, unanswered } = &mut self.evictions;
-        let mut leaving = self.cx.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
+        let Evictions { departures, known_since, unanswered } = self;
+        let mut leaving = cx.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
         let settled_for = match leaving.any(|holder| holder == session) {
             true => Duration::ZERO,
-            false => self.cx.now() - *departures.get(&session).unwrap_or(known_since),
+            false => cx.now() - *departures.get(&session).unwrap_or(known_since),
         };
         let answer = Event::Evicted { number, settled_for: Some(settled_for) };
-        unanswered.push_back((self.cx.log.latest, answer));
+        unanswered.push_back((cx.log.latest, answer));
+        true
     }
 
-    pub(crate) fn answer_evictions(&mut self) {
-        let (unanswered, durable) = (&mut self.evictions.unanswered, self.cx.log.durable);
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(self.unanswered.len() <= UNANSWERED_MAX);
+        assert!(self.unanswered.iter().all(|(lsn, _)| cx.log.durable < *lsn));
+    }
+
+    /// Reports the evictions that are durable now.
+    pub fn answer(&mut self, cx: &mut Context) {
+        let (unanswered, durable) = (&mut self.unanswered, cx.log.durable);
         while let Some((_, answer)) = unanswered.pop_front_if(|(lsn, _)| *lsn <= durable) {
-            self.cx.io.report(answer);
+            cx.io.report(answer);
         }
     }
 }

@@ -12,15 +12,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{Id, Lock, LockMode, SessionId, Tick};
+use baton_protocol::message::ToClient;
+use baton_protocol::{Error, Id, Lock, LockMode, SessionId, Tick};
+
+use crate::context::Context;
+use crate::sessions::Sessions;
+use crate::state::SubtreeState;
 
 /// Beyond this a waiter gets no place, and goes on asking on its timer.
 const WAITERS_MAX: usize = 1 << 16;
 
 /// A lock, held or wanted, and by which session.
-pub type Claim = (SessionId, Lock);
+pub type LockClaim = (SessionId, Lock);
 
-pub fn are_in_conflict((one_session, one): &Claim, (other_session, other): &Claim) -> bool {
+pub fn are_in_conflict((one_session, one): &LockClaim, (other_session, other): &LockClaim) -> bool {
     let modes = [one.mode, other.mode];
     (one_session, one.owner) != (other_session, other.owner)
         && one.kind == other.kind
@@ -30,7 +35,7 @@ pub fn are_in_conflict((one_session, one): &Claim, (other_session, other): &Clai
 }
 
 struct Waiter {
-    claim: Claim,
+    claim: LockClaim,
     since: Tick,
     heard: Tick,
     /// When it was given its turn.
@@ -43,13 +48,13 @@ pub struct LockQueues {
     waiters: usize,
 }
 
-fn turns(queue: &[Waiter]) -> impl Iterator<Item = Claim> {
+fn turns(queue: &[Waiter]) -> impl Iterator<Item = LockClaim> {
     queue.iter().filter(|waiter| waiter.turn.is_some()).map(|waiter| waiter.claim)
 }
 
 impl LockQueues {
     /// Takes a place in the queue, or keeps the one that it has. Returns whether it is its turn.
-    pub fn join(&mut self, id: Id, claim: Claim, held: &[Claim], now: Tick) -> bool {
+    fn join(&mut self, id: Id, claim: LockClaim, held: &[LockClaim], now: Tick) -> bool {
         let queue = self.queues.entry(id).or_default();
         let is_free =
             !turns(queue).chain(held.iter().copied()).any(|it| are_in_conflict(&it, &claim));
@@ -64,14 +69,14 @@ impl LockQueues {
     }
 
     /// The waiter has its lock, or no longer wants it.
-    pub fn leave(&mut self, id: Id, claim: Claim) {
+    fn leave(&mut self, id: Id, claim: LockClaim) {
         if let Some(queue) = self.queues.get_mut(&id) {
             self.waiters -= queue.extract_if(.., |waiter| waiter.claim == claim).count();
         }
     }
 
     /// Gives a turn to each waiter that nothing is in the way of, in order, and returns those.
-    pub fn give_turns(&mut self, id: Id, mut held: Vec<Claim>, now: Tick) -> Vec<Claim> {
+    fn give_turns(&mut self, id: Id, mut held: Vec<LockClaim>, now: Tick) -> Vec<LockClaim> {
         let Some(queue) = self.queues.get_mut(&id) else { return Vec::new() };
         held.extend(turns(queue));
         let before = held.len();
@@ -84,13 +89,13 @@ impl LockQueues {
         held.split_off(before)
     }
 
-    /// Drops whoever has not asked for `silence`, or not used its turn for `patience`. Returns the
+    /// Drops whoever has not asked for `silence`, or not used its turn for `turn_limit`. Returns the
     /// files whose queues have changed.
-    pub fn drop_absent(&mut self, silence: Duration, patience: Duration, now: Tick) -> Vec<Id> {
+    fn drop_absent(&mut self, silence: Duration, turn_limit: Duration, now: Tick) -> Vec<Id> {
         let mut changed = Vec::new();
         self.queues.retain(|id, queue| {
             let is_absent = |waiter: &mut Waiter| match waiter.turn {
-                Some(given) => now - given > patience,
+                Some(given) => now - given > turn_limit,
                 None => now - waiter.heard > silence,
             };
             let dropped = queue.extract_if(.., is_absent).count();
@@ -104,5 +109,57 @@ impl LockQueues {
     /// Who waits for a lock on the file, and since when.
     pub fn waiters(&self, id: Id) -> impl Iterator<Item = (SessionId, Tick)> {
         self.queues.get(&id).into_iter().flatten().map(|waiter| (waiter.claim.0, waiter.since))
+    }
+}
+
+fn held(cx: &Context, id: Id) -> Vec<LockClaim> {
+    locks_on(&cx.state.own, id).collect()
+}
+
+pub fn locks_on(state: &SubtreeState, id: Id) -> impl Iterator<Item = LockClaim> {
+    state.holds_on(id).flat_map(|(of, hold)| hold.locks.iter().map(move |lock| (of, *lock)))
+}
+
+/// The queues, as they follow the locks that are held and tell the waiters of their turns.
+impl LockQueues {
+    /// Queues for a lock. `Ok` if it is the waiter's turn to ask for it.
+    pub fn wait(&mut self, cx: &Context, id: Id, claim: LockClaim) -> Result<(), Error> {
+        if self.join(id, claim, &held(cx, id), cx.now()) { Ok(()) } else { Err(Error::Locked) }
+    }
+
+    pub fn stop_waiting(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: Id,
+        claim: LockClaim,
+    ) {
+        self.leave(id, claim);
+        self.notify(cx, sessions, id);
+    }
+
+    /// Tells the waiters whose turn has come. The notice does not wait for the log, since a waiter's
+    /// own request is logged behind the unlock.
+    pub fn notify(&mut self, cx: &mut Context, sessions: &mut Sessions, id: Id) {
+        if self.waiters(id).next().is_none() {
+            return;
+        }
+        for (session, lock) in self.give_turns(id, held(cx, id), cx.now()) {
+            if let Some(client) = sessions.of_mut(session) {
+                client.send(ToClient::Unlocked { id, owner: lock.owner }, &mut cx.io);
+            }
+        }
+    }
+
+    pub fn pass_over_absent(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let turn_limit = cx.timing().lock_turn() + 8 * cx.log.latency;
+        for id in self.drop_absent(cx.timing().read_lease(), turn_limit, cx.now()) {
+            self.notify(cx, sessions, id);
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.waiters, self.queues.values().map(Vec::len).sum::<usize>());
+        assert!(self.waiters <= WAITERS_MAX);
     }
 }

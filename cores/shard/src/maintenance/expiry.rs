@@ -1,0 +1,108 @@
+//! Ends what nobody has claimed in time, and frees what it leaves: holds that were not renewed, files
+//! without a name, and the extents that a truncation has cut off.
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Id, SessionId};
+
+use crate::commit::Clients;
+use crate::context::Context;
+use crate::interface::Event;
+use crate::migration::Exporter;
+use crate::namespace::Draft;
+use crate::routing::Routing;
+use crate::storage::{Cache, WriteBack};
+use crate::waiting::{Halt, Wait};
+
+/// Large files are freed no further while this many blocks are waiting to be deleted.
+const GARBAGE_MAX: usize = 16 << 10;
+
+/// Ends the session's hold on `id`, if that is still due.
+pub fn expire_hold(
+    cx: &mut Context,
+    cache: &Cache,
+    clients: &mut Clients,
+    id: Id,
+    session: SessionId,
+) -> Result<(), Halt> {
+    if clients.liveness.has_expired(cx, id, session) {
+        cx.may_change()?;
+        let mut draft = Draft::of(cx, cache);
+        if cx.state.own.holds[&(id, session)].buffers() {
+            // Should the writer wake, losing this capability stops it buffering and makes it ask.
+            draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
+        }
+        draft.set_hold(id, session, None);
+        clients.commit(cx, draft.change, session, |_| None)?;
+        cx.raise_read_barrier();
+        cx.io.report(Event::Expired { session, file: id });
+    }
+    Ok(())
+}
+
+/// Whether `id` has no hold, and has been an orphan for long enough that nobody can have it open.
+pub fn may_reap(cx: &Context, id: Id) -> bool {
+    let own = &cx.state.own;
+    own.orphans.get(&id).is_some_and(|at| cx.served().since(*at) >= cx.timing().orphan_life())
+        && own.holds_on(id).next().is_none()
+}
+
+/// Removes an orphan, or the next part of a large one, if that is still due.
+pub fn reap_orphan(
+    cx: &mut Context,
+    (cache, write_back): (&mut Cache, &mut WriteBack),
+    clients: &mut Clients,
+    (routing, exporter): (&Routing, &mut Exporter),
+    id: Id,
+) -> Result<(), Halt> {
+    if may_reap(cx, id) {
+        // Nobody can name a removed directory, so it would stay a subtree root for ever. It stays
+        // an orphan until it is back at its birthplace, so that a failed offer is made again.
+        let parent = id.birthplace().filter(|_| cx.state.ownership.boundary(id) == id);
+        let is_partly_reaped = Draft::of(cx, cache).is_partly_reaped(id)?;
+        if parent.is_some() && is_partly_reaped {
+            exporter.offer_back(cx, cache, routing, id);
+            return Ok(());
+        }
+        cx.may_change()?;
+        if is_partly_reaped && !id.is_directory() {
+            pace_freeing(cx, write_back, id)?;
+        }
+        let mut draft = Draft::of(cx, cache);
+        let is_gone = draft.reap(id, parent.is_some())?;
+        clients.commit(cx, draft.change, SessionId(0), |_| None)?;
+        if !is_gone {
+            return Err(Wait::Turn.into());
+        }
+        cx.io.report(Event::Reaped { id });
+    }
+    Ok(())
+}
+
+/// Works off the next part of a file's backlog.
+pub fn fold_backlog(
+    cx: &mut Context,
+    (cache, write_back): (&Cache, &mut WriteBack),
+    clients: &mut Clients,
+    file: Id,
+) -> Result<(), Halt> {
+    if !cx.state.own.backlogs.contains_key(&file) {
+        return Ok(());
+    }
+    cx.may_change()?;
+    pace_freeing(cx, write_back, file)?;
+    let mut draft = Draft::of(cx, cache);
+    draft.fold(file)?;
+    clients.commit(cx, draft.change, SessionId(0), |_| None)?;
+    if cx.state.own.backlogs.contains_key(&file) {
+        return Err(Wait::Turn.into());
+    }
+    cx.io.report(Event::Freed { file });
+    Ok(())
+}
+
+fn pace_freeing(cx: &mut Context, write_back: &mut WriteBack, file: Id) -> Result<(), Wait> {
+    if cx.state.garbage.len() >= GARBAGE_MAX {
+        return Err(Wait::Log);
+    }
+    write_back.pace_bulk_work(cx, file.home())
+}

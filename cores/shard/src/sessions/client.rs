@@ -1,0 +1,205 @@
+//! One client's session with this shard: its link, its read lease, and its unanswered requests.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Cap, Fact, Reply, Request, Rights, ToClient};
+use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
+
+use super::window::{Admission, FlowWindow};
+use crate::context::Context;
+use crate::interface::{ClientStatus, LinkId};
+use crate::io::Io;
+use crate::state::{Lsn, ServiceTime};
+
+/// How many messages are kept for a client that came with a move and has not linked yet.
+const BACKLOG_MAX: usize = 256;
+
+pub(super) enum Link {
+    Up(LinkId),
+    /// The client came with a move. Its backlog is delivered whole, or never.
+    Awaited(Vec<ToClient>),
+    Broken,
+}
+
+pub struct ClientSession {
+    pub(super) session: SessionId,
+    pub(super) name: String,
+    pub(super) rights: Rights,
+    pub(super) link: Link,
+    pub(super) heard: ServiceTime,
+    pub(super) lease_until: Tick,
+    /// The nonce of a renewal that came when the shard could promise nothing.
+    pub(super) owed_renewal: Option<u64>,
+    /// The client caches nothing, so nobody is to wait for it, here or after a move.
+    pub(super) is_visiting: bool,
+    /// The shards that moves have told of this session.
+    pub(super) exported_to: Vec<ShardId>,
+    /// Flow control on the client's present link.
+    pub(super) window: FlowWindow,
+    /// Replies that wait for the log, each with the last edit that it depends on.
+    pub(super) parked: Vec<(Lsn, Reply)>,
+    requests: u64,
+    slow_revocations: u64,
+}
+
+impl ClientSession {
+    pub(super) fn new(session: SessionId) -> ClientSession {
+        ClientSession {
+            session,
+            name: String::new(),
+            rights: Rights { write: false, root: false, admin: false },
+            link: Link::Awaited(Vec::new()),
+            heard: ServiceTime::default(),
+            lease_until: Tick(0),
+            owed_renewal: None,
+            is_visiting: false,
+            exported_to: Vec::new(),
+            window: FlowWindow::default(),
+            parked: Vec::new(),
+            requests: 0,
+            slow_revocations: 0,
+        }
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.session
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn rights(&self) -> Rights {
+        self.rights
+    }
+
+    /// When the client last said anything, on any link, here or to a shard that a move came from.
+    pub fn heard(&self) -> ServiceTime {
+        self.heard
+    }
+
+    /// Until then the client may be using its capabilities.
+    pub fn lease_until(&self) -> Tick {
+        self.lease_until
+    }
+
+    pub fn is_linked(&self) -> bool {
+        matches!(self.link, Link::Up(_))
+    }
+
+    /// Whether `link` is the client's current one. It has sent the requests of earlier links again.
+    pub fn is_on(&self, link: LinkId) -> bool {
+        matches!(self.link, Link::Up(current) if current == link)
+    }
+
+    /// So many of the client's requests are waiting here that it may have no room to send others.
+    pub fn is_crowded(&self) -> bool {
+        self.window.is_crowded()
+    }
+
+    /// Whether a reply that may give the client a hold on `id` is waiting for the log.
+    pub fn awaits_a_hold(&self, id: Id) -> bool {
+        self.parked.iter().any(|(_, reply)| match reply.outcome {
+            Ok(Outcome::Created { entry, .. }) => entry.id == id,
+            Ok(Outcome::Held { .. }) => true,
+            _ => false,
+        })
+    }
+
+    pub fn send(&mut self, message: ToClient, io: &mut Io) {
+        match &mut self.link {
+            Link::Up(link) => io.send(*link, message),
+            Link::Awaited(backlog) if backlog.len() < BACKLOG_MAX => backlog.push(message),
+            Link::Awaited(_) | Link::Broken => self.link = Link::Broken,
+        }
+    }
+
+    /// Takes a request on, unless it is here already or does not fit in the client's window.
+    pub fn begin_request(&mut self, request: &Request, io: &mut Io) -> bool {
+        match self.window.admit(request.seq, request.op.bulk_bytes()) {
+            Admission::Taken => {
+                self.requests += 1;
+                return true;
+            }
+            Admission::Repeat => {}
+            Admission::Parked { kept } => {
+                self.send(ToClient::Parked { seq: request.seq, kept }, io)
+            }
+        }
+        false
+    }
+
+    /// Moves a waiting request out of the client's window. Returns whether the shard still keeps it.
+    pub fn park_request(&mut self, request: &Request, must_keep: bool, io: &mut Io) -> bool {
+        let seq = request.seq;
+        let Some(kept) = self.window.park(seq, request.op.is_change(), must_keep) else {
+            return true;
+        };
+        self.send(ToClient::Parked { seq, kept }, io);
+        kept
+    }
+
+    pub fn has_room_for_replies(&self) -> bool {
+        self.window.has_room_for_replies()
+    }
+
+    /// The client has received this many bytes of replies on its present link.
+    pub fn acknowledge(&mut self, bytes: u64) {
+        self.window.acknowledge(bytes);
+    }
+
+    /// The request is being answered, by a reply or by a redirect.
+    pub fn complete_request(&mut self, seq: Seq) {
+        self.window.complete(seq);
+    }
+
+    pub fn mark_visiting(&mut self) {
+        self.is_visiting = true;
+    }
+
+    /// Counts a revocation that had to wait out the client's lease.
+    pub fn count_slow_revocation(&mut self) {
+        self.slow_revocations += 1;
+    }
+
+    /// Extends the client's lease as far as the shard's own, and returns what is then left of it.
+    pub(super) fn extend_lease(&mut self, cx: &Context) -> Duration {
+        if self.is_visiting {
+            return Duration::ZERO;
+        }
+        self.lease_until = self.lease_until.max(cx.log.lease_until());
+        cx.log.lease_until() - cx.now()
+    }
+
+    /// A revocation overtakes the replies that wait for the log, so they must not grant `cap` again.
+    pub fn withdraw(&mut self, cap: Cap) {
+        let home = cap.home();
+        for fact in self.parked.iter_mut().flat_map(|(_, reply)| &mut reply.facts) {
+            match (fact, cap) {
+                (Fact::Inode { id, times_granted, .. }, Cap::Times(dir)) => {
+                    *times_granted &= *id != dir;
+                }
+                (Fact::Inode { id, granted, times_granted, .. }, _)
+                    if cap == Cap::Inode(*id) || cap == Cap::Home(id.home()) =>
+                {
+                    (*granted, *times_granted) = (false, false);
+                }
+                (Fact::Name { dir, name, granted, .. }, _) => {
+                    *granted &= cap != Cap::Name(*dir, name.hashed()) && cap != Cap::Home(*dir);
+                }
+                (Fact::Listing { dir, granted, .. }, _) => *granted &= *dir != home,
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn status(&self, now: Tick) -> ClientStatus {
+        ClientStatus {
+            session: self.session,
+            name: self.name.clone(),
+            lease_left: self.lease_until - now,
+            requests: self.requests,
+            slow_revocations: self.slow_revocations,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The side of a transaction that gives the commands: it has each part prepared in turn, logs the
+//! verdict, and has every part carry it out. It lives with the id that the request was sent to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::{Error, Id, Outcome, Region, Tick, Watermark};
+
+use super::mailbox::Mailbox;
+use crate::context::Context;
+use crate::interface::Event;
+use crate::namespace::Plan;
+use crate::peer::{Phase, TxnCommand, TxnMessage};
+use crate::state::{Call, Completion, Edit, Transaction};
+use crate::waiting::Wait;
+
+/// A command to prepare brings so many of the next parts, in case the same shard owns them.
+const LATER_MAX: usize = 8;
+
+/// How far one round of commands has got: those to prepare, or those that give the verdict.
+#[derive(Default)]
+struct Round {
+    acknowledged: BTreeSet<u16>,
+    resend_at: Tick,
+}
+
+#[derive(Default)]
+pub struct Coordinator {
+    /// Lost in a move or a takeover, after which the same commands are simply given again.
+    rounds: BTreeMap<(Id, Call), Round>,
+}
+
+impl Coordinator {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        mailbox: &mut Mailbox,
+        (id, call): (Id, Call),
+        plan: Plan,
+    ) {
+        let transaction = Transaction { parts: plan.into_iter().collect(), verdict: None };
+        cx.log(Edit::Transaction { id, call, transaction: Some(transaction) });
+        self.send_commands(cx, mailbox, (id, call));
+    }
+
+    /// Gives again the commands that have gone unanswered, and those that came with a move.
+    pub fn repeat_commands(&mut self, cx: &Context, mailbox: &mut Mailbox) {
+        for key in cx.state.own.transactions.keys() {
+            if self.rounds.get(key).is_none_or(|round| round.resend_at <= cx.now()) {
+                self.send_commands(cx, mailbox, *key);
+            }
+        }
+    }
+
+    /// Parts are prepared one at a time. The verdict goes to all at once.
+    fn send_commands(
+        &mut self,
+        cx: &Context,
+        mailbox: &mut Mailbox,
+        (coordinator, call): (Id, Call),
+    ) {
+        let Transaction { parts, verdict } = &cx.state.own.transactions[&(coordinator, call)];
+        let round = self.rounds.entry((coordinator, call)).or_default();
+        round.resend_at = cx.now() + cx.timing().txn_resend();
+        let pending = (0..).zip(parts).filter(|(part, _)| !round.acknowledged.contains(part));
+        for (part, (id, steps)) in pending.take(if verdict.is_none() { 1 } else { usize::MAX }) {
+            let later = parts.iter().skip(usize::from(part) + 1).take(LATER_MAX);
+            let phase = match verdict {
+                None => Phase::Prepare { steps: steps.clone(), later: later.cloned().collect() },
+                Some(Ok(())) => Phase::Commit,
+                Some(Err(_)) => Phase::Abort,
+            };
+            let answered = cx.state.own.watermark(call.session);
+            let command = TxnCommand { coordinator, call, part, answered, phase };
+            mailbox.post(cx, cx.txn_barrier(), *id, TxnMessage::Command(command));
+        }
+    }
+
+    /// Takes the vote of a part, which lives with the id `by`.
+    pub fn prepared(
+        &mut self,
+        cx: &mut Context,
+        mailbox: &mut Mailbox,
+        key @ (id, call): (Id, Call),
+        (part, by): (u16, Id),
+        vote: Result<(), Error>,
+        goes_on: bool,
+    ) {
+        let Some(transaction) = cx.state.own.transactions.get(&key) else {
+            // Only a stray command can have prepared a part of a transaction that is over.
+            if vote.is_ok() {
+                let (answered, phase) = (Watermark::default(), Phase::Abort);
+                let abort = TxnCommand { coordinator: id, call, part, answered, phase };
+                mailbox.post(cx, cx.log.latest, by, TxnMessage::Command(abort));
+            }
+            return;
+        };
+        let round = self.rounds.entry(key).or_default();
+        if transaction.verdict.is_some() || !round.acknowledged.insert(part) {
+            return;
+        }
+        if vote.is_err() || round.acknowledged.len() == transaction.parts.len() {
+            let decided = Transaction { verdict: Some(vote), ..transaction.clone() };
+            round.acknowledged.clear();
+            cx.log(Edit::Transaction { id, call, transaction: Some(decided) });
+            self.send_commands(cx, mailbox, key);
+        } else if !goes_on {
+            self.send_commands(cx, mailbox, key);
+        }
+    }
+
+    /// A part has carried out the verdict. The client hears only after the last, so its watermark
+    /// cannot pass a part that is unfinished.
+    pub fn finished(&mut self, cx: &mut Context, key @ (id, call): (Id, Call), part: u16) {
+        let transaction = cx.state.own.transactions.get(&key);
+        let Some(&Transaction { ref parts, verdict: Some(verdict) }) = transaction else { return };
+        let round = self.rounds.entry(key).or_default();
+        if !round.acknowledged.insert(part) || round.acknowledged.len() != parts.len() {
+            return;
+        }
+        self.rounds.remove(&key);
+        let record = Completion { id, outcome: verdict.map(|()| Outcome::Done) };
+        let answered_below = cx.state.own.watermark(call.session).floor();
+        cx.log(Edit::Transaction { id, call, transaction: None });
+        cx.log(Edit::Completed { call, part: None, answered_below, record });
+        cx.io.counters.changes += 1;
+        cx.io.report(Event::Transacted { committed: verdict.is_ok() });
+        cx.waiting.wake(Wait::File(id));
+    }
+
+    pub fn export(&mut self, region: &Region) {
+        self.rounds.retain(|(id, _), _| !region.contains(id));
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(self.rounds.keys().all(|key| cx.state.own.transactions.contains_key(key)));
+    }
+}

@@ -1,0 +1,181 @@
+//! The side of a transaction that takes the commands: it prepares one part as an intent, votes, and
+//! later carries out the verdict. It lives with the id that the part changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Error, Id, Outcome, Region};
+
+use super::mailbox::Mailbox;
+use crate::commit::Clients;
+use crate::context::Context;
+use crate::namespace::{Change, Draft};
+use crate::peer::{Phase, TxnCommand, TxnMessage};
+use crate::state::{Call, Completion, Edit, Intent, Progress, Step};
+use crate::storage::Cache;
+use crate::waiting::{Halt, Wait, Work};
+
+/// How many commands may be waiting. Any beyond that will be sent again.
+const COMMANDS_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Participant {
+    /// The commands that are being carried out, by call and part, each with the id that it is for.
+    commands: BTreeMap<(Call, u16), (Id, TxnCommand)>,
+    /// The intents that the last round of repeated votes saw too.
+    lingering: BTreeSet<(Id, Call)>,
+}
+
+impl Participant {
+    /// Queues a command for [`Participant::participate`]. A verdict replaces a command to prepare.
+    pub fn take_command(&mut self, cx: &mut Context, id: Id, command: TxnCommand) {
+        let (key, has_room) = ((command.call, command.part), self.commands.len() < COMMANDS_MAX);
+        match self.commands.get_mut(&key) {
+            Some(_) if matches!(command.phase, Phase::Prepare { .. }) => {}
+            Some(waiting) => *waiting = (id, command),
+            None if has_room => {
+                self.commands.insert(key, (id, command));
+                cx.waiting.ready.push_back(Work::Part(key.0, key.1));
+            }
+            None => {}
+        }
+    }
+
+    /// Carries out the command that is waiting for this part, and answers its coordinator.
+    pub fn participate(
+        &mut self,
+        cx: &mut Context,
+        cache: &Cache,
+        clients: &mut Clients,
+        mailbox: &mut Mailbox,
+        (call, part): (Call, u16),
+    ) -> Result<(), Wait> {
+        let Some((id, command)) = self.commands.get(&(call, part)).cloned() else {
+            return Ok(());
+        };
+        if cx.owns(id) {
+            cx.advance_watermark(call.session, &command.answered);
+            // A client can raise its watermark too soon. That must neither strand an intent, nor
+            // leave the coordinator without a vote.
+            let progress = cx.state.own.progress(call, Some(part), call.seq);
+            let is_over = !matches!(progress, Progress::New)
+                && !cx.state.own.intents.contains_key(&(id, call));
+            let vote = |vote, goes_on| TxnMessage::Prepared { call, part, by: id, vote, goes_on };
+            let txn_message = match &command.phase {
+                Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
+                _ if is_over => TxnMessage::Finished { call, part },
+                Phase::Prepare { steps, later } => {
+                    match prepare(cx, cache, clients, id, &command, steps) {
+                        Ok(()) => vote(Ok(()), self.go_on(cx, &command, later)),
+                        Err(Halt::Refuse(error)) => vote(Err(error), false),
+                        Err(Halt::Wait(wait)) => return Err(wait),
+                    }
+                }
+                Phase::Commit | Phase::Abort => match self.finish(cx, cache, clients, id, &command)
+                {
+                    Ok(()) => TxnMessage::Finished { call, part },
+                    // Only a damaged page can refuse now, and the verdict stands until it is mended.
+                    Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
+                    Err(Halt::Wait(wait)) => return Err(wait),
+                },
+            };
+            mailbox.post(cx, cx.log.latest, command.coordinator, txn_message);
+        } else {
+            // The command may have come from this shard itself, and then nothing behind it is durable yet.
+            mailbox.post(cx, cx.log.latest, id, TxnMessage::Command(command));
+        }
+        self.commands.remove(&(call, part));
+        Ok(())
+    }
+
+    /// Returns whether the next part is ours too, and has been taken up.
+    fn go_on(&mut self, cx: &mut Context, command: &TxnCommand, later: &[(Id, Vec<Step>)]) -> bool {
+        let next = later.split_first().filter(|((id, _), _)| cx.owns(*id));
+        let Some(((id, steps), later)) = next else { return false };
+        let phase = Phase::Prepare { steps: steps.clone(), later: later.to_vec() };
+        self.take_command(cx, *id, TxnCommand { part: command.part + 1, phase, ..command.clone() });
+        true
+    }
+
+    /// Takes or drops the steps of the part's intent, as the verdict says.
+    fn finish(
+        &mut self,
+        cx: &mut Context,
+        cache: &Cache,
+        clients: &mut Clients,
+        id: Id,
+        command: &TxnCommand,
+    ) -> Result<(), Halt> {
+        let (call, part, answered_below) = (command.call, command.part, command.answered.floor());
+        cx.may_change()?;
+        let mut draft = Draft::of(cx, cache);
+        draft.heeds_intents = false;
+        if command.phase == Phase::Commit {
+            let intent = cx.state.own.intents.get(&(id, call));
+            intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
+        }
+        // A record is made even for a part that was never prepared: a stray command to prepare it may yet arrive.
+        let record = Completion { id, outcome: Ok(Outcome::Done) };
+        let mut change = draft.change;
+        change.edits.push(Edit::Intent { id, call, intent: None });
+        change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
+        clients.revoke_and_log(cx, change, call.session, |_| None)?;
+        self.lingering.remove(&(id, call));
+        if command.phase == Phase::Abort && cx.owns(command.coordinator) {
+            cx.raise_read_barrier();
+        }
+        cx.waiting.wake(Wait::File(id));
+        Ok(())
+    }
+
+    /// An intent that a stray command made has no coordinator to end it, unless it keeps asking.
+    pub fn repeat_votes(&mut self, cx: &Context, mailbox: &mut Mailbox) {
+        for (&(by, call), &Intent { coordinator, part, .. }) in &cx.state.own.intents {
+            if !self.lingering.insert((by, call)) {
+                let vote = TxnMessage::Prepared { call, part, by, vote: Ok(()), goes_on: false };
+                mailbox.post(cx, cx.txn_barrier(), coordinator, vote);
+            }
+        }
+    }
+
+    /// Waiting commands stay. Each follows its id when it is next tried.
+    pub fn export(&mut self, region: &Region) {
+        self.lingering.retain(|(id, _)| !region.contains(id));
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(self.commands.len() <= COMMANDS_MAX);
+        assert!(self.lingering.iter().all(|key| cx.state.own.intents.contains_key(key)));
+    }
+}
+
+/// Checks the part's steps, revokes what they will change, and logs them as an intent.
+fn prepare(
+    cx: &mut Context,
+    cache: &Cache,
+    clients: &mut Clients,
+    id: Id,
+    command: &TxnCommand,
+    steps: &[Step],
+) -> Result<(), Halt> {
+    let TxnCommand { coordinator, call, part, .. } = *command;
+    if cx.state.own.intents.contains_key(&(id, call)) {
+        return Ok(());
+    }
+    cx.may_change()?;
+    clients.renames.await_turn((cx, cache), id, steps, call.session, part > 0)?;
+    let mut draft = Draft::of(cx, cache);
+    match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
+        // If the file is gone, so is its name. Let that part refuse, as it also queues the loser.
+        (Err(Halt::Refuse(Error::Raced)), [Step::Relink { by: -1, .. }]) => return Ok(()),
+        (tried, _) => tried?,
+    }
+    draft.check_writable()?;
+    let mut ends = draft.change.ends;
+    ends.retain(|cap| !matches!(cap, Cap::Times(_)));
+    // A recall can take a write lease, and the earlier parts' intents would stay all that time.
+    clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
+    let intent = Intent { steps: steps.to_vec(), coordinator, part };
+    let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
+    Ok(clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
+}

@@ -1,0 +1,120 @@
+//! What the shard asks of buffering writers: to flush for a reader, or to give the buffer up. Losing
+//! any of it in a move or a takeover costs only time.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::message::ToClient;
+use baton_protocol::{Id, SessionId};
+
+use super::liveness::Liveness;
+use crate::context::Context;
+use crate::sessions::Sessions;
+use crate::state::ServiceTime;
+use crate::waiting::{Admitted, Wait};
+
+/// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
+/// covers every read that arrived before its flush request was sent.
+#[derive(Default)]
+struct FlushRequest {
+    /// The highest nonce that the writer has answered.
+    answered: u64,
+    /// The nonce in flight, and when it was last sent.
+    asked: Option<(u64, ServiceTime)>,
+}
+
+#[derive(Default)]
+pub struct Callbacks {
+    /// How many requests have arrived.
+    arrivals: u64,
+    flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
+    /// When the buffer of each file was last recalled.
+    recalls: BTreeMap<Id, ServiceTime>,
+}
+
+impl Callbacks {
+    /// Gives a request its place among all arrivals.
+    pub fn next_arrival(&mut self) -> u64 {
+        self.arrivals += 1;
+        self.arrivals
+    }
+
+    /// `Ok` once every write that had returned when this read arrived is here, or its writer is
+    /// silent. The writer goes on buffering, so readers never slow it down.
+    pub fn see_buffered_writes(
+        &mut self,
+        cx: &mut Context,
+        (sessions, liveness): (&mut Sessions, &Liveness),
+        id: Id,
+        read: &Admitted,
+    ) -> Result<(), Wait> {
+        let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != read.session);
+        let Some((writer, _)) = writer else { return Ok(()) };
+        let request = self.flush_requests.entry((id, writer)).or_default();
+        if request.answered >= read.arrived || liveness.is_silent(cx, sessions, id, writer) {
+            return Ok(());
+        }
+        let is_overdue = |(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
+        if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
+            && request.asked.is_none_or(is_overdue)
+        {
+            request.asked = Some((self.arrivals, cx.served()));
+            client.send(ToClient::FlushRequest { id, nonce: self.arrivals }, &mut cx.io);
+        }
+        Err(Wait::File(id))
+    }
+
+    /// The writer has flushed all that it had buffered when it got the flush request `nonce`.
+    pub fn flush_done(&mut self, cx: &mut Context, id: Id, writer: SessionId, nonce: u64) {
+        if let Some(request) = self.flush_requests.get_mut(&(id, writer)) {
+            request.answered = request.answered.max(nonce.min(self.arrivals));
+            request.asked.take_if(|(asked, _)| *asked <= nonce);
+            cx.waiting.wake(Wait::File(id));
+        }
+    }
+
+    /// `Ok` once no other session buffers. A silent writer is waited for until its hold expires.
+    pub fn recall_buffer(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: Id,
+        session: SessionId,
+    ) -> Result<(), Wait> {
+        let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != session);
+        let Some((writer, _)) = writer else { return Ok(()) };
+        if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
+            && !self.recalls.contains_key(&id)
+        {
+            // A recall that overtook the grant would mean nothing to its writer.
+            if client.awaits_a_hold(id) {
+                return Err(Wait::Log);
+            }
+            self.recalls.insert(id, cx.served());
+            client.send(ToClient::Recall { id }, &mut cx.io);
+        }
+        Err(Wait::File(id))
+    }
+
+    /// Wakes whoever waits for the file's buffer.
+    pub fn hold_changed(&mut self, cx: &mut Context, id: Id) {
+        self.recalls.remove(&id);
+        cx.waiting.wake(Wait::File(id));
+    }
+
+    pub fn forget_old(&mut self, cx: &Context) {
+        let (holds, served) = (&cx.state.own, cx.served());
+
+        self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
+        self.recalls.retain(|_, sent| served.since(*sent) < cx.timing().callback_resend());
+    }
+
+    pub fn check_invariants(&self) {
+        for request in self.flush_requests.values() {
+            assert!(
+                request.answered <= self.arrivals,
+                "an answer covers reads that are yet to come"
+            );
+            assert!(request.asked.is_none_or(|(nonce, _)| nonce <= self.arrivals));
+        }
+    }
+}

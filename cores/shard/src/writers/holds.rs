@@ -1,0 +1,53 @@
+//! What requests do to holds, as functions over a [`Draft`].
+
+use baton_protocol::message::Cap;
+use baton_protocol::{Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, SessionId, Token};
+
+use super::lock_queue::{are_in_conflict, locks_on};
+use crate::namespace::Draft;
+use crate::state::{Edit, Hold};
+use crate::waiting::Halt;
+
+impl Draft<'_> {
+    /// The session's hold on `id`, if it is still the one called `token`.
+    pub fn hold(&self, id: Id, session: SessionId, token: Token) -> Result<Hold, Error> {
+        let hold = self.own.holds.get(&(id, session));
+        hold.filter(|hold| hold.token == token && !hold.is_evicted).cloned().ok_or(Error::Expired)
+    }
+
+    pub fn set_hold(&mut self, id: Id, session: SessionId, hold: Option<Hold>) {
+        self.change.edits.push(Edit::Hold { id, session, hold });
+    }
+
+    /// Takes or widens a hold. Any other session's buffer must have been recalled by now.
+    pub fn acquire(
+        &mut self,
+        (id, session): (Id, SessionId),
+        mut hold: Hold,
+        write_to: Option<u64>,
+    ) -> Result<Option<Grant>, Halt> {
+        let kind = self.inode(id)?.kind;
+        if let Some(write_to) = write_to {
+            match kind {
+                Kind::File if write_to > FILE_SIZE_MAX => return Err(Error::TooLarge.into()),
+                Kind::File => {}
+                _ => return Err(Error::Invalid.into()),
+            }
+            let is_alone =
+                self.own.holds_on(id).all(|(of, it)| of == session || it.grant.is_none());
+            if is_alone {
+                self.end(Cap::Inode(id));
+            }
+            hold.allow(write_to, is_alone);
+        }
+        let grant = hold.grant;
+        self.set_hold(id, session, Some(hold));
+        Ok(grant)
+    }
+
+    /// A lock of another owner that stands in the way of `wanted`.
+    pub fn conflict(&self, id: Id, session: SessionId, wanted: &Lock) -> Option<Lock> {
+        let rival = locks_on(self.own, id).find(|held| are_in_conflict(held, &(session, *wanted)));
+        rival.map(|(_, lock)| lock)
+    }
+}

@@ -1,0 +1,165 @@
+//! Whether a writer is still there. This is the only place that decides it.
+//!
+//! A writer buffers only while it has a read lease. So once it has been unheard for that long it is
+//! **silent**: it has stopped buffering, and readers need not wait for it. Its hold lasts longer, and
+//! **expires** a write lease after the last request that named it.
+//!
+//! A writer must not be called silent because it was talking to the wrong shard. After a move only
+//! the exporter can send it here, and the exporter may have died before it did. Such a writer is
+//! **unnotified**, and is excused until the exporter's shard has been heard from again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::{Id, Region, SessionId, ShardId, Token};
+
+use crate::context::Context;
+use crate::sessions::{ClientSession, Sessions};
+use crate::state::{Edit, ExportedState, ServiceTime};
+
+/// The buffering writers that came with one move, and have not linked here yet.
+struct Unnotified {
+    exporter: ShardId,
+    since: ServiceTime,
+    writers: BTreeSet<SessionId>,
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    /// At most the imports of two read leases.
+    unnotified: Vec<Unnotified>,
+}
+
+impl Liveness {
+    /// Whether readers of `id` may stop waiting for the session that has the right to buffer it.
+    pub fn is_silent(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
+        self.is_unheard(cx, sessions, id, writer)
+            && !self.unnotified.iter().any(|it| it.writers.contains(&writer))
+    }
+
+    /// Anything that the session says counts, whether or not it names this hold.
+    fn is_unheard(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
+        let heard = sessions.of(writer).map(ClientSession::heard).unwrap_or_default();
+        cx.served().since(heard).min(self.unrenewed_for(cx, id, writer))
+            >= cx.timing().writer_silence()
+    }
+
+    /// How long ago a request last named the session's hold on `id`, which must exist.
+    pub fn unrenewed_for(&self, cx: &Context, id: Id, session: SessionId) -> Duration {
+        cx.served().since(cx.state.own.holds[&(id, session)].heard)
+    }
+
+    /// Whether the session has a hold on `id` that is due to be ended.
+    pub fn has_expired(&self, cx: &Context, id: Id, session: SessionId) -> bool {
+        cx.state.own.holds.get(&(id, session)).is_some_and(|hold| {
+            hold.is_evicted || self.unrenewed_for(cx, id, session) >= cx.timing().write_lease()
+        })
+    }
+
+    /// A request has named the session's hold on `id` by this token.
+    pub fn renew(&mut self, cx: &mut Context, id: Id, session: SessionId, token: Token) {
+        let served = cx.served();
+        if let Some(hold) =
+            cx.clocks_mut().holds.get_mut(&(id, session)).filter(|it| it.token == token)
+        {
+            hold.renew(served);
+        }
+    }
+
+    /// A client whose link is full of requests that the shard keeps waiting has no room to renew its
+    /// other holds. That is the shard's doing, so whatever the client says counts for all of them.
+    pub fn renew_crowded_out(&mut self, cx: &mut Context, sessions: &Sessions) {
+        let (served, age) = (cx.served(), cx.timing().crowded_renewal());
+        for ((_, session), hold) in &mut cx.clocks_mut().holds {
+            if served.since(hold.heard) > age
+                && let Some(client) = sessions.of(*session).filter(|it| it.is_crowded())
+            {
+                hold.renew(client.heard());
+            }
+        }
+    }
+
+    /// Tells a successor for how long each hold has gone unrenewed. Otherwise whoever waits for a
+    /// dead writer would wait out its write lease all over again.
+    pub fn log_silences(&mut self, cx: &mut Context, sessions: &Sessions) {
+        // Readers wait for a buffering writer by when its session was heard, and of that the
+        // successor will know only what the holds say.
+        for ((_, session), hold) in &mut cx.clocks_mut().holds {
+            if let Some(writer) = sessions.of(*session).filter(|_| hold.buffers()) {
+                hold.renew(writer.heard());
+            }
+        }
+        let holds = cx.state.own.holds.iter();
+        let silences = holds.map(|(key, hold)| (*key, cx.served().since(hold.heard))).collect();
+        cx.log(Edit::Silences(silences));
+    }
+
+    /// Sets the clocks of a bundle that the exporter's successor has sent after serving for `age`.
+    pub fn restart_clocks(cx: &Context, exported: &mut ExportedState, age: Duration) {
+        // The bundle comes from a replay, which knows of no renewal.
+        let ExportedState { served, subtree, .. } = exported;
+        subtree.clocks().for_each(|clock| *clock = *served);
+        // But a writer with something buffered has been sent here all the while that both shards
+        // served, so readers need not give it a whole lease more to turn up.
+        let waited = age.min(cx.served().since(ServiceTime::START));
+        let heard = served.earlier_by(waited.min(cx.timing().writer_silence()));
+        subtree.holds.values_mut().for_each(|hold| hold.heard = heard);
+    }
+
+    /// Excuses the region's buffering writers that were answering when it moved, and have no link here.
+    pub fn import(
+        &mut self,
+        cx: &Context,
+        sessions: &Sessions,
+        exporter: ShardId,
+        region: &Region,
+    ) {
+        let holds = cx.state.own.holds.range((region.root, SessionId(0))..);
+        let mut writers = BTreeSet::new();
+        for (&(id, writer), hold) in holds.take_while(|((id, _), _)| id.is_under(&region.root)) {
+            if region.contains(&id)
+                && hold.buffers()
+                && !self.is_unheard(cx, sessions, id, writer)
+                && !sessions.is_linked(writer)
+            {
+                writers.insert(writer);
+            }
+        }
+        if !writers.is_empty() {
+            self.unnotified.push(Unnotified { exporter, since: cx.served(), writers });
+        }
+    }
+
+    /// A replay does not tell which writers came with which move, or when, so all are excused.
+    pub fn recovered(&mut self, cx: &Context, sessions: &Sessions) {
+        let all = Region { root: Id::ROOT, holes: Vec::new() };
+        cx.state.imported.keys().for_each(|exporter| self.import(cx, sessions, *exporter, &all));
+    }
+
+    /// The exporter's shard has been heard from, so its writers have been sent here. If it is run by
+    /// a successor, they have been sent here only for as long as that has served.
+    pub fn exporter_is_alive(&mut self, cx: &mut Context, exporter: ShardId, served_for: Duration) {
+        let (served, notice) = (cx.served(), cx.timing().move_notice());
+        let began = served.earlier_by(served_for);
+        let are_told =
+            |it: &mut Unnotified| it.exporter == exporter && served.since(it.since) >= notice;
+        for told in self.unnotified.extract_if(.., are_told).filter(|it| it.since < began) {
+            let holds = cx.clocks_mut().holds.iter_mut();
+            let theirs = holds.filter(|((_, of), _)| told.writers.contains(of));
+            theirs.for_each(|(_, hold)| hold.renew(began));
+        }
+    }
+
+    /// Ends the excuse of writers that have linked, or that have had long enough to.
+    pub fn forget_old(&mut self, cx: &Context, sessions: &Sessions) {
+        self.unnotified.retain_mut(|it| {
+            it.writers.retain(|writer| !sessions.is_linked(*writer));
+            !it.writers.is_empty() && cx.served().since(it.since) < cx.timing().unnotified_wait()
+        });
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        assert!(cx.state.own.holds.values().all(|hold| hold.heard <= cx.served()));
+        assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
+    }
+}
