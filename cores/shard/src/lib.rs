@@ -28,6 +28,8 @@ mod sessions;
 mod shard;
 mod state;
 mod storage;
+#[cfg(test)]
+mod testkit;
 mod timing;
 mod txn;
 mod waiting;

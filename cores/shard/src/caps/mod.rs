@@ -75,3 +75,29 @@ impl Caps {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::SessionId;
+    use baton_protocol::message::ToClient;
+
+    use super::*;
+    use crate::testkit::*;
+
+    #[test]
+    fn a_change_waits_for_a_silent_holder_exactly_until_its_lease_ends() {
+        let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
+        let (mut caps, cap) = (Caps::new(cx.timing()), Cap::Inode(directory()));
+        sessions.link(&mut cx, crate::interface::LinkId(0), identity(session), ToClient::Resumed);
+        let client = sessions.id_of(session).unwrap();
+        sessions.renew(&mut cx, client, 0);
+        caps.grant(cap, client, cx.now());
+
+        for is_free in [false, false, true] {
+            caps.expire(&mut cx, &mut sessions);
+            assert_eq!(caps.clear(&mut cx, &mut sessions, &[cap], |_| None).is_ok(), is_free);
+            caps.check_invariants();
+            pass(&mut cx, LEASE / 2);
+        }
+    }
+}

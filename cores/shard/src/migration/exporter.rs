@@ -312,3 +312,35 @@ fn fits_in_a_bundle(cx: &Context, cache: &Cache, dir: Id) -> bool {
     let bytes = || cx.state.own.dirty.bytes_in(&cx.state.ownership.region(dir));
     cache.damaged().stranded_bytes() == 0 || bytes() <= BUNDLE_DIRTY_MAX
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Key;
+    use crate::testkit::*;
+
+    #[test]
+    fn a_move_can_be_dropped_until_its_commit_and_its_bundle_waits_for_the_log() {
+        let (mut cx, mut cache, mut routing) = (context(), Cache::default(), Routing::default());
+        let (mut clients, mut exporter, dir) =
+            (Clients::new(cx.timing()), Exporter::default(), directory());
+        routing.set_peers(vec![cx.config.id, OTHER_SHARD]);
+        cx.log(Edit::Put { home: dir, key: Key::Directory, value: Some("an inode".into()) });
+
+        exporter.offer(&mut cx, &mut cache, &routing, dir, OTHER_SHARD);
+        pass(&mut cx, LEASE);
+        assert!(exporter.advance_offer(&mut cx, &mut cache, OTHER_SHARD).is_none());
+        assert_eq!(told(&mut cx), ["offer", "withdraw"]);
+
+        exporter.offer(&mut cx, &mut cache, &routing, dir, OTHER_SHARD);
+        assert!(exporter.accepted(&mut cx, OTHER_SHARD, dir));
+        let region = exporter.advance_offer(&mut cx, &mut cache, OTHER_SHARD).unwrap();
+        exporter.commit(&mut cx, OTHER_SHARD, region);
+        exporter.send_bundles(&mut cx, &mut clients);
+        assert_eq!(told(&mut cx), ["offer"]);
+        pass(&mut cx, LEASE);
+        exporter.send_bundles(&mut cx, &mut clients);
+        exporter.check_invariants(&cx);
+        assert_eq!((told(&mut cx), cx.owns(dir)), (vec!["bundle"], false));
+    }
+}

@@ -184,3 +184,30 @@ impl Importer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::Subtrees;
+    use crate::testkit::*;
+
+    #[test]
+    fn requests_wait_for_an_accepted_subtree_only_until_its_exporter_goes_quiet() {
+        let (mut cx, mut routing, mut importer) =
+            (context(), Routing::default(), Importer::default());
+        let (dir, cursor) = (directory(), PrecopyCursor { series: (1, 1), count: 1 });
+        routing.hear(&mut cx, OTHER_SHARD, Subtrees { version: (1, 1), roots: vec![dir] });
+        importer.offered(&mut cx, &mut routing, OTHER_SHARD, dir);
+        importer.precopy(&mut cx, &mut routing, (OTHER_SHARD, dir), (cursor, Arc::default()));
+        importer.acknowledge(&mut cx, &mut routing);
+        assert_eq!(told(&mut cx), ["accept"], "the chunk is not durable yet");
+
+        for is_expected in [true, false] {
+            pass(&mut cx, LEASE / 4);
+            importer.lapse(&mut cx, &mut routing);
+            importer.check_invariants(&cx);
+            assert_eq!(routing.route(&cx, dir).is_none(), is_expected);
+            assert_eq!(cx.state.precopy_buffers.len(), usize::from(is_expected));
+        }
+    }
+}

@@ -239,3 +239,55 @@ impl Sessions {
         self.check_replies(cx);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::Edit;
+    use crate::testkit::*;
+
+    #[test]
+    fn a_reply_leaves_only_once_its_edit_is_durable() {
+        let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
+        sessions.link(&mut cx, LinkId(0), identity(session), ToClient::Resumed);
+        let client = sessions.id_of(session).unwrap();
+        cx.log(Edit::Fence);
+        let (seq, outcome, after) =
+            (baton_protocol::Seq(1), Ok(baton_protocol::Outcome::Done), cx.log.latest);
+        sent(&mut cx);
+
+        let reply = baton_protocol::message::Reply {
+            seq,
+            outcome,
+            facts: Vec::new(),
+            lease: Duration::ZERO,
+        };
+        sessions.reply(&mut cx, client, reply, after);
+        sessions.release_replies(&mut cx);
+        sessions.check_invariants(&cx);
+        assert_eq!(sent(&mut cx).len(), 0);
+        make_durable(&mut cx);
+        sessions.release_replies(&mut cx);
+        assert_eq!(sent(&mut cx).len(), 1);
+        assert_eq!(sessions.last_lease(), cx.now() + LEASE);
+    }
+
+    #[test]
+    fn a_client_that_keeps_dialling_a_shard_without_a_store_leaves_one_session_behind() {
+        let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
+        sessions.link(&mut cx, LinkId(0), identity(session), ToClient::Resumed);
+        sessions.renew(&mut cx, sessions.id_of(session).unwrap(), 0);
+        let promised = cx.now() + LEASE;
+
+        // The store dies, so the served clock stands still.
+        cx.set_time(baton_protocol::Now { tick: promised + LEASE * 10, wall: cx.wall() });
+        for link in 1..=100 {
+            sessions.link(&mut cx, LinkId(link), identity(session), ToClient::Resumed);
+        }
+        sessions.unlink(LinkId(100));
+        sessions.forget_departed(&cx);
+        sessions.check_invariants(&cx);
+        assert_eq!(sessions.all.len(), 1, "it may still buffer");
+        assert_eq!(sessions.last_lease(), promised);
+    }
+}

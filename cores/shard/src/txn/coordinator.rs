@@ -135,3 +135,45 @@ impl Coordinator {
         assert!(self.rounds.keys().all(|key| cx.state.own.transactions.contains_key(key)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{Seq, SessionId};
+
+    use super::*;
+    use crate::testkit::*;
+
+    #[test]
+    fn parts_are_prepared_in_turn_and_one_refusal_aborts_them_all() {
+        let (mut cx, mut mailbox, mut coordinator) =
+            (context(), Mailbox::default(), Coordinator::default());
+        let key = (Id::ROOT, Call { session: SessionId(1), seq: Seq(1) });
+        let commands = |mailbox: &mut Mailbox| -> Vec<(u16, bool)> {
+            let command = |(_, message)| match message {
+                TxnMessage::Command(it) => (it.part, it.phase == Phase::Abort),
+                other => panic!("a coordinator does not say {other:?}"),
+            };
+            std::iter::from_fn(|| mailbox.next_local()).map(command).collect()
+        };
+        let plan = [(Id::ROOT, Vec::new()), (directory(), Vec::new())].into();
+        coordinator.begin(&mut cx, &mut mailbox, key, plan);
+        assert_eq!(commands(&mut mailbox), [(0, false)]);
+        coordinator.prepared(&mut cx, &mut mailbox, key, (0, Id::ROOT), Ok(()), false);
+        assert_eq!(commands(&mut mailbox), [(1, false)]);
+        coordinator.prepared(
+            &mut cx,
+            &mut mailbox,
+            key,
+            (1, directory()),
+            Err(Error::Raced),
+            false,
+        );
+        assert_eq!(commands(&mut mailbox), [(0, true), (1, true)]);
+
+        for (part, left) in [(0, 1), (0, 1), (1, 0)] {
+            coordinator.finished(&mut cx, key, part);
+            coordinator.check_invariants(&cx);
+            assert_eq!(cx.state.own.transactions.len(), left);
+        }
+    }
+}

@@ -163,3 +163,52 @@ impl Liveness {
         assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Ino;
+    use baton_protocol::message::ToClient;
+
+    use super::*;
+    use crate::testkit::*;
+
+    const WRITER: SessionId = SessionId(1);
+
+    fn buffered_file(cx: &mut Context) -> Id {
+        let (id, mut hold) = (directory().file(Ino(3)), crate::state::Hold::new(Token(1)));
+        hold.allow(0, true);
+        cx.log(Edit::Hold { id, session: WRITER, hold: Some(hold) });
+        id
+    }
+
+    #[test]
+    fn any_word_keeps_a_writer_from_being_silent_but_only_its_token_renews_its_hold() {
+        let (mut cx, mut sessions, mut liveness) =
+            (context(), Sessions::default(), Liveness::default());
+        let id = buffered_file(&mut cx);
+        pass(&mut cx, LEASE * 10);
+        assert!(liveness.is_silent(&cx, &sessions, id, WRITER));
+        sessions.link(&mut cx, crate::interface::LinkId(0), identity(WRITER), ToClient::Resumed);
+        assert!(!liveness.is_silent(&cx, &sessions, id, WRITER));
+
+        for (token, has_expired) in [(Token(2), true), (Token(1), false)] {
+            liveness.renew(&mut cx, id, WRITER, token);
+            assert_eq!(liveness.has_expired(&cx, id, WRITER), has_expired);
+        }
+    }
+
+    #[test]
+    fn a_writer_that_came_with_a_move_gets_a_lease_from_when_the_exporters_successor_began() {
+        let (mut cx, sessions, mut liveness) =
+            (context(), Sessions::default(), Liveness::default());
+        let id = buffered_file(&mut cx);
+        liveness.import(&cx, &sessions, OTHER_SHARD, &cx.state.ownership.region(directory()));
+        pass(&mut cx, LEASE + LEASE / 2);
+        assert!(!liveness.is_silent(&cx, &sessions, id, WRITER), "nobody may have told it");
+
+        liveness.exporter_is_alive(&mut cx, OTHER_SHARD, LEASE / 2);
+        assert!(!liveness.is_silent(&cx, &sessions, id, WRITER));
+        pass(&mut cx, LEASE / 2);
+        assert!(liveness.is_silent(&cx, &sessions, id, WRITER));
+    }
+}
