@@ -13,6 +13,7 @@ mod lock;
 pub mod message;
 mod name;
 mod op;
+mod properties;
 mod region;
 pub mod sabotage;
 pub mod store;
@@ -32,6 +33,7 @@ pub use op::{
     ANCESTRY_MAX, AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
     GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
 };
+pub use properties::{Needs, Properties, RootCheck};
 pub use region::Region;
 pub use time::{
     ForeignTick, Leases, Now, Sighting, Tick, Timestamp, shorten_for_drift, stretch_for_drift,

@@ -364,31 +364,11 @@ impl Op {
 
     /// A change is logged with its outcome, even a refusal, and so happens exactly once.
     pub fn is_change(&self) -> bool {
-        matches!(
-            self,
-            Op::Create { .. }
-                | Op::Register(_)
-                | Op::Link { .. }
-                | Op::Unlink { .. }
-                | Op::Rename(_)
-                | Op::SetAttr { .. }
-                | Op::Acquire { .. }
-                | Op::Release { .. }
-                | Op::Flush(_)
-                | Op::Lock { .. }
-        )
+        self.properties().is_change
     }
 
     /// The hold that this request renews.
     pub fn token(&self) -> Option<Token> {
-        match self {
-            Op::RenewHold { token, .. } | Op::Release { token, .. } | Op::Lock { token, .. } => {
-                Some(*token)
-            }
-            Op::Acquire { token, .. } => *token,
-            Op::Flush(flush) => Some(flush.token),
-            Op::Register(create) => Some(create.token),
-            _ => None,
-        }
+        self.properties().token
     }
 }

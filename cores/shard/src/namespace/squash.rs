@@ -1,7 +1,7 @@
 //! What a client that may not be root is refused, so that it can plant nothing that would act as
 //! root on another machine. All other permissions are its mount's to check.
 
-use baton_protocol::{AttrChange, Error, FILE_CAPABILITIES, Flush, Inode, Kind, NewInode, Op};
+use baton_protocol::{AttrChange, Error, FILE_CAPABILITIES, Inode, Kind, NewInode, Op, RootCheck};
 
 use super::draft::Draft;
 use crate::waiting::Halt;
@@ -34,16 +34,11 @@ impl Draft<'_> {
                 _ => target_is(|inode| inode.uid == 0)?,
             })
         };
-        let is_denied = match op {
-            Op::Create { new, .. } => denies(new)?,
-            Op::Register(create) => denies(&create.new)?,
-            Op::SetAttr { change, .. } => forbids(change)?,
-            Op::Flush(Flush { attrs: Some(change), .. }) => forbids(change)?,
-            Op::Acquire { write_to: Some(_), .. }
-            | Op::Link { .. }
-            | Op::Unlink { .. }
-            | Op::Rename(_) => target_is(only_root_may_write)?,
-            _ => false,
+        let is_denied = match op.properties().root_check {
+            RootCheck::None => false,
+            RootCheck::WritesTarget => target_is(only_root_may_write)?,
+            RootCheck::Creates(new) => denies(new)?,
+            RootCheck::SetsAttributes(change) => forbids(change)?,
         };
         if is_denied { Err(Error::Denied.into()) } else { Ok(()) }
     }

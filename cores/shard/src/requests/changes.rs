@@ -2,7 +2,7 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request};
-use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Source, Token};
+use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
 
 use super::{Handler, Response};
 use crate::ids::ClientId;
@@ -73,7 +73,7 @@ impl Handler<'_> {
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         let new_token = Token(admitted.request.seq.0);
-        if self.cx.store_is_full() && takes_room(op) {
+        if self.cx.store_is_full() && op.properties().takes_room {
             return Err(Error::NoSpace.into());
         }
         if !admitted.rights.root {
@@ -260,15 +260,5 @@ impl Handler<'_> {
         names.into_iter().for_each(|(dir, name)| _ = facts.name(dir, name));
         inodes.into_iter().for_each(|id| facts.inode_if_at_hand(id, true));
         facts.grant().0
-    }
-}
-
-/// Blocks do not count: they have found their room already.
-fn takes_room(op: &Op) -> bool {
-    match op {
-        Op::Create { .. } | Op::Register(_) | Op::Link { .. } => true,
-        Op::SetAttr { change, .. } => matches!(change.xattr, Some((_, Some(_), _))),
-        Op::Flush(flush) => flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_))),
-        _ => false,
     }
 }

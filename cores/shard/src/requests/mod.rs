@@ -7,7 +7,7 @@ mod reads;
 use std::time::Duration;
 
 use baton_protocol::message::{Fact, Reply, Request, ToClient};
-use baton_protocol::{Error, LockMode, Op, Outcome};
+use baton_protocol::{Error, Needs, Outcome};
 
 pub use self::intake::Intake;
 use crate::caps::Facts;
@@ -24,18 +24,11 @@ use crate::waiting::{Admitted, Halt, Wait};
 
 impl Admitted {
     fn is_allowed(&self) -> Result<(), Error> {
-        let writes = match &self.request.op {
-            Op::Move { .. } | Op::FindGarbage { .. } | Op::Holders { .. } if !self.rights.admin => {
-                return Err(Error::Denied);
-            }
-            Op::Acquire { write_to, .. } => write_to.is_some(),
-            Op::Lock { lock, .. } | Op::QueueForLock { lock, .. } => {
-                lock.mode == LockMode::Exclusive
-            }
-            Op::Release { .. } => false,
-            op => op.is_change(),
-        };
-        if writes && !self.rights.write { Err(Error::ReadOnly) } else { Ok(()) }
+        match self.request.op.properties().needs {
+            Needs::Admin if !self.rights.admin => Err(Error::Denied),
+            Needs::Write if !self.rights.write => Err(Error::ReadOnly),
+            Needs::Nothing | Needs::Write | Needs::Admin => Ok(()),
+        }
     }
 }
 

@@ -1,0 +1,110 @@
+//! What a shard must know of every operation before it looks at what the operation does.
+//!
+//! It is one match with no wildcard, and a change has no defaults. So a new operation does not compile
+//! until somebody has said who may ask for it, and whether it is refused when the store is full.
+
+use crate::{AttrChange, LockMode, NewInode, Op, Source, Token};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Properties<'a> {
+    /// The operation is logged with its outcome, even a refusal, and so happens exactly once.
+    pub is_change: bool,
+    pub needs: Needs,
+    /// The hold that the operation names, and so renews.
+    pub token: Option<Token>,
+    pub root_check: RootCheck<'a>,
+    /// The operation adds to the metadata, and so is refused while the store is full. Blocks do not
+    /// count, since they have found their room already.
+    pub takes_room: bool,
+}
+
+/// Which of its [`Rights`](crate::message::Rights) a client needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Needs {
+    Nothing,
+    Write,
+    Admin,
+}
+
+/// What must be checked if the client may not act as root.
+#[derive(Clone, Copy, Debug)]
+pub enum RootCheck<'a> {
+    None,
+    /// That somebody other than root may write to the target.
+    WritesTarget,
+    /// The same, and that the new inode would give nobody root's powers.
+    Creates(&'a NewInode),
+    /// That the change is not one that only root could make.
+    SetsAttributes(&'a AttrChange),
+}
+
+impl Op {
+    #[inline]
+    pub fn properties(&self) -> Properties<'_> {
+        let read = |needs, token| Properties {
+            is_change: false,
+            needs,
+            token,
+            root_check: RootCheck::None,
+            takes_room: false,
+        };
+        let change = |needs, token, root_check, takes_room| Properties {
+            is_change: true,
+            needs,
+            token,
+            root_check,
+            takes_room,
+        };
+        let write_if = |writes| if writes { Needs::Write } else { Needs::Nothing };
+        match self {
+            Op::Lookup { .. }
+            | Op::GetAttr { .. }
+            | Op::Layout { .. }
+            | Op::ReadDir { .. }
+            | Op::TestLock { .. }
+            | Op::LeaveLockQueue { .. }
+            | Op::AwaitRecall { .. }
+            | Op::AwaitTurn { .. }
+            | Op::Forgo { .. }
+            | Op::Locate { .. } => read(Needs::Nothing, None),
+            Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
+            Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
+            Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {
+                read(Needs::Admin, None)
+            }
+
+            Op::Create { new, .. } => change(Needs::Write, None, RootCheck::Creates(new), true),
+            Op::Register(create) => {
+                change(Needs::Write, Some(create.token), RootCheck::Creates(&create.new), true)
+            }
+            Op::Link { .. } => change(Needs::Write, None, RootCheck::WritesTarget, true),
+            Op::Unlink { .. } | Op::Rename(_) => {
+                change(Needs::Write, None, RootCheck::WritesTarget, false)
+            }
+            Op::SetAttr { change: attrs, .. } => {
+                let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
+                change(Needs::Write, None, RootCheck::SetsAttributes(attrs), sets_xattr)
+            }
+            Op::Acquire { token, write_to: Some(_), .. } => {
+                change(Needs::Write, *token, RootCheck::WritesTarget, false)
+            }
+            Op::Acquire { token, write_to: None, .. } => {
+                change(Needs::Nothing, *token, RootCheck::None, false)
+            }
+            Op::Release { token, .. } => {
+                change(Needs::Nothing, Some(*token), RootCheck::None, false)
+            }
+            Op::Flush(flush) => {
+                let root_check =
+                    flush.attrs.as_deref().map_or(RootCheck::None, RootCheck::SetsAttributes);
+                let is_inline =
+                    flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_)));
+                change(Needs::Write, Some(flush.token), root_check, is_inline)
+            }
+            Op::Lock { token, lock, .. } => {
+                let needs = write_if(lock.mode == LockMode::Exclusive);
+                change(needs, Some(*token), RootCheck::None, false)
+            }
+        }
+    }
+}
