@@ -3,6 +3,8 @@
 //!
 //!     cargo run --release -p baton-shard --example cost
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it times the core")]
+
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
