@@ -29,7 +29,8 @@ pub struct Config {
     /// Stop with [`Stop::Deposed`] rather than displace a claim with a later term than this, so
     /// that of several servers who saw the same failure only one takes over.
     pub succeeds: Option<u64>,
-    /// Of its predecessor's clock. Without one, the wait for old leases begins only after replay.
+    /// A sighting of the predecessor's clock. Without one, the wait for old leases begins only
+    /// after replay.
     pub sighting: Option<Sighting>,
     pub leases: Leases,
     pub limits: Limits,
@@ -102,18 +103,20 @@ pub enum Input {
         link: LinkId,
         message: ToShard,
     },
-    /// Also when the driver broke the link itself, because its queue to the client was full.
+    /// A link is gone. This also comes when the driver broke the link itself, because its queue to
+    /// the client was full.
     Unlinked(LinkId),
     Peer {
         from: ShardId,
         message: PeerMessage,
     },
-    /// Exactly once for each [`Effect::Store`], if only to say that it timed out.
+    /// The result of a store operation. It comes exactly once for each [`Effect::Store`], if only
+    /// to say that it timed out.
     Stored {
         ticket: Ticket,
         result: StoreResult,
     },
-    /// The balancer's wish. It is dropped if it cannot be met now.
+    /// The balancer asks for a move. The request is dropped if it cannot be met now.
     Move {
         dir: Id,
         to: ShardId,
@@ -123,8 +126,8 @@ pub enum Input {
         session: SessionId,
         number: u64,
     },
-    /// Another server may be about to take it. For a moment it gives shorter leases, which a
-    /// successor has less long to wait for.
+    /// Another server may be about to take the shard. For a moment the shard gives shorter leases,
+    /// which a successor has less long to wait for.
     Warn,
     /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
     Resign,
@@ -137,7 +140,8 @@ pub enum Effect {
         message: ToClient,
     },
     Close(LinkId),
-    /// To whoever hosts that shard. It may be lost, repeated or overtaken, and may be 64 MB long.
+    /// A message to whoever hosts that shard. It may be lost, repeated or overtaken, and may be 64
+    /// MB long.
     Peer {
         to: ShardId,
         message: PeerMessage,
@@ -260,7 +264,7 @@ pub struct Status {
     pub counters: Counters,
 }
 
-/// Since this start of the shard.
+/// Counts since this start of the shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub requests: u64,
@@ -270,7 +274,7 @@ pub struct Counters {
     pub redirects: u64,
     pub revocations: u64,
     pub listings: u64,
-    /// To and from clients and other shards.
+    /// Messages to and from clients and other shards.
     pub messages: u64,
     pub appends: u64,
     pub pages_loaded: u64,

@@ -1,7 +1,8 @@
 //! The way out of the core: effects, and store operations that are seen through to an answer.
 //!
-//! A conditional write can be won, lost or unknown. This module retries the unknown and reads back
-//! the lost, so that the rest of the core only ever learns that it won or that it lost.
+//! A conditional write can be won, lost or unknown. This module repeats a write whose outcome is
+//! unknown, and reads back one that seems lost in case an earlier try won, so that the rest of the
+//! core only ever learns that it won or that it lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -131,7 +132,8 @@ impl Io {
         self.pending.insert(Ticket(self.tickets), pending);
     }
 
-    /// Whatever is already on its way may still happen, but its answer is ignored.
+    /// Gives up the unwanted operations. One that is already on its way may still happen, but its
+    /// answer is ignored.
     pub fn cancel(&mut self, unwanted: impl Fn(&Purpose) -> bool) {
         self.pending.retain(|_, pending| !unwanted(&pending.purpose));
         self.backing_off.retain(|(_, pending)| !unwanted(&pending.purpose));

@@ -2,10 +2,12 @@
 //! and reads no clock; [`interface`] says how to drive it.
 //!
 //! Every piece of work, whether a request, a step of a transaction or a maintenance job, is tried
-//! against a [draft](namespace::Draft) of the state. If something is in the way (a page to load, a capability to
-//! revoke, a buffer to recall), the draft is thrown away, the work [waits](waiting), and is later
-//! tried again from the top. So nothing is ever half done, and a subtree can leave between any two
-//! steps.
+//! against a draft of the state. If something is in the way (a page to load, a capability to
+//! revoke, a buffer to recall), the draft is thrown away, the work waits, and is later tried again
+//! from the top. So nothing is ever half done, and a subtree can leave between any two steps.
+//!
+//! [`Shard`] is made of components. Each owns its state, and is handed the context and the lower
+//! components that it needs. `tests/layers.rs` lists the modules in order, and keeps them so.
 
 mod audit;
 mod budget;

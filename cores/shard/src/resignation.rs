@@ -1,8 +1,9 @@
 //! Leaving a shard to another server without making its writers wait.
 //!
-//! A successor waits one read lease because it cannot know what its predecessor promised. One that
-//! leaves on purpose can tell it. It goes on serving, but extends no lease beyond the latest that
-//! it has given already. When that has run out it stops serving, and says so in the log.
+//! A successor waits one read lease because it cannot know what its predecessor promised. A shard
+//! that leaves on purpose can tell its successor. The shard goes on serving, but extends no lease
+//! beyond the latest that it has given already. When that has run out it stops serving, and says so
+//! in the log.
 
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};

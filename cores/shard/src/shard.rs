@@ -136,7 +136,7 @@ impl Shard {
             self.next_tick = now.tick + interval;
             self.cx.io.retry(now.tick);
             if matches!(self.stage, Stage::Running) {
-                self.keep_house();
+                self.tick();
             } else {
                 self.forget_old_links();
             }
@@ -305,7 +305,7 @@ impl Shard {
     }
 
     /// Runs once in each [`tick`](crate::timing::Timing::tick). What is costly runs in every eighth.
-    fn keep_house(&mut self) {
+    fn tick(&mut self) {
         self.ticks += 1;
         let is_eighth = self.ticks.is_multiple_of(8);
         self.clients.caps.expire(&mut self.cx, &mut self.clients.sessions);

@@ -3,8 +3,8 @@
 //! Waking is only a hint: woken work starts again from the top, and all of it is woken now and then
 //! anyway. A missed wake-up therefore costs time, and can never hang a call.
 //!
-//! It is bounded by its sources: so many requests and bytes per link, one message per part of a transaction,
-//! and a few maintenance jobs of each kind.
+//! The waiting work is bounded by its sources: so many requests and bytes per link, one message per
+//! part of a transaction, and a few maintenance jobs of each kind.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
@@ -24,18 +24,18 @@ pub enum Wait {
     /// For any load to finish, because too many are in flight.
     AnyPage,
     Revocation(Cap),
-    /// For a change in its holds, intents or transactions, or for its writer to answer a flush
-    /// request.
+    /// For a change in the holds, intents or transactions of this id, or for its writer to answer a
+    /// flush request.
     File(Id),
     /// For the log to take more, or to renew the shard's own lease.
     Log,
     /// For a move to begin or end, or for news of who owns what.
     Move,
-    /// For the readers that a predecessor may have had.
+    /// For the leases that a predecessor may have given to run out.
     Grace,
     /// For the client to acknowledge the replies that fill its window.
     Ack(ClientId),
-    /// For the next turn, because it has spent its own budget.
+    /// For the next turn, because the work has spent its own budget.
     Turn,
     /// For the next turn, because others had spent this turn's budget before it was tried.
     Untried,
@@ -73,7 +73,7 @@ pub struct Admitted {
     pub session: SessionId,
     pub rights: Rights,
     pub request: Request,
-    /// Its place among all arrivals.
+    /// The request's place among all arrivals.
     pub arrived: u64,
     pub since: Tick,
 }
@@ -108,7 +108,7 @@ impl MaintenanceJob {
         }
     }
 
-    /// How many of its kind may be under way.
+    /// How many jobs of this kind may be under way.
     pub fn limit(&self) -> usize {
         match self {
             MaintenanceJob::WriteBack(_) => 16,
@@ -191,7 +191,7 @@ impl Waiting {
         self.ready.extend(std::mem::take(&mut self.parked).into_values().flatten());
     }
 
-    /// When the oldest request that waits for this arrived.
+    /// When the oldest request that is parked under `wait` arrived.
     pub fn oldest(&self, wait: Wait) -> Option<Tick> {
         let since = |work: &Work| if let Work::Request(it) = work { Some(it.since) } else { None };
         self.parked.get(&wait)?.iter().filter_map(since).min()

@@ -1,4 +1,4 @@
-//! Whether a stored object can be believed, for a shard that loads it and for `baton fsck`.
+//! Judging stored objects without a running shard, for `baton fsck` and `baton gc`.
 
 mod inventory;
 mod leftovers;

@@ -98,32 +98,31 @@ impl CapTable {
 
 impl Caps {
     pub fn grant(&mut self, cap: Cap, client: ClientId, now: Tick) {
-        let cap_table = self.cap_tables.entry(cap.home()).or_default();
-        cap_table.granted = now;
-        self.capabilities += cap_table.add(Slot::of(cap), client);
+        let table = self.tables.entry(cap.home()).or_default();
+        table.granted = now;
+        self.capabilities += table.add(Slot::of(cap), client);
     }
 
     /// Grants every name of the directory, and every file born in it but those `left_out`.
     pub fn grant_listing(&mut self, dir: Id, left_out: &[u64], client: ClientId, now: Tick) {
-        let listers =
-            self.cap_tables.get(&dir).and_then(|cap_table| cap_table.slots.get(&Slot::LISTING));
+        let listers = self.tables.get(&dir).and_then(|table| table.slots.get(&Slot::LISTING));
         let is_first = listers.is_none_or(Holders::is_empty);
         self.grant(Cap::Home(dir), client, now);
-        let cap_table = self.cap_tables.get_mut(&dir).expect("just granted");
+        let table = self.tables.get_mut(&dir).expect("just granted");
         if is_first {
-            cap_table.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
+            table.holes.extend(left_out.iter().map(|serial| Slot::file(*serial)));
         }
-        cap_table.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
+        table.holes.retain(|hole| left_out.iter().any(|serial| *hole == Slot::file(*serial)));
     }
 
     /// No listing can hold a file that did not exist, so its first flush need revoke from none.
-    pub fn file_born(&mut self, file: Id, creator: ClientId) {
+    pub fn file_created(&mut self, file: Id, creator: ClientId) {
         let slot = Slot::of(Cap::Inode(file));
-        if let Some(cap_table) = self.cap_tables.get_mut(&file.home())
-            && cap_table.listed(slot).iter().any(|client| *client != creator)
-            && cap_table.has_room_for_hole(slot)
+        if let Some(table) = self.tables.get_mut(&file.home())
+            && table.listed(slot).iter().any(|client| *client != creator)
+            && table.has_room_for_hole(slot)
         {
-            cap_table.holes.insert(slot);
+            table.holes.insert(slot);
         }
     }
 
@@ -131,62 +130,61 @@ impl Caps {
     pub(super) fn strike(&mut self, cap: Cap, spared: Option<ClientId>) -> [(Cap, Holders); 2] {
         let (home, slot) = (cap.home(), Slot::of(cap));
         let (mut of_cap, mut of_home) = (Holders::new(), Holders::new());
-        if let Some(cap_table) = self.cap_tables.get_mut(&home) {
-            let before = cap_table.capabilities;
+        if let Some(table) = self.tables.get_mut(&home) {
+            let before = table.capabilities;
             if slot == Slot::LISTING {
-                of_home = cap_table.slots.drain().flat_map(|(_, holders)| holders).collect();
-                cap_table.capabilities = 0;
+                of_home = table.slots.drain().flat_map(|(_, holders)| holders).collect();
+                table.capabilities = 0;
             } else {
-                of_cap = cap_table.take(slot);
+                of_cap = table.take(slot);
             }
-            if cap_table.listed(slot).iter().any(|client| Some(*client) != spared) {
-                if cap_table.has_room_for_hole(slot) {
-                    of_cap.extend_from_slice(cap_table.listed(slot));
-                    cap_table.holes.insert(slot);
+            if table.listed(slot).iter().any(|client| Some(*client) != spared) {
+                if table.has_room_for_hole(slot) {
+                    of_cap.extend_from_slice(table.listed(slot));
+                    table.holes.insert(slot);
                 } else {
-                    of_home = cap_table.take(Slot::LISTING);
+                    of_home = table.take(Slot::LISTING);
                 }
             }
             if let Some(spared) = spared {
                 for (holders, slot) in [(&mut of_cap, slot), (&mut of_home, Slot::LISTING)] {
                     if holders.contains(&spared) {
                         holders.retain(|client| *client != spared);
-                        cap_table.add(slot, spared);
+                        table.add(slot, spared);
                     }
                 }
             }
-            self.capabilities = self.capabilities + cap_table.capabilities - before;
+            self.capabilities = self.capabilities + table.capabilities - before;
         }
         [(cap, of_cap), (Cap::Home(home), of_home)]
     }
 
     /// The clients that have been granted `cap`, singly or by way of a listing.
     pub fn holders(&self, cap: Cap) -> impl Iterator<Item = ClientId> {
-        let (cap_table, slot) = (self.cap_tables.get(&cap.home()), Slot::of(cap));
-        let single =
-            cap_table.and_then(|cap_table| cap_table.slots.get(&slot)).into_iter().flatten();
-        let ids = single.chain(cap_table.map_or(&[][..], |cap_table| cap_table.listed(slot)));
+        let (table, slot) = (self.tables.get(&cap.home()), Slot::of(cap));
+        let single = table.and_then(|table| table.slots.get(&slot)).into_iter().flatten();
+        let ids = single.chain(table.map_or(&[][..], |table| table.listed(slot)));
         ids.copied()
     }
 
     /// A name in the directory has changed, or will at some time up to `until`.
     pub(super) fn name_changing(&mut self, dir: Id, until: Tick) {
-        self.cap_tables.entry(dir).or_default().changed = Some(until);
+        self.tables.entry(dir).or_default().changed = Some(until);
     }
 
     pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
-        let cap_table = self.cap_tables.entry(dir).or_default();
-        if !cap_table.changed_within(now, self.timing.read_lease()) {
-            (cap_table.changes, cap_table.changer, cap_table.changers_differ) = (0, session, false);
+        let table = self.tables.entry(dir).or_default();
+        if !table.changed_within(now, self.timing.read_lease()) {
+            (table.changes, table.changer, table.changers_differ) = (0, session, false);
         }
-        cap_table.changes = cap_table.changes.saturating_add(1);
-        cap_table.changers_differ |= cap_table.changer != session;
-        cap_table.changed = Some(now);
+        table.changes = table.changes.saturating_add(1);
+        table.changers_differ |= table.changer != session;
+        table.changed = Some(now);
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.
     pub fn is_alone_in(&self, sessions: &Sessions, dir: Id, client: ClientId) -> bool {
-        let slots = self.cap_tables.get(&dir).into_iter().flat_map(|cap_table| &cap_table.slots);
+        let slots = self.tables.get(&dir).into_iter().flat_map(|table| &table.slots);
         let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
         let mut holders = names.flat_map(|(_, holders)| holders);
         holders.all(|holder| *holder == client || !sessions.contains(*holder))
@@ -195,45 +193,44 @@ impl Caps {
 
     /// Whether the directory's names have been still for long enough to be worth a listing.
     pub fn is_quiet(&self, dir: Id, now: Tick) -> bool {
-        self.cap_tables
+        self.tables
             .get(&dir)
-            .is_none_or(|cap_table| !cap_table.changed_within(now, self.timing.contention()))
+            .is_none_or(|table| !table.changed_within(now, self.timing.contention()))
     }
 
     /// Whether several clients are filling the directory. If so, neither its times nor the absence
     /// of a name is worth granting.
     pub fn is_busy(&self, dir: Id, now: Tick) -> bool {
-        self.cap_tables.get(&dir).is_some_and(|cap_table| {
-            let is_crowded = cap_table.changers_differ && cap_table.changes >= BUSY_CHANGES;
-            is_crowded && cap_table.changed_within(now, self.timing.read_lease())
+        self.tables.get(&dir).is_some_and(|table| {
+            let is_crowded = table.changers_differ && table.changes >= BUSY_CHANGES;
+            is_crowded && table.changed_within(now, self.timing.read_lease())
         })
     }
 
-    /// Drops departed readers from a few capability tables, and returns the one that was granted
-    /// longest ago.
+    /// Drops departed clients from a few capability tables, and returns the home of the table whose
+    /// last grant is oldest.
     pub fn sweep(&mut self, sessions: &Sessions, now: Tick) -> Option<Id> {
-        let mut turn = self.cap_tables.range_mut(self.swept..);
+        let mut turn = self.tables.range_mut(self.swept..);
         let (mut coldest, mut unused) = (None, Vec::new());
-        for (home, cap_table) in turn.by_ref().take(TABLES_SWEPT) {
+        for (home, table) in turn.by_ref().take(TABLES_SWEPT) {
             // A table that is in use is left to the recall, because visiting a large one takes time.
-            if now - cap_table.granted > self.timing.read_lease() && cap_table.capabilities <= 4096
-            {
-                cap_table.slots.retain(|_, holders| {
+            if now - table.granted > self.timing.read_lease() && table.capabilities <= 4096 {
+                table.slots.retain(|_, holders| {
                     holders.retain(|client| sessions.contains(*client));
                     !holders.is_empty()
                 });
-                self.capabilities -= cap_table.capabilities;
-                cap_table.capabilities = cap_table.slots.values().map(Holders::len).sum();
-                self.capabilities += cap_table.capabilities;
+                self.capabilities -= table.capabilities;
+                table.capabilities = table.slots.values().map(Holders::len).sum();
+                self.capabilities += table.capabilities;
             }
-            if cap_table.capabilities > 0 {
-                coldest = coldest.into_iter().chain([(cap_table.granted, *home)]).min();
-            } else if !cap_table.changed_within(now, self.timing.read_lease()) {
+            if table.capabilities > 0 {
+                coldest = coldest.into_iter().chain([(table.granted, *home)]).min();
+            } else if !table.changed_within(now, self.timing.read_lease()) {
                 unused.push(*home);
             }
         }
         self.swept = turn.next().map_or(Id::ROOT, |(home, _)| *home);
-        unused.iter().for_each(|home| _ = self.cap_tables.remove(home));
+        unused.iter().for_each(|home| _ = self.tables.remove(home));
         coldest.map(|(_, home)| home)
     }
 }

@@ -28,9 +28,9 @@ impl Caps {
         (id, region, to): (MoveId, &Region, ShardId),
         writers: impl Iterator<Item = SessionId>,
     ) -> ExportedCaps {
-        let (now, homes) = (cx.now(), ids_in(&self.cap_tables, region));
+        let (now, homes) = (cx.now(), ids_in(&self.tables, region));
         for home in &homes {
-            if self.cap_tables[home].slots.len() > SLOTS_CARRIED {
+            if self.tables[home].slots.len() > SLOTS_CARRIED {
                 self.recall(cx, sessions, *home);
             }
         }
@@ -49,7 +49,7 @@ impl Caps {
                 Some(ClientId(exported.clients.len() as u32 - 1))
             })
         };
-        for (home, mut table) in homes.iter().filter_map(|it| self.cap_tables.remove_entry(it)) {
+        for (home, mut table) in homes.iter().filter_map(|it| self.tables.remove_entry(it)) {
             self.capabilities -= table.capabilities;
             for holders in table.slots.values_mut() {
                 *holders = holders.iter().filter_map(|client| place(*client)).collect();
@@ -84,8 +84,7 @@ impl Caps {
             });
             let (home, table) = (table.home, CapTable::import(table, now));
             self.capabilities += table.capabilities;
-            self.capabilities -=
-                self.cap_tables.insert(home, table).map_or(0, |old| old.capabilities);
+            self.capabilities -= self.tables.insert(home, table).map_or(0, |old| old.capabilities);
         }
         if is_off(Defence::RevocationsMove) {
             return;

@@ -22,7 +22,7 @@ use crate::timing::Timing;
 pub struct Caps {
     timing: Timing,
     /// By home directory.
-    cap_tables: BTreeMap<Id, CapTable>,
+    tables: BTreeMap<Id, CapTable>,
     /// Where the search for tables that nobody needs goes on.
     swept: Id,
     /// The sum over all the tables.
@@ -38,7 +38,7 @@ impl Caps {
     pub fn new(timing: Timing) -> Caps {
         Caps {
             timing,
-            cap_tables: BTreeMap::new(),
+            tables: BTreeMap::new(),
             swept: Id::ROOT,
             capabilities: 0,
             revocations: BTreeMap::new(),
@@ -64,10 +64,10 @@ impl Caps {
     }
 
     pub fn check_invariants(&self) {
-        self.cap_tables.values().for_each(CapTable::check_invariants);
+        self.tables.values().for_each(CapTable::check_invariants);
         assert_eq!(
             self.capabilities,
-            self.cap_tables.values().map(|it| it.capabilities).sum::<usize>()
+            self.tables.values().map(|it| it.capabilities).sum::<usize>()
         );
         assert_eq!(self.by_number.len(), self.revocations.len());
         for (cap, revocation) in &self.revocations {

@@ -107,13 +107,13 @@ impl Caps {
         !is_hot && !self.is_wanted(cap, now)
     }
 
-    /// Takes back everything of a home, to bound memory or the size of a bundle.
+    /// Takes back every capability of a home directory, to bound memory or the size of a bundle.
     pub fn recall(&mut self, cx: &mut Context, sessions: &mut Sessions, home: Id) {
         _ = self.clear(cx, sessions, &[Cap::Home(home)], |_| None);
     }
 
-    /// Each holder is waited for until its lease ends, or the time beside it if that is sooner.
-    /// Returns whether any of them was still there.
+    /// Revokes `cap` from each of the holders. Each is waited for until its lease ends, or until
+    /// the time given with it if that is sooner. Returns whether any of them still had a session.
     pub(super) fn revoke(
         &mut self,
         cx: &mut Context,
@@ -127,8 +127,8 @@ impl Caps {
         }
         holders.sort_unstable();
         holders.dedup();
-        // A new number, so that no answer to an earlier message can be taken for this one's. Those
-        // who were already being waited for are asked again.
+        // The revocation gets a new number, so that no answer to an earlier message can be taken
+        // for this one's. Those who were already being waited for are asked again.
         self.revocations_made += 1;
         let number = self.revocations_made;
         let mut waiting = FxHashMap::default();

@@ -21,7 +21,8 @@ pub struct LeafId {
     pub shard: ShardId,
     pub term: u64,
     pub number: u64,
-    /// The write of its head that lists it first. Once that is past, it is listed or never will be.
+    /// The write of the head that first lists this leaf. Once that write is past, the leaf is
+    /// listed or never will be.
     pub born: u64,
 }
 
@@ -53,15 +54,17 @@ impl PageId {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
-    /// Of the last writer. An owner with a lower one has been deposed.
+    /// The epoch of the head's last writer. An owner with a lower epoch has been deposed.
     pub epoch: u64,
-    /// Makes every state differ from all before it, for stores whose versions are content hashes.
+    /// Counts the writes of the head. That makes each differ from all before it, for stores whose
+    /// versions are content hashes.
     pub writes: u64,
-    /// Makes every try at creating it differ, too.
+    /// Makes every attempt to create the head differ from the others, too.
     pub attempt: u64,
     /// All the keys, unless there are leaves.
     pub page: Page,
-    /// Each with the least key that belongs to it. The first also takes all the keys below.
+    /// The leaves, each with the least key that belongs to it. The first leaf also takes all the
+    /// keys below.
     pub leaves: Vec<(Key, LeafId)>,
 }
 

@@ -21,7 +21,7 @@ pub fn open<T: Stored>(key: &str, object: &[u8]) -> Result<T, Damaged> {
     Some(unseal(key, object)?).filter(T::is_sound).ok_or(Damaged::Malformed)
 }
 
-/// Whether counting could have got this far, and can go on.
+/// Whether each number is small enough to be a real count, which can be raised without overflow.
 pub fn are_counts<const N: usize>(counts: [u64; N]) -> bool {
     counts.iter().all(|count| *count < 1 << 50)
 }

@@ -38,7 +38,7 @@ enum Phase {
     #[default]
     Idle,
     Writing(u64),
-    /// The records that it covers may not all be durable yet.
+    /// The checkpoint is written, but the records that it covers may not all be durable yet.
     Written(u64),
     Claiming(Claim),
 }
@@ -54,7 +54,7 @@ pub struct Checkpoints {
     pub claim_damage: Option<String>,
     fences: Vec<u64>,
     phase: Phase,
-    /// Until then only one that is long overdue is written.
+    /// Until then a checkpoint is written only if it is long overdue.
     pub postponed_until: Tick,
     log_bytes: usize,
     checkpoint_bytes: usize,

@@ -37,12 +37,13 @@ use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, State};
 use crate::timing::Timing;
 
-/// The most appends in flight. It is part of the format, as a fence skips this many positions.
+/// The most appends in flight. This number is part of the format, as a fence skips this many
+/// positions.
 const PIPELINE: u64 = 4;
 /// Appends start no closer together than this. A fast store gains nothing from overlapping them.
 const SPACING_MIN: Duration = Duration::from_millis(1);
-/// Nor do they overlap once this many edits are waiting or in flight. Under such load more appends
-/// only make the store slower, and a group that goes together comes back together.
+/// Appends do not overlap once this many edits are waiting or in flight. Under such load more
+/// appends only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
 /// The most that a record needs beside the bytes of its part.
 const RECORD_OVERHEAD: usize = 64;
@@ -53,7 +54,8 @@ pub struct Record {
     term: u64,
     /// No lease that rests on this record, or on any before it, reaches a read lease beyond this.
     dated: ForeignTick,
-    /// Its writer knew that all before this were there. That tells a lost record from a late one.
+    /// The record's writer knew that all records before this position were in the store. That tells
+    /// a lost record from a late one.
     durable_below: u64,
     inos_drawn: u64,
     edits: Vec<Edit>,
@@ -115,15 +117,16 @@ pub struct Log {
     pub position: u64,
     pub latest: Lsn,
     pub durable: Lsn,
-    /// Only this may be written into pages: a higher one might never reach the log.
+    /// The epoch as of the last durable record. Only it may be written into pages, since a higher
+    /// one might never reach the log.
     pub durable_epoch: u64,
     pub promised_until: Tick,
-    /// The same, by the last read of the claim that found it ours.
+    /// How far leases may reach on the strength of the last read of the claim that found it ours.
     unclaimed_until: Tick,
     pub warned_until: Tick,
     /// The date of the last record. Dates never go back.
     dated: Tick,
-    /// Set when the shard resigns.
+    /// No lease may reach beyond this. It is set when the shard resigns.
     last_promise: Option<Tick>,
     open: Vec<Edit>,
     open_bytes: usize,
@@ -152,7 +155,7 @@ impl Log {
         (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
     }
 
-    /// How far a reader's lease may reach.
+    /// How far a client's lease may reach.
     pub fn lease_until(&self) -> Tick {
         let until = self.promised_until.max(self.unclaimed_until);
         self.last_promise.map_or(until, |last| last.min(until))

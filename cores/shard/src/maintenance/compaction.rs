@@ -1,8 +1,8 @@
 //! Rewrites the small pieces of a worn window as one block.
 //!
-//! It changes no byte, so it revokes nothing and holds nobody up. Writers go on meanwhile, and only
-//! the extents that are still as they were get replaced. A window with more extents than the budget
-//! allows for is rewritten a part at a time.
+//! Compaction changes no byte, so it revokes nothing and holds nobody up. Writers go on meanwhile,
+//! and only the extents that are still as they were get replaced. A window with more extents than
+//! the budget allows for is rewritten a part at a time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ use crate::waiting::{Halt, MaintenanceJob, Wait};
 
 /// A window that is at rest keeps this much in the directory's pages.
 const INLINE_KEPT: u64 = 16 << 10;
-/// One that is being written keeps this much.
+/// A window that is being written keeps this much in the directory's pages.
 const INLINE_TOLERATED: u64 = 256 << 10;
 const SMALL_EXTENT: u64 = 64 << 10;
 const WINDOWS_TRACKED: usize = 1 << 16;
@@ -46,7 +46,8 @@ enum Stage {
 
 #[derive(Default)]
 pub struct Compaction {
-    /// Lost in a move or a takeover. The next write to the window finds all of its wear again.
+    /// The wear of each window, and when it was last written. It is lost in a move or a takeover.
+    /// The next write to the window finds all of its wear again.
     worn: BTreeMap<Window, (Wear, ServiceTime)>,
     jobs: BTreeMap<Window, Job>,
     blocks_made: u64,
@@ -66,7 +67,8 @@ impl Compaction {
         }
     }
 
-    /// The most worn come first, so that none is starved when there are more than can be done.
+    /// The windows that should be compacted. The most worn come first, so that none is starved when
+    /// there are more than can be done.
     pub fn due(
         &mut self,
         now: ServiceTime,
@@ -249,7 +251,8 @@ impl Job {
     }
 }
 
-/// Small extents, and those that keep a mostly dead block alive; or all, if there are very many.
+/// The extents to rewrite: small ones, and those that keep a mostly dead block alive. If there are
+/// very many, all are rewritten.
 fn worth_rewriting(mut extents: Vec<Extent>, limits: &Limits) -> Vec<Extent> {
     let mut used = BTreeMap::new();
     extents.iter().for_each(|it| *used.entry(it.block()).or_insert(0) += it.len);

@@ -1,4 +1,5 @@
-//! A view of the namespace with some changes pencilled in. Nothing happens until it is committed.
+//! A draft: a view of the namespace with some changes that are not made yet. Nothing happens until
+//! it is committed.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -40,7 +41,8 @@ pub struct Draft<'a> {
     pub cache: &'a Cache,
     pub budget: &'a Budget,
     pub wall: Timestamp,
-    /// Off only for a transaction that has already won its intents.
+    /// Whether reads wait for the intents of transactions. It is off only for a transaction that
+    /// has already won its intents.
     pub heeds_intents: bool,
     pub change: Change,
     seen: Cell<Lsn>,
@@ -226,7 +228,7 @@ impl<'a> Draft<'a> {
         self.end(Cap::Inode(id));
     }
 
-    /// Whichever name has this hash.
+    /// The name in `dir` that has this hash, which need not be the name that was hashed.
     pub fn name(&self, dir: Id, hash: NameHash) -> Result<Option<(Name, Entry)>, Halt> {
         self.heed(dir, |cap| cap == Cap::Name(dir, hash))?;
         self.get(dir, Key::Name(hash))

@@ -12,11 +12,12 @@ pub fn only_root_may_write(inode: &Inode) -> bool {
 }
 
 impl Draft<'_> {
-    /// Judges the target. The directory that a rename leads to may be elsewhere, and is judged by
-    /// a [`Step::Unprivileged`](crate::state::Step::Unprivileged).
+    /// Refuses an operation that needs root, judging by its target. The directory that a rename
+    /// leads to may be elsewhere, and is judged by a
+    /// [`Step::Unprivileged`](crate::state::Step::Unprivileged).
     pub fn check_without_root(&self, op: &Op) -> Result<(), Halt> {
         let target_is = |is: fn(&Inode) -> bool| match self.inode(op.target()) {
-            // The operation knows best what to call that.
+            // The operation itself reports a missing target, with the right error.
             Err(Halt::Refuse(Error::Stale)) => Ok(false),
             inode => inode.map(|inode| is(&inode)),
         };

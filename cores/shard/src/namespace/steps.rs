@@ -12,10 +12,12 @@ use crate::format::Key;
 use crate::state::{Edit, Step};
 use crate::waiting::Halt;
 
-/// In order of id, which is the order in which transactions take their intents.
+/// The steps of an operation in order of id, which is the order in which transactions take their
+/// intents.
 pub type Plan = BTreeMap<Id, Vec<Step>>;
 
-/// Needs no state: the client has said what it expects, and each step checks its share of that.
+/// Turns an operation into steps. That needs no state: the client has said what it expects, and
+/// each step checks its share of that.
 pub fn plan(op: &Op) -> Result<Plan, Error> {
     let name = |name: &Name, from, to, or| Step::Name { name: name.clone(), from, to, or };
     let steps = match op {

@@ -87,10 +87,10 @@ impl PeerMessage {
     }
 }
 
-/// One shard's word on what it owns.
+/// The subtrees that one shard says it owns.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Subtrees {
-    /// Its term, and a count within the term.
+    /// The term of the shard, and a count within the term.
     pub version: (u64, u64),
     pub roots: Vec<Id>,
 }

@@ -53,7 +53,7 @@ impl Handler<'_> {
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
-            self.born(op, outcome, admitted.client);
+            self.note_new_inode(op, outcome, admitted.client);
         }
         let mut answer = self.after_all_edits(outcome);
         if let Ok(outcome) = &answer.outcome {
@@ -202,7 +202,7 @@ impl Handler<'_> {
         Ok((draft.change, outcome, written))
     }
 
-    fn born(&mut self, op: &Op, outcome: &Outcome, creator: ClientId) {
+    fn note_new_inode(&mut self, op: &Op, outcome: &Outcome, creator: ClientId) {
         let (id, grant) = match *outcome {
             Outcome::Created { entry, grant } => (entry.id, grant),
             Outcome::Held { grant, .. } => (op.target(), grant),
@@ -216,12 +216,13 @@ impl Handler<'_> {
         }
         match outcome {
             Outcome::Created { .. } if id.is_directory() => self.cache.born(id),
-            Outcome::Created { .. } => self.clients.caps.file_born(id, creator),
+            Outcome::Created { .. } => self.clients.caps.file_created(id, creator),
             _ => {}
         }
     }
 
-    /// Saves the client from asking for what it is likely to want next.
+    /// The facts to send with the reply to a change. They save the client from asking for what it
+    /// is likely to want next.
     fn facts_after(&mut self, admitted: &Admitted, outcome: &Outcome) -> Vec<Fact> {
         let (mut facts, _) = self.facts(admitted);
         let (names, inodes) = match (&admitted.request.op, outcome) {
@@ -243,7 +244,8 @@ impl Handler<'_> {
             }
             (Op::SetAttr { id, .. } | Op::Acquire { id, .. }, _) => (Vec::new(), vec![*id]),
             (&Op::Flush(Flush { id, .. }), _) => {
-                // Only a buffering writer is sure to want it, and it knows the layout already.
+                // Only a buffering writer is sure to want the inode, and it knows the layout
+                // already.
                 if let Ok(inode) = facts.view.inode(id) {
                     let is_kept = facts.view.own.buffering(id).is_some()
                         && admitted.request.handled.contains(&Cap::Inode(id));

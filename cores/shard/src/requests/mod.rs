@@ -32,7 +32,7 @@ impl Admitted {
     }
 }
 
-/// A reply, and the last edit that must be durable before it leaves.
+/// What to reply, and the last edit that the reply depends on.
 pub struct Response {
     outcome: Result<Outcome, Error>,
     facts: Vec<Fact>,
@@ -108,7 +108,7 @@ impl Handler<'_> {
         Ok(())
     }
 
-    /// An answer that may depend on anything done so far.
+    /// A response that may depend on anything done so far.
     fn after_all_edits(&self, outcome: Result<Outcome, Error>) -> Response {
         Response { outcome, facts: Vec::new(), after: self.cx.log.latest }
     }

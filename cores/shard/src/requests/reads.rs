@@ -78,8 +78,8 @@ impl Handler<'_> {
             | Op::ReadDir { dir: id, .. } => {
                 self.clients.see_buffered_writes(self.cx, id, admitted)?;
             }
-            // A buffering writer is asking for its capability back, and most changes are made the
-            // moment that it has given it up. While one waits for others, it writes through.
+            // A buffering writer is asking for its capability back. A change that still waits for
+            // other holders of that capability goes first, and the writer writes through meanwhile.
             Op::RenewHold { id, token }
                 if self.draft().hold(id, session, token)?.buffers()
                     && self.clients.caps.is_revoking(Cap::Inode(id)) =>

@@ -12,7 +12,7 @@ use super::{ServiceTime, SubtreeState};
 /// A client that keeps to [`Watermark::LAG_MAX`] is never refused for this.
 const RECORDS_MAX: u64 = 8 * Watermark::LAG_MAX;
 
-/// One change of one client.
+/// Names one change that one client has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Call {
     pub session: SessionId,
@@ -24,7 +24,7 @@ pub type Part = Option<u16>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Completion {
-    /// The record moves with this id.
+    /// The record goes wherever this id is moved.
     pub id: Id,
     pub outcome: Result<Outcome, Error>,
 }
@@ -42,12 +42,12 @@ pub enum Progress<'a> {
     Completed(&'a Completion),
     /// The client has had its answer, so this is a stray copy.
     Answered,
-    /// It is new, and the session has left too many records unclaimed to be given another.
+    /// The call is new, and the session has left too many records unclaimed to be given another.
     Hoarding,
 }
 
 impl Session {
-    /// It needs no edit: a replay that misses it only keeps more records.
+    /// Raises the watermark, and drops the records that it covers.
     pub fn advance(&mut self, answered: &Watermark, heard: ServiceTime) {
         self.heard = self.heard.max(heard);
         if answered.below > self.answered.floor() {
@@ -61,7 +61,8 @@ impl Session {
         self.completed.extract_if(passed, |(seq, _), _| answered.covers(*seq)).for_each(drop);
     }
 
-    /// The watermark goes along in any case, since a stray request may turn up in the region.
+    /// Takes out the records of a region. The watermark goes along in any case, since a stray
+    /// request may turn up in the region.
     pub fn split_off(&mut self, region: &Region) -> Session {
         let leaving = self.completed.extract_if(.., |_, done| region.contains(&done.id));
         Session { completed: leaving.collect(), answered: self.answered.clone(), heard: self.heard }

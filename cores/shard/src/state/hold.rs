@@ -16,9 +16,9 @@ pub struct Hold {
     pub token: Token,
     pub grant: Option<Grant>,
     pub locks: Vec<Lock>,
-    /// When a request last named it.
+    /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
-    /// It is honoured no more, and ends as soon as the shard may change things.
+    /// The hold is honoured no more, and ends as soon as the shard may change things.
     pub is_evicted: bool,
 }
 

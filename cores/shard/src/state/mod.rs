@@ -1,7 +1,8 @@
-//! All that a shard's log describes. It changes only by [`State::apply`], live and at replay alike.
+//! All that a shard's log describes. Edits change it through [`State::apply`], live and at replay
+//! alike. The little that happens to it without an edit is listed in `context/unlogged.rs`.
 //!
 //! A checkpoint is this state written out, and what a move carries is a part of it split off, so
-//! whatever is added to [`SubtreeState`] survives a takeover and follows a move with no further work.
+//! whatever is in [`SubtreeState`] survives a takeover and follows a move.
 
 mod backlog;
 mod completions;
@@ -48,7 +49,7 @@ pub enum Edit {
         session: SessionId,
         hold: Option<Hold>,
     },
-    /// Marks all of the session's holds.
+    /// Marks all of the session's holds as evicted, so that they are honoured no more.
     Evict(SessionId),
     Completed {
         call: Call,
@@ -97,7 +98,7 @@ pub enum Edit {
         chunk: Option<(PrecopyCursor, Arc<Dirty>)>,
     },
     Fence,
-    /// Its writer serves no more, and every lease that it knew of has run out.
+    /// The shard that logged this serves no more, and every lease that it knew of has run out.
     Resign,
     /// For how long each hold had gone unrenewed when its shard resigned.
     Silences(Vec<((Id, SessionId), Duration)>),
@@ -132,14 +133,14 @@ pub struct SubtreeState {
     pub dirty: Dirty,
     pub holds: BTreeMap<(Id, SessionId), Hold>,
     pub sessions: BTreeMap<SessionId, Session>,
-    /// Unlinked, and not yet reaped.
+    /// Files and directories that are unlinked and not yet reaped, with since when.
     pub orphans: BTreeMap<Id, ServiceTime>,
     pub backlogs: BTreeMap<Id, Backlog>,
     pub transactions: BTreeMap<(Id, Call), Transaction>,
     pub intents: BTreeMap<(Id, Call), Intent>,
 }
 
-/// The durable half of a bundle.
+/// The logged half of a bundle, which is what a move carries from one shard to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportedState {
     pub region: Region,
@@ -152,7 +153,8 @@ pub struct ExportedState {
 pub struct State {
     pub own: SubtreeState,
     pub ownership: Ownership,
-    /// Pages carry it. It rises past the last owner's with every takeover and import.
+    /// Every head that the shard writes carries its epoch. The epoch rises past the last owner's
+    /// with every takeover and import.
     pub epoch: u64,
     pub inos_drawn: u64,
     /// Blocks to delete. They leave without an edit, since deleting twice does no harm.
@@ -162,7 +164,7 @@ pub struct State {
     /// At most one move to each shard is undelivered, so the last number tells every duplicate.
     pub outbox: BTreeMap<ShardId, (u64, Arc<ExportedState>)>,
     pub imported: BTreeMap<ShardId, u64>,
-    /// By exporter.
+    /// The dirty keys that each exporter has sent ahead of a move.
     pub precopy_buffers: BTreeMap<ShardId, PrecopyBuffer>,
 }
 
@@ -289,13 +291,13 @@ impl SubtreeState {
         }
     }
 
-    /// About how much room it takes in a bundle.
+    /// About how much room this state takes in a bundle.
     pub fn bytes(&self) -> usize {
         let records = self.sessions.values().map(|session| session.completed.len()).sum::<usize>();
         self.dirty.bytes() + 64 * (records + self.holds.len() + self.orphans.len())
     }
 
-    /// Renewals are not logged, so after a replay every one of these must start afresh.
+    /// Renewals are not logged, so after a replay every one of these clocks must start afresh.
     pub fn clocks(&mut self) -> impl Iterator<Item = &mut ServiceTime> {
         let holds = self.holds.values_mut().map(|hold| &mut hold.heard);
         let sessions = self.sessions.values_mut().map(|session| &mut session.heard);

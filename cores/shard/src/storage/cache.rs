@@ -25,7 +25,7 @@ const OVERDRAFT: usize = 64 << 20;
 struct Cached<T> {
     item: T,
     bytes: usize,
-    /// Its place in the eviction queue, which may also hold entries of earlier copies.
+    /// The page's place in the eviction queue, which may also hold entries of earlier copies.
     turn: u64,
     used: Cell<Tick>,
 }
@@ -33,7 +33,7 @@ struct Cached<T> {
 pub enum Loaded {
     /// Whoever waited for the page can try again.
     Settled,
-    /// So can those who waited for this one.
+    /// Whoever waited for the page, or for this other page, can try again.
     Also(PageId),
     /// The head is missing or blank. Its users wait on until [`Cache::explain`] has said why.
     Absent,
@@ -43,7 +43,7 @@ pub enum Loaded {
 pub struct Cache {
     now: Tick,
     bytes: usize,
-    /// With its version, if the store has it.
+    /// Each head with its version, if the store has the head.
     heads: BTreeMap<Id, Cached<(Head, Option<Version>)>>,
     leaves: FxHashMap<LeafId, Cached<Page>>,
     queue: VecDeque<(PageId, u64, Tick)>,
@@ -254,7 +254,8 @@ impl Cache {
         Cached { item, bytes, turn: self.turns, used: Cell::new(self.now) }
     }
 
-    /// Also abandons a read of it, which might bring back an older head than the store now has.
+    /// Drops a head from the cache. It also abandons any read of the head, which might bring back
+    /// an older head than the store now has.
     pub(super) fn drop_head(&mut self, home: Id, io: &mut Io) {
         let page = PageId::head(home);
         self.remove(page);
@@ -271,7 +272,8 @@ impl Cache {
         };
     }
 
-    /// Leaves never change, but the new owner replaces them, and then they would only fill the cache.
+    /// Drops the pages of a region that is leaving. Leaves never change, but the new owner replaces
+    /// them, and then they would only fill the cache.
     pub fn export(&mut self, region: &Region) {
         for home in ids_in(&self.heads, region) {
             for (_, leaf) in self.heads[&home].item.0.leaves.clone() {
@@ -286,7 +288,8 @@ impl Cache {
         self.damaged.forget(region);
     }
 
-    /// Requests that have waited for the log `since` then will want their pages again.
+    /// Shrinks the cache towards `limit`. It spares the pages of requests that have waited for the
+    /// log `since` then, because they will want them again.
     pub fn evict(&mut self, limit: usize, since: Option<Tick>) {
         let now = self.now;
         // Work that waits for one page has just used its others, and must find them still here.

@@ -221,7 +221,8 @@ impl WriteBack {
         self.jobs.insert(home, Job { head, ..Job::default() });
     }
 
-    /// What fills it is drafted afresh, since we may have been deposed while this was on its way.
+    /// The empty head is in the store. The write that fills it is drafted afresh, since the shard
+    /// may have been deposed meanwhile.
     pub fn head_created(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
         if let Some(job) = self.end_job(cx, cache, home)
             && let Answer::Won(version) = answer

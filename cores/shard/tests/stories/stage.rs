@@ -73,24 +73,24 @@ impl Stage {
         });
         shard.set_peers(vec![ShardId(0), ShardId(1)]);
         self.starts.push((id, shard));
-        self.complete_request();
+        self.run_until_idle();
         self.starts.len() - 1
     }
 
     pub fn tell(&mut self, to: usize, input: Input) {
         self.queue.push_back((to, input));
-        self.complete_request();
+        self.run_until_idle();
     }
 
     pub fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_millis() / 10 {
             self.now.tick = self.now.tick + Duration::from_millis(10);
             self.now.wall.0 += 10_000_000;
-            self.complete_request();
+            self.run_until_idle();
         }
     }
 
-    fn complete_request(&mut self) {
+    fn run_until_idle(&mut self) {
         loop {
             let running: Vec<_> =
                 (0..self.starts.len()).filter(|at| !self.paused.contains(at)).collect();
@@ -101,6 +101,7 @@ impl Stage {
                 }
                 self.queue.retain(|(to, _)| *to != at);
                 self.starts[at].1.poll(self.now, &mut effects);
+
                 effects.into_iter().for_each(|effect| self.carry_out(at, effect));
             }
             if self.queue.iter().all(|(to, _)| self.paused.contains(to)) {
@@ -194,7 +195,7 @@ impl Stage {
             self.queue.push_back((to, Input::Linked { link, session, name, rights }));
         }
         self.queue.push_back((to, Input::Client { link, message }));
-        self.complete_request();
+        self.run_until_idle();
     }
 
     /// Sends a request without waiting, and returns it so that it can be sent again.
@@ -272,7 +273,7 @@ impl Stage {
 
     pub fn hand_over(&mut self, dir: Id, from: usize, to: usize) {
         self.queue.push_back((from, Input::Move { dir, to: self.starts[to].0 }));
-        self.complete_request();
+        self.run_until_idle();
     }
 
     pub fn inode(&mut self, at: usize, id: Id) -> Result<Inode, Error> {
