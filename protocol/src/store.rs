@@ -4,6 +4,7 @@
 //! lost ([`StoreError::Lost`]) and unknown ([`StoreError::Unavailable`]).
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// Names one state of one object. Only the backend knows what is inside.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +46,16 @@ pub enum StoreOp {
     },
 }
 
+impl StoreOp {
+    pub fn key(&self) -> &str {
+        let (StoreOp::Get { key }
+        | StoreOp::GetRange { key, .. }
+        | StoreOp::Put { key, .. }
+        | StoreOp::Delete { key }) = self;
+        key
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreReply {
     Found { body: Bytes, version: Version },
@@ -53,7 +64,7 @@ pub enum StoreReply {
     Deleted,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum StoreError {
     /// The condition did not hold. If the same put was ever tried before, by the caller or by a
     /// retry inside the backend, it may have lost to itself: read the object back.
@@ -62,6 +73,11 @@ pub enum StoreError {
     /// The write did not happen.
     #[error("the store is full")]
     Full,
+    /// The store answered, and said no: the keys lack the right, it is read-only, or the pool or
+    /// bucket is gone. This says nothing of a condition, and a copy that the backend sent earlier
+    /// may have landed. So the outcome of a write is unknown.
+    #[error("the store refuses: {0}")]
+    Refused(String),
     /// A write may have happened, or may still happen later.
     #[error("the store did not answer: {0}")]
     Unavailable(String),

@@ -87,6 +87,13 @@ pub struct Status {
     pub orders: Orders,
 }
 
+/// A figure is absent if the store does not tell it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub used_bytes: Option<u64>,
+    pub capacity_bytes: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterProblem {
     /// As told by the server that has known of it longest.
@@ -117,6 +124,8 @@ pub struct ServerStatus {
     pub move_pauses: Latencies,
     pub shards: Vec<ShardReport>,
     pub problems: Vec<Problem>,
+    /// By the name of the store.
+    pub space: BTreeMap<String, Space>,
     /// The most recent that it exported, oldest first.
     pub moves: Vec<MoveReport>,
     /// The revision of the roster that it has read, and the orders in it.

@@ -25,8 +25,7 @@ pub enum Proxied {
     Found(Bytes),
     Missing,
     Written,
-    Full,
-    Failed(String),
+    Failed(StoreError),
 }
 
 impl From<StoreResult> for Proxied {
@@ -35,8 +34,7 @@ impl From<StoreResult> for Proxied {
             Ok(StoreReply::Found { body, .. }) => Proxied::Found(body),
             Ok(StoreReply::Missing | StoreReply::Deleted) => Proxied::Missing,
             Ok(StoreReply::Written(_)) => Proxied::Written,
-            Err(StoreError::Full) => Proxied::Full,
-            Err(error) => Proxied::Failed(error.to_string()),
+            Err(error) => Proxied::Failed(error),
         }
     }
 }
@@ -60,8 +58,8 @@ impl Dialer {
             Proxied::Found(body) => Ok(StoreReply::Found { body, version }),
             Proxied::Missing => Ok(StoreReply::Missing),
             Proxied::Written => Ok(StoreReply::Written(version)),
-            Proxied::Full => Err(StoreError::Full),
-            Proxied::Failed(why) => return Err(Error::Refused(why)),
+            Proxied::Failed(StoreError::Unavailable(why)) => return Err(Error::Refused(why)),
+            Proxied::Failed(error) => Err(error),
         })
     }
 }

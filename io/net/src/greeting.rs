@@ -47,6 +47,8 @@ pub enum Purpose {
     Admin,
     /// One block, and then one [`crate::block_proxy::Proxied`].
     BlockProxy(BlockProxy),
+    /// One [`crate::problems::Report`] from a client.
+    Report,
 }
 
 impl Purpose {

@@ -7,11 +7,17 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use baton_protocol::store::StoreError;
 use baton_protocol::{Tick, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::clock;
+use crate::greeting::Purpose;
+use crate::{Dialer, Error, clock};
+
+pub const METADATA_STORE: &str = "the metadata store";
+pub const DATA_STORE: &str = "the data store";
+const REPORTING: Duration = Duration::from_secs(2);
 
 /// Further problems of the same kind are gathered under the subject [`OVERFLOW`].
 const SUBJECTS_MAX: usize = 32;
@@ -26,7 +32,7 @@ const CHARACTERS_MAX: usize = 400;
 pub enum Kind {
     /// The subject is the key of an object that is missing or cannot be believed.
     Damaged,
-    /// The subject of this and the next three kinds is the store, or the client that met it.
+    /// The subject of this and the next three kinds is a store, or what was asked of it.
     StoreFull,
     StoreRefuses,
     StoreUnavailable,
@@ -109,6 +115,44 @@ impl fmt::Display for Problem {
     }
 }
 
+/// One failure. It makes a problem that ends by itself unless the failure is repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub kind: Kind,
+    pub subject: String,
+    pub detail: String,
+}
+
+impl Report {
+    pub fn of_store(key: &str, error: &StoreError) -> Report {
+        let kind = match error {
+            StoreError::Full => Kind::StoreFull,
+            StoreError::Refused(_) => Kind::StoreRefuses,
+            StoreError::Lost | StoreError::Unavailable(_) => Kind::StoreUnavailable,
+        };
+        let subject = if key.starts_with("data/") { "file data" } else { "metadata" };
+        Report { kind, subject: subject.into(), detail: format!("{error} (at {key})") }
+    }
+}
+
+impl Dialer {
+    /// Tells the first server that answers, and adds the name of this machine.
+    pub async fn report(&self, mut report: Report) {
+        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        report.detail = printable(&format!("on the client {machine}, {}", report.detail));
+        for server in &self.cluster().servers.clone() {
+            let tell = async {
+                let mut connection = self.call(server, Purpose::Report).await?;
+                connection.send(&report).await?;
+                connection.recv::<()>().await
+            };
+            if let Ok(Ok::<(), Error>(())) = tokio::time::timeout(REPORTING, tell).await {
+                return;
+            }
+        }
+    }
+}
+
 /// The present problems of one process.
 #[derive(Default)]
 pub struct Problems(Mutex<BTreeMap<(Kind, String), Raised>>);
@@ -128,6 +172,12 @@ impl Problems {
     /// For a problem whose end nobody will see. It lasts this long after it was last raised.
     pub fn raise_for(&self, lasts: Duration, kind: Kind, subject: &str, detail: impl fmt::Display) {
         self.insert(kind, subject, &detail.to_string(), Some(lasts));
+    }
+
+    pub fn record(&self, Report { kind, subject, detail }: &Report) {
+        // A store that goes on saying no is asked again, but writes are lost only once.
+        let seconds = if matches!(kind, Kind::LostWrites | Kind::Damaged) { 3600 } else { 10 };
+        self.raise_for(Duration::from_secs(seconds), *kind, subject, detail);
     }
 
     pub fn clear(&self, kind: Kind, subject: &str) {
@@ -172,7 +222,10 @@ impl Problems {
 
 fn forget_ended(all: &mut BTreeMap<(Kind, String), Raised>) {
     let now = clock::tick();
-    all.retain(|_, raised| raised.ends.is_none_or(|ends| now < ends));
+    let has_ended = |_: &_, raised: &mut Raised| raised.ends.is_some_and(|ends| ends <= now);
+    for ((kind, subject), _) in all.extract_if(.., has_ended) {
+        tracing::info!(kind = kind.name(), subject, "a problem has not been seen again");
+    }
 }
 
 /// One short line, which cannot steer a terminal.

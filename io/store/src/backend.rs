@@ -14,6 +14,13 @@ pub fn unavailable(error: impl ToString) -> StoreError {
     StoreError::Unavailable(error.to_string())
 }
 
+/// Tells a refusal from silence. RADOS says `ESHUTDOWN` to a client that is on its blocklist.
+pub fn failure(error: io::Error) -> StoreError {
+    let is_refusal = error.kind() == io::ErrorKind::PermissionDenied
+        || matches!(error.raw_os_error(), Some(libc::EROFS | libc::ESHUTDOWN));
+    if is_refusal { StoreError::Refused(error.to_string()) } else { unavailable(error) }
+}
+
 /// Turns "not found" into `None`.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

@@ -1,18 +1,9 @@
 //! What every backend needs to know about keys.
 
-use crate::{StoreError, StoreOp};
+use crate::StoreError;
 
 const LONGEST: usize = 200;
 pub const BLOCKS: &str = "data/";
-
-pub fn of(op: &StoreOp) -> &str {
-    match op {
-        StoreOp::Get { key }
-        | StoreOp::GetRange { key, .. }
-        | StoreOp::Put { key, .. }
-        | StoreOp::Delete { key } => key,
-    }
-}
 
 pub fn is_block(key: &str) -> bool {
     key.starts_with(BLOCKS)

@@ -26,7 +26,7 @@ impl Lanes {
 
     /// Waits for a place. An operation with a bad key gets none.
     pub async fn enter(&self, op: &StoreOp) -> Result<OwnedSemaphorePermit, StoreError> {
-        let key = key::of(op);
+        let key = op.key();
         key::check(key)?;
         let trims = matches!(op, StoreOp::Delete { .. });
         let lane = match key {

@@ -56,6 +56,12 @@ pub trait Store: Send + Sync + 'static {
     async fn metadata_usage(&self) -> Result<Usage, StoreError> {
         self.usage().await
     }
+
+    /// Servers call this every few seconds. It fails with [`StoreError::Full`] while metadata is
+    /// living on the reserve for deletions, which a store may know although it gives no figures.
+    async fn keep_reserve(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// The stream that [`Store::list`] returns. After an error it is incomplete.
@@ -75,14 +81,45 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// For a store that does not say. Programs that look before they write must not be put off.
-    const UNKNOWN: Self = Self { total: 1 << 50, available: 1 << 50 };
+    /// Shown as available when a store tells of no limit. Programs that look before they write
+    /// must not be put off.
+    const UNBOUNDED: u64 = 1 << 50;
+
+    fn unbounded(used: u64) -> Usage {
+        Usage { total: used.saturating_add(Self::UNBOUNDED), available: Self::UNBOUNDED }
+    }
+
+    /// Blocks are refused a little before a store is full. Deleting a file takes a log append, so
+    /// without that reserve a full store could never be emptied.
+    fn short_of_reserve(total: u64, available: u64) -> Usage {
+        let reserve = (total / 8).min(1 << 30);
+        Usage { total: total - reserve, available: available.saturating_sub(reserve) }
+    }
+
+    /// Whether the store has told us its capacity.
+    pub fn is_bounded(&self) -> bool {
+        self.available != Self::UNBOUNDED
+    }
 }
 
 /// Why a store cannot be used: one line for a person, which says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct OpenError(String);
+#[error("{why}")]
+pub struct OpenError {
+    why: String,
+    may_pass: bool,
+}
+
+impl OpenError {
+    fn new(why: String) -> OpenError {
+        OpenError { why, may_pass: false }
+    }
+
+    /// The store did not answer, so it may only be slow to start.
+    pub fn may_pass(&self) -> bool {
+        self.may_pass
+    }
+}
 
 /// Opens a store that [`create`] has prepared before.
 pub async fn open(url: &str) -> Result<Arc<dyn Store>, OpenError> {

@@ -68,12 +68,14 @@ async fn race(
 }
 
 fn untrustworthy(what: &str) -> OpenError {
-    OpenError(format!(
+    OpenError::new(format!(
         "this store lacks atomic conditional writes ({what}), and would lose data: use a \
          directory, RADOS, or an S3 server that honours If-Match and If-None-Match"
     ))
 }
 
 fn not_writable(error: StoreError) -> OpenError {
-    OpenError(format!("cannot write to the store ({error}): check its health and our permissions"))
+    OpenError::new(format!(
+        "cannot write to the store ({error}): check its health and our permissions"
+    ))
 }

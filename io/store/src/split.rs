@@ -15,7 +15,7 @@ pub struct Split {
 #[async_trait]
 impl Store for Split {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        let half = if key::is_block(key::of(&op)) { &self.data } else { &self.metadata };
+        let half = if key::is_block(op.key()) { &self.data } else { &self.metadata };
         half.execute(op).await
     }
 
@@ -37,5 +37,9 @@ impl Store for Split {
 
     async fn metadata_usage(&self) -> Result<Usage, StoreError> {
         self.metadata.usage().await
+    }
+
+    async fn keep_reserve(&self) -> Result<(), StoreError> {
+        self.metadata.keep_reserve().await
     }
 }

@@ -59,7 +59,7 @@ impl Place {
 
     fn parse(url: &str) -> Result<Self, OpenError> {
         let wrong = |why: &str| {
-            OpenError(format!(
+            OpenError::new(format!(
                 "{url:?} is not a store URL ({why}): use /a/directory, rados://POOL or \
                  s3://BUCKET/PREFIX"
             ))

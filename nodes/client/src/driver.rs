@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
+use baton_net::problems::Report;
 use baton_protocol::message::ToShard;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply};
 use baton_protocol::{BlockId, Id, Op, SessionId, Tick, block};
@@ -269,14 +270,27 @@ impl Driver {
     /// Blocks are immutable and their names are ours alone, so trying again is always safe.
     pub async fn store(&self, op: StoreOp) -> Result<StoreReply> {
         let mut patience = self.host.leases().write * STORE_PATIENCE_LEASES;
-        let mut pause = STORE_PAUSE_FIRST;
+        let (mut pause, mut refused_since) = (STORE_PAUSE_FIRST, None);
         loop {
             let began = self.host.now();
             let error = match self.host.store(op.clone()).await {
                 Ok(reply) => return Ok(reply),
-                Err(StoreError::Full) => return Err(Error::StoreFull),
                 Err(error) => error,
             };
+            // One failure to answer is common, and is not worth an operator's attention.
+            if !matches!(error, StoreError::Unavailable(_)) || pause == STORE_PAUSE_MAX {
+                self.host.report(Report::of_store(op.key(), &error));
+            }
+            match error {
+                StoreError::Full => return Err(Error::StoreFull),
+                // A refusal may pass, as when keys are being replaced. One that lasts needs a person.
+                StoreError::Refused(_) => {
+                    if began - *refused_since.get_or_insert(began) >= self.host.leases().read {
+                        return Err(Error::Store(error.to_string()));
+                    }
+                }
+                _ => refused_since = None,
+            }
             // One long attempt may only mean that this process was frozen.
             let spent = (self.host.now() - began).min(self.host.leases().write / 2) + pause;
             // Shards that give no lease have no store either, and an outage must lose nothing.

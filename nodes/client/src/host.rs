@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_net::problems::Report;
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
@@ -42,6 +43,9 @@ pub trait Host: Send + Sync + 'static {
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>>;
+
+    /// Tells the operators of a failure that no server can see. It may be called at every failure.
+    fn report(&self, _: Report) {}
 }
 
 /// One connection to one shard. The client closes it by dropping both halves.

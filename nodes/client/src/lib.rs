@@ -37,6 +37,7 @@ mod paths;
 mod proxy_fallback;
 mod read;
 mod real;
+mod reporter;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Leased, Stale, Stats};
 pub use blocks::BlockCache;

@@ -45,9 +45,10 @@ impl ProxyFallback {
         let began = clock::tick();
         let around = pin!(self.go_around(dialer, &op, began));
         match select(store.execute(op.clone()), around).await {
-            Either::Left((Err(error @ StoreError::Unavailable(_)), _)) => {
-                self.try_a_server(dialer, &op).await.unwrap_or(Err(error))
-            }
+            Either::Left((
+                Err(error @ (StoreError::Unavailable(_) | StoreError::Refused(_))),
+                _,
+            )) => self.try_a_server(dialer, &op).await.unwrap_or(Err(error)),
             Either::Left((answer, _)) => {
                 self.silent_since.store(0, Relaxed);
                 self.answered_up_to.fetch_max(began.0, Relaxed);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_net::problems::{Problems, Report};
 use baton_net::{Dialer, clock};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
@@ -12,6 +13,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
 use crate::proxy_fallback::ProxyFallback;
+use crate::reporter::Reporter;
 use crate::{Host, Link, Space};
 
 /// One is enough for all the clients of a process.
@@ -19,6 +21,7 @@ pub struct RealHost {
     dialer: Dialer,
     store: Arc<dyn Store>,
     proxy_fallback: Arc<ProxyFallback>,
+    reporter: Reporter,
     runtime: Handle,
 }
 
@@ -46,11 +49,17 @@ impl RealHost {
     /// Its clients' tasks run on the calling runtime.
     pub fn new(dialer: Dialer, store: Arc<dyn Store>) -> Arc<RealHost> {
         Arc::new(RealHost {
+            reporter: Reporter::new(dialer.clone()),
             dialer,
             store,
             proxy_fallback: Arc::new(ProxyFallback::new()),
             runtime: Handle::current(),
         })
+    }
+
+    /// What has lately gone wrong for the clients of this process.
+    pub fn problems(&self) -> Arc<Problems> {
+        self.reporter.problems.clone()
     }
 
     pub fn dialer(&self) -> &Dialer {
@@ -112,6 +121,10 @@ impl Host for RealHost {
         let (store, dialer, proxy_fallback) =
             (self.store.clone(), self.dialer.clone(), self.proxy_fallback.clone());
         Box::pin(async move { proxy_fallback.execute(&*store, &dialer, op).await })
+    }
+
+    fn report(&self, report: Report) {
+        self.reporter.report(report);
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -91,6 +91,11 @@ async fn serve(
             node.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
         Purpose::BlockProxy(it) => block_proxy::serve(node, connection, it).await,
+        Purpose::Report => {
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            node.problems.record(&timeout(GREETING, connection.recv()).await??);
+            timeout(GREETING, connection.send(&())).await?
+        }
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             let request = timeout(GREETING, connection.recv()).await??;

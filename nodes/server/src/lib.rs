@@ -19,6 +19,7 @@ mod ownership;
 mod patrol;
 mod room;
 mod roster;
+mod store;
 mod superblock;
 mod sweep;
 
@@ -28,7 +29,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use baton_net::admin::ServerStatus;
+use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::{ShardId, Tick};
@@ -38,6 +39,7 @@ pub use ownership::adopt;
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
 pub use roster::Roster;
+pub use store::wait_for_store;
 pub use superblock::{Superblock, format};
 pub use sweep::{Swept, sweep};
 use tokio::sync::{Semaphore, mpsc};
@@ -84,6 +86,7 @@ struct Node {
     shards: Mutex<BTreeMap<ShardId, Hosted>>,
     history: Mutex<History>,
     problems: Arc<Problems>,
+    space: Mutex<BTreeMap<String, Space>>,
     waits: history::Waits,
     monitor: mpsc::Sender<failover::News>,
     balancer: mpsc::Sender<balance::News>,
@@ -92,22 +95,32 @@ struct Node {
 }
 
 impl Server {
-    /// Returns once it listens and is in the roster. Its shard follows within seconds.
+    /// Returns once it listens and is in the roster, however long the store takes. Its shard
+    /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
         let Options { url, name, listen, advertise, limits, security } = options;
-        let store = baton_store::open(&url).await?;
-        let Superblock { id, leases } = Superblock::read(&*store, &url).await?;
+        let say = |waiting: &str| tracing::warn!("{waiting}");
+        let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
+        let problems = Arc::<Problems>::default();
+        let store: Arc<dyn Store> =
+            Arc::new(store::Reporting { store, problems: problems.clone() });
+        let Superblock { id, leases } =
+            wait_for_store(|| Superblock::read(&*store, &url), say).await?;
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
         })?;
         let address = advertise.unwrap_or(reachable(listener.local_addr()?));
 
         let data_url = baton_store::data_url(&url)?;
-        let (gate, credential) = security.establish(&store, &name, listener.local_addr()?).await?;
+        let bound = listener.local_addr()?;
+        let establish = || security.clone().establish(&store, &name, bound);
+        let (gate, credential) = wait_for_store(establish, say).await?;
         let cluster = Cluster { id, leases, data_url, ..Cluster::default() };
         let dialer = Dialer::knowing(cluster, &[], credential);
-        refuse_a_namesake(&dialer, &Roster::read(&*store).await?, &name, &address).await?;
-        let roster = Roster::update(&*store, |roster| roster.enrol(&name, &address)).await?;
+        let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
+        refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
+        let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
+        let roster = wait_for_store(enrol, say).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
 
         let (monitor, news) = mpsc::channel(failover::NEWS_MAX);
@@ -123,7 +136,8 @@ impl Server {
             roster: Default::default(),
             shards: Mutex::default(),
             history: Mutex::default(),
-            problems: Arc::default(),
+            problems,
+            space: Mutex::default(),
             waits: Default::default(),
             monitor,
             balancer,
@@ -136,7 +150,7 @@ impl Server {
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(patrol::run(node.clone()));
         tokio::spawn(sweep::run(node.clone()));
-        tokio::spawn(room::run(node.clone()));
+        room::start(&node);
         tokio::spawn(acceptor::run(node.clone(), gate, listener));
         Ok(Server(node))
     }
@@ -221,6 +235,7 @@ impl Node {
             move_pauses: self.waits.moves.read(),
             shards: readings.iter().map(host::Reading::report).collect(),
             problems: self.problems.list(),
+            space: self.space.lock().clone(),
             moves: history.moves.iter().cloned().collect(),
             revision,
             orders,

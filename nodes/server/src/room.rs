@@ -1,4 +1,4 @@
-//! Keeping the last of the store for deletions.
+//! Watching how full the store is, and keeping the last of it for deletions.
 //!
 //! The store refuses blocks by itself. But names and small files go into the log, which it takes to
 //! the last byte, and a shard that cannot append cannot even delete. So shards have to stop first.
@@ -7,7 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_net::problems::Kind;
+use baton_net::admin::Space;
+use baton_net::clock;
+use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE};
+use baton_protocol::{Tick, WINDOW};
+use baton_store::{StoreError, Usage};
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 
@@ -15,20 +20,77 @@ use crate::Node;
 const CLOSE: u64 = 1 << 30;
 const WHEN_CLOSE: Duration = Duration::from_millis(100);
 const OTHERWISE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A store with less than this part of its capacity left is nearly full.
+const NEARLY_FULL: u64 = 10;
+/// A shard that has waited this long for the store is reported.
+const STALL: Duration = Duration::from_secs(5);
 
-pub async fn run(node: Arc<Node>) {
+pub fn start(node: &Arc<Node>) {
+    tokio::spawn(watch_metadata(node.clone()));
+    tokio::spawn(watch_data(node.clone()));
+    tokio::spawn(watch_stalls(node.clone()));
+}
+
+async fn watch_metadata(node: Arc<Node>) {
+    let (mut lives_on_reserve, mut reserve_check_due) = (false, Tick(0));
     loop {
-        let mut pause = OTHERWISE;
-        if let Ok(usage) = node.store.metadata_usage().await {
-            node.room.store(usage.available, Relaxed);
-            match usage.available {
-                0 => node.problems.raise(Kind::StoreFull, "metadata", "no room for new files"),
-                _ => node.problems.clear(Kind::StoreFull, "metadata"),
+        if clock::tick() >= reserve_check_due {
+            match timeout(PATIENCE, node.store.keep_reserve()).await {
+                Ok(Ok(())) => lives_on_reserve = false,
+                Ok(Err(StoreError::Full)) => lives_on_reserve = true,
+                Ok(Err(_)) | Err(_) => {}
             }
-            if usage.available < CLOSE {
-                pause = WHEN_CLOSE;
-            }
+            reserve_check_due = clock::tick() + OTHERWISE;
         }
-        tokio::time::sleep(pause).await;
+        if let Ok(Ok(usage)) = timeout(PATIENCE, node.store.metadata_usage()).await {
+            let room = if lives_on_reserve { 0 } else { usage.available };
+            node.room.store(room, Relaxed);
+            publish(&node, METADATA_STORE, usage, room == 0);
+        }
+        sleep(if node.room.load(Relaxed) < CLOSE { WHEN_CLOSE } else { OTHERWISE }).await;
+    }
+}
+
+async fn watch_data(node: Arc<Node>) {
+    loop {
+        if let Ok(Ok(usage)) = timeout(PATIENCE, node.store.usage()).await {
+            publish(&node, DATA_STORE, usage, usage.available < WINDOW);
+        }
+        sleep(OTHERWISE).await;
+    }
+}
+
+/// A store that is silent gives no error to report, so we go by how long the shards have waited.
+async fn watch_stalls(node: Arc<Node>) {
+    loop {
+        let stalls = node.hosted().into_iter().map(|hosted| hosted.reading().status.stalled_for);
+        if let Some(stall) = stalls.max().filter(|stall| *stall > STALL) {
+            let why = format!("changes have waited {} s for it", stall.as_secs());
+            node.problems.raise(Kind::StoreUnavailable, METADATA_STORE, why);
+        } else {
+            node.problems.clear(Kind::StoreUnavailable, METADATA_STORE);
+        }
+        sleep(OTHERWISE / 2).await;
+    }
+}
+
+fn publish(node: &Node, store: &'static str, usage: Usage, is_full: bool) {
+    let used = usage.total - usage.available;
+    let space = Space {
+        used_bytes: (usage.is_bounded() || used > 0).then_some(used),
+        capacity_bytes: usage.is_bounded().then_some(usage.total),
+    };
+    node.space.lock().insert(store.into(), space);
+
+    match is_full {
+        true => node.problems.raise(Kind::StoreFull, store, "only the room to delete is left"),
+        false => node.problems.clear(Kind::StoreFull, store),
+    }
+    if !is_full && usage.is_bounded() && usage.available < usage.total / NEARLY_FULL {
+        let why = format!("{} MiB of {} are left", usage.available >> 20, usage.total >> 20);
+        node.problems.raise(Kind::StoreNearlyFull, store, why);
+    } else {
+        node.problems.clear(Kind::StoreNearlyFull, store);
     }
 }

@@ -56,7 +56,10 @@ impl Roster {
             match objects::put(store, KEY, &after, Condition::Matches(version)).await {
                 Ok(()) => return Ok(after),
                 Err(StoreError::Lost) => {}
-                Err(error) => bail!("cannot write the roster: {error}"),
+                Err(error) => {
+                    let why = format!("cannot write the roster: {error}");
+                    return Err(anyhow::Error::new(error).context(why));
+                }
             }
             tokio::time::sleep(Duration::from_millis(fastrand::u64(..10 * attempt.min(20)))).await;
         }

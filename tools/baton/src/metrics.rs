@@ -11,9 +11,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use baton_net::admin::{ServerStatus, ShardReport};
+use baton_net::admin::{ServerStatus, ShardReport, Space};
 use baton_net::latency::{Latencies, Recorder};
-use baton_net::problems::{Kind, Problem, Severity};
+use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Problems, Severity};
 use baton_protocol::Id;
 use futures::future::BoxFuture;
 use prometheus_client::collector::Collector;
@@ -175,6 +175,7 @@ impl Watched for baton_server::Server {
             metrics.waits(&format!("server_{name}_seconds"), help, waits.clone());
         }
         measure_shards(&status, metrics);
+        measure_space(&status, metrics);
     }
 
     fn problems(&self) -> Vec<Problem> {
@@ -193,6 +194,19 @@ impl Watched for baton_server::Server {
         };
         Box::pin(std::future::ready(health))
     }
+}
+
+/// A store that does not tell a figure has no sample for it.
+fn measure_space(status: &ServerStatus, metrics: &mut Metrics) {
+    let mut add = |name, help, figure: fn(&Space) -> Option<u64>| {
+        let stores = [("metadata", METADATA_STORE), ("data", DATA_STORE)].into_iter();
+        let values = stores.filter_map(|(label, store)| {
+            Some((label.to_owned(), figure(status.space.get(store)?)? as f64))
+        });
+        metrics.add(name, help, Samples::Labelled(MetricType::Gauge, "store", values.collect()));
+    };
+    add("store_used_bytes", "What the store holds", |space| space.used_bytes);
+    add("store_capacity_bytes", "What it can hold", |space| space.capacity_bytes);
 }
 
 fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
@@ -218,8 +232,8 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     }
 }
 
-/// A mount's client, and the waits of the kernel's requests.
-impl Watched for (baton_client::Client, Arc<Recorder>) {
+/// A mount's client, the waits of the kernel's requests, and its problems.
+impl Watched for (baton_client::Client, Arc<Recorder>, Arc<Problems>) {
     fn measure(&self, metrics: &mut Metrics) {
         let stats = self.0.stats();
         let counters = [
@@ -239,7 +253,7 @@ impl Watched for (baton_client::Client, Arc<Recorder>) {
     }
 
     fn problems(&self) -> Vec<Problem> {
-        Vec::new()
+        self.2.list()
     }
 
     fn health(&self) -> BoxFuture<'_, Result<(), String>> {

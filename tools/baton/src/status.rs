@@ -31,7 +31,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     args.output.print(&status, || {
         let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
-        format!("{servers}\n{}{}{moves}", problems(&status), orders(&cluster, &status))
+        format!(
+            "{servers}\n{}{}{}{moves}",
+            problems(&status),
+            space(&status),
+            orders(&cluster, &status)
+        )
     });
     Ok(())
 }
@@ -78,6 +83,18 @@ fn problems(status: &Status) -> String {
         format!("{severity} for {age}, says {servers}:\n  {problem}\n\n")
     });
     paragraphs.collect()
+}
+
+fn space(status: &Status) -> String {
+    let stores = status.servers.iter().map(|server| &server.space).max_by_key(|space| space.len());
+    let lines = stores.into_iter().flatten().map(|(store, space)| {
+        match (space.used_bytes.map(ByteSize), space.capacity_bytes.map(ByteSize)) {
+            (Some(used), Some(capacity)) => format!("In {store}, {used} of {capacity} are used.\n"),
+            (Some(used), None) => format!("In {store}, {used} are used. It tells of no limit.\n"),
+            (None, _) => format!("How full {store} is, it does not tell.\n"),
+        }
+    });
+    lines.collect()
 }
 
 fn age(at: Timestamp) -> String {

@@ -141,6 +141,7 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Peer { .. }
         | Purpose::Heartbeats
         | Purpose::BlockProxy(_)
+        | Purpose::Report
         | Purpose::Admin => Ok(rights),
     }
 }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::claim::{self, Claim, Staged};
 use super::settle;
-use crate::backend::{if_present, unavailable};
+use crate::backend::{failure, if_present, unavailable};
 use crate::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Usage, Version, key};
 
 /// Ends the name of every object's file.
@@ -42,7 +42,7 @@ impl Files {
     }
 
     pub fn execute(&self, op: StoreOp) -> StoreResult {
-        let path = self.path_of(key::of(&op));
+        let path = self.path_of(op.key());
         match op {
             StoreOp::Get { .. } => self.read(&path, 0, u64::MAX).map(|body| found(body, version)),
             StoreOp::GetRange { offset, len, .. } => {
@@ -51,17 +51,12 @@ impl Files {
             StoreOp::Put { key, body, when } => return self.put(&key, &path, &body, &when),
             StoreOp::Delete { key } => self.delete(&key, &path).map(|()| StoreReply::Deleted),
         }
-        .map_err(unavailable)
+        .map_err(failure)
     }
 
-    /// Blocks are refused a little before the disk is full. Deleting a file takes a log append, so
-    /// without that reserve a full store could never be emptied.
     pub fn usage(&self) -> io::Result<Usage> {
         let disk = rustix::fs::statvfs(&self.staging)?;
-        let total = disk.f_blocks * disk.f_frsize;
-        let reserve = (total / 8).min(1 << 30);
-        let available = (disk.f_bavail * disk.f_frsize).saturating_sub(reserve);
-        Ok(Usage { total: total - reserve, available })
+        Ok(Usage::short_of_reserve(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
     }
 
     /// A store whose disk has been unmounted must not pass for an empty one.
@@ -100,7 +95,7 @@ impl Files {
         }
         let file = published.map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
-            _ => unavailable(error),
+            _ => failure(error),
         })?;
         // From here on the object is visible, so that any failure leaves the outcome unknown.
         settle::settle(&self.root, path, &file.ok_or(StoreError::Lost)?).map_err(unavailable)?;

@@ -35,17 +35,17 @@ pub struct Directory {
 impl Directory {
     pub fn prepare(root: &Path) -> Result<(), OpenError> {
         Files::prepare(root).map_err(|error| {
-            OpenError(format!("cannot make a store in {}: {error}", root.display()))
+            OpenError::new(format!("cannot make a store in {}: {error}", root.display()))
         })
     }
 
     pub fn open(root: &Path) -> Result<Self, OpenError> {
         let shown = root.display();
         let files = Files::open(root).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => OpenError(format!(
+            io::ErrorKind::NotFound => OpenError::new(format!(
                 "{shown} is not formatted: check the path, or run `baton format {shown}`"
             )),
-            _ => OpenError(format!("cannot use {shown} as a store: {error}")),
+            _ => OpenError::new(format!("cannot use {shown} as a store: {error}")),
         })?;
         Ok(Self { files: Arc::new(files), lanes: Lanes::new(LANE_WIDTH) })
     }

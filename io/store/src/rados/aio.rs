@@ -213,7 +213,13 @@ impl Pool {
                 return Err(error);
             }
         }
-        replied.await.map_err(io::Error::other)?
+        match replied.await.map_err(io::Error::other)? {
+            // librados gives the same error for a missing pool, which must not pass for an empty one.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_gone() => {
+                Err(io::Error::new(io::ErrorKind::PermissionDenied, "the pool has been deleted"))
+            }
+            outcome => outcome,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The part of `rados/librados.h` that we call, looked up at run time so that `baton` builds and
 //! runs on machines without Ceph.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::sync::OnceLock;
 
 use libloading::Library;
@@ -19,7 +19,10 @@ pub const BALANCE_READS: c_int = 1;
 /// On a full pool, fail instead of waiting for room.
 pub const FULL_TRY: c_int = 64;
 /// On a full pool, write into the margin that Ceph keeps for metadata servers.
-pub const FULL_FORCE: c_int = 128;
+const FULL_FORCE: c_int = 128;
+/// For metadata and deletions. A daemon that is past its fail-safe ratio drops a write without an
+/// answer unless it has `FULL_TRY`, and blocks can take it there before the pool is marked full.
+pub const EVEN_IF_FULL: c_int = FULL_FORCE | FULL_TRY;
 
 macro_rules! functions {
     ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
@@ -55,6 +58,7 @@ functions! {
     fn buffer_free(*mut c_char);
 
     fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
+    fn ioctx_get_pool_name(Handle, *mut c_char, c_uint) -> c_int;
     fn ioctx_set_namespace(Handle, Text);
     fn ioctx_locator_set_key(Handle, Text);
     fn nobjects_list_open(Handle, *mut Handle) -> c_int;

@@ -19,7 +19,7 @@ use self::aio::Write;
 pub use self::ffi::exit;
 use self::pool::Pool;
 use self::segments::{Record, Segments};
-use crate::backend::{if_present, on_a_thread, unavailable};
+use crate::backend::{failure, if_present, on_a_thread, unavailable};
 use crate::lanes::Lanes;
 use crate::url::PoolUrl;
 use crate::{
@@ -34,6 +34,8 @@ const SIZES_IN_FLIGHT: usize = 64;
 pub struct Rados {
     pool: &'static Pool,
     name: String,
+    /// An object of our own, which exists only for a moment.
+    canary: String,
     lanes: Lanes,
     segments: Segments,
 }
@@ -43,10 +45,10 @@ impl Rados {
         let owned = url.clone();
         let pool = tokio::task::spawn_blocking(move || Pool::shared(&owned))
             .await
-            .unwrap_or_else(|error| Err(error.to_string()))
-            .map_err(|why| OpenError(format!("{url}: {why}")))?;
+            .map_err(|error| OpenError::new(format!("{url}: {error}")))??;
         let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
-        Ok(Self { pool, name: url.pool.clone(), lanes, segments })
+        let canary = format!("probe/{:x}", fastrand::u64(..));
+        Ok(Self { pool, name: url.pool.clone(), canary, lanes, segments })
     }
 
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
@@ -83,14 +85,14 @@ impl Rados {
         };
         let swaps = matches!(write, Write::Swap { .. });
         // Deleting a file takes a log append, so metadata must still get in when blocks do not.
-        let flags = if key::is_block(key) { ffi::FULL_TRY } else { ffi::FULL_FORCE };
+        let flags = if key::is_block(key) { ffi::FULL_TRY } else { ffi::EVEN_IF_FULL };
         match self.pool.write(key, write, flags).await {
             Ok(version) => Ok(StoreReply::Written(Version(version.to_string()))),
             Err(error) => Err(match error.raw_os_error() {
                 Some(libc::EEXIST) => StoreError::Lost,
                 Some(libc::ENOENT | libc::ERANGE | libc::EOVERFLOW) if swaps => StoreError::Lost,
                 Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
-                _ => unavailable(error),
+                _ => failure(error),
             }),
         }
     }
@@ -99,7 +101,7 @@ impl Rados {
 #[async_trait]
 impl Store for Rados {
     async fn execute(&self, op: StoreOp) -> StoreResult {
-        let record = Record::of(key::of(&op));
+        let record = Record::of(op.key());
         if let (Some(record), StoreOp::Delete { .. }) = (&record, &op) {
             return self.segments.delete(record).await;
         }
@@ -118,11 +120,11 @@ impl Store for Rados {
             StoreOp::GetRange { key, offset, len } => self.read(&key, offset, len).await,
             StoreOp::Put { key, body, when } => return self.put(&key, &body, when).await,
             StoreOp::Delete { key } => {
-                let removed = self.pool.write(&key, Write::Remove, ffi::FULL_FORCE).await;
+                let removed = self.pool.write(&key, Write::Remove, ffi::EVEN_IF_FULL).await;
                 if_present(removed).map(|_| StoreReply::Deleted)
             }
         }
-        .map_err(unavailable)
+        .map_err(failure)
     }
 
     /// RADOS keeps no order among names, so this reads all of them, whatever the prefix.
@@ -130,9 +132,9 @@ impl Store for Rados {
         let (pool, prefix) = (self.pool, prefix.to_owned());
         let batches = stream::try_unfold(None, move |names| {
             on_a_thread(move || {
-                let mut names = names.map_or_else(|| pool.names(), Ok).map_err(unavailable)?;
+                let mut names = names.map_or_else(|| pool.names(), Ok).map_err(failure)?;
                 let batch: io::Result<Vec<_>> = names.by_ref().take(LIST_BATCH).collect();
-                let batch = batch.map_err(unavailable)?;
+                let batch = batch.map_err(failure)?;
                 Ok((!batch.is_empty()).then(|| (stream::iter(batch).map(Ok), Some(names))))
             })
         });
@@ -144,9 +146,9 @@ impl Store for Rados {
             })
             .map_ok(move |name| async move {
                 if segments::is_segment(&name) {
-                    return segments::list(pool, &name).await.map_err(unavailable);
+                    return segments::list(pool, &name).await.map_err(failure);
                 }
-                let read = if_present(pool.read(&name, 0, 0, 0).await).map_err(unavailable)?;
+                let read = if_present(pool.read(&name, 0, 0, 0).await).map_err(failure)?;
                 Ok(Vec::from_iter(read.map(|read| Listed { key: name, size: read.size })))
             })
             .try_buffer_unordered(SIZES_IN_FLIGHT)
@@ -158,15 +160,47 @@ impl Store for Rados {
 
     async fn usage(&self) -> Result<Usage, StoreError> {
         let pool = self.pool;
-        let df = on_a_thread(move || pool.df().map_err(unavailable)).await?;
+        let df = on_a_thread(move || pool.df().map_err(failure)).await?;
         let df = serde_json::from_slice(&df).map_err(unavailable)?;
-        Ok(usage_of(&self.name, &df).unwrap_or(Usage::UNKNOWN))
+        Ok(usage_of(&self.name, &df).unwrap_or(Usage::unbounded(0)))
+    }
+
+    /// The reserve is Ceph's own margin, and a write that does not ask for it shows whether the
+    /// pool has been marked full. Only a write that adds an object or bytes is refused.
+    async fn keep_reserve(&self) -> Result<(), StoreError> {
+        let canary = &self.canary;
+        let written = self.pool.write(canary, Write::Replace(b"?"), ffi::FULL_TRY).await;
+        if_present(self.pool.write(canary, Write::Remove, ffi::EVEN_IF_FULL).await)
+            .map_err(failure)?;
+        written.map(drop).map_err(|error| match error.raw_os_error() {
+            Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
+            _ => failure(error),
+        })
     }
 }
 
 /// A cluster without a manager daemon has no figures.
 fn usage_of(pool: &str, df: &Value) -> Option<Usage> {
     let stats = &df["pools"].as_array()?.iter().find(|entry| entry["name"] == pool)?["stats"];
-    let (stored, available) = (stats["stored"].as_u64()?, stats["max_avail"].as_u64()?);
+    let (stored, mut available) = (stats["stored"].as_u64()?, stats["max_avail"].as_u64()?);
+    if let Some(quota @ 1..) = stats["quota_bytes"].as_u64() {
+        available = available.min(quota.saturating_sub(stored));
+    }
     (stored + available > 0).then_some(Usage { total: stored + available, available })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pools_quota_bounds_its_capacity() {
+        let usage = |quota: u64| {
+            let stats = serde_json::json!({"stored": 30, "max_avail": 900, "quota_bytes": quota});
+            usage_of("film", &serde_json::json!({"pools": [{"name": "film", "stats": stats}]}))
+        };
+        assert_eq!(usage(0), Some(Usage { total: 930, available: 900 }));
+        assert_eq!(usage(100), Some(Usage { total: 100, available: 70 }));
+        assert_eq!(usage(20), Some(Usage { total: 30, available: 0 }));
+    }
 }

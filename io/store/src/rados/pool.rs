@@ -7,8 +7,8 @@ use std::ptr::{null, null_mut};
 use std::sync::Mutex;
 
 use super::ffi::{Handle, Librados, librados};
-use crate::key;
 use crate::url::PoolUrl;
+use crate::{OpenError, key};
 
 /// Set after the site's `ceph.conf` and before `CEPH_ARGS`, which can therefore override them.
 const OPTIONS: [(&CStr, &CStr); 7] = [
@@ -42,7 +42,7 @@ unsafe impl Send for Pool {}
 unsafe impl Sync for Pool {}
 
 impl Pool {
-    pub fn shared(url: &PoolUrl) -> Result<&'static Self, String> {
+    pub fn shared(url: &PoolUrl) -> Result<&'static Self, OpenError> {
         static POOLS: Mutex<BTreeMap<PoolUrl, &'static Pool>> = Mutex::new(BTreeMap::new());
         let pools = || POOLS.lock().expect("nothing panics under this lock");
         if let Some(pool) = pools().get(url) {
@@ -52,7 +52,26 @@ impl Pool {
         Ok(pools().entry(url.clone()).or_insert_with(|| Box::leak(Box::new(pool))))
     }
 
-    fn connect(url: &PoolUrl) -> Result<Self, String> {
+    fn connect(url: &PoolUrl) -> Result<Self, OpenError> {
+        let explain = |why: String, error: io::Error| OpenError {
+            why: format!("{url}: {why}"),
+            may_pass: error.kind() == io::ErrorKind::TimedOut,
+        };
+        let mut pool =
+            Self::configure(url).map_err(|why| OpenError::new(format!("{url}: {why}")))?;
+        // SAFETY: the handle has been made and configured.
+        check(unsafe { (pool.api.connect)(pool.cluster) }).map_err(|error| {
+            let why = format!("cannot reach Ceph ({error}): check that `ceph status` works here");
+            explain(why, error)
+        })?;
+        pool.io = pool.context().map_err(|error| {
+            let advice = format!("make it with `ceph osd pool create {}`", url.pool);
+            explain(format!("cannot open the pool ({error}): {advice}"), error)
+        })?;
+        Ok(pool)
+    }
+
+    fn configure(url: &PoolUrl) -> Result<Self, String> {
         let api = librados()?;
         let text = |text: &str| CString::new(text).map_err(|error| error.to_string());
         let pointer = |text: &Option<CString>| text.as_deref().map_or(null(), CStr::as_ptr);
@@ -81,14 +100,7 @@ impl Pool {
             }
             check((api.conf_parse_env)(pool.cluster, null()))
                 .map_err(|error| format!("cannot use CEPH_ARGS: {error}"))?;
-            check((api.connect)(pool.cluster)).map_err(|error| {
-                format!("cannot reach Ceph ({error}): check that `ceph status` works here")
-            })?;
         }
-        pool.io = pool.context().map_err(|error| {
-            let name = &url.pool;
-            format!("cannot open the pool ({error}): make it with `ceph osd pool create {name}`")
-        })?;
         Ok(pool)
     }
 
@@ -117,9 +129,17 @@ impl Pool {
         Ok(io)
     }
 
-    /// The output of `ceph df --format json`.
+    /// Looks only at our copy of the cluster's map, unless the pool is missing from it.
+    pub fn is_gone(&self) -> bool {
+        let mut name = [0; 256];
+        // SAFETY: librados writes no more than the length that it is given.
+        let code = unsafe { (self.api.ioctx_get_pool_name)(self.io, name.as_mut_ptr(), 256) };
+        code < 0 && code != -libc::ERANGE
+    }
+
+    /// The output of `ceph df detail --format json`.
     pub fn df(&self) -> io::Result<Vec<u8>> {
-        let command = [cr#"{"prefix": "df", "format": "json"}"#.as_ptr()];
+        let command = [cr#"{"prefix": "df", "detail": "detail", "format": "json"}"#.as_ptr()];
         let (mut output, mut len) = (null_mut(), 0);
         // SAFETY: librados allocates `len` bytes at `output`, which we copy and give back.
         unsafe {

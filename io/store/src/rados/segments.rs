@@ -18,9 +18,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
 use super::aio::{Entries, Write};
-use super::ffi::FULL_FORCE;
+use super::ffi::EVEN_IF_FULL;
 use super::pool::Pool;
-use crate::backend::{if_present, unavailable};
+use crate::backend::{failure, if_present, unavailable};
 use crate::{Condition, Listed, StoreError, StoreReply, StoreResult, Version, key};
 
 const STRIPES: u64 = 4;
@@ -69,7 +69,7 @@ impl Segments {
 
     pub async fn get(&self, record: &Record, offset: u64, len: u64) -> StoreResult {
         let read = self.pool.read_entries(&record.segment, Entries::Named(&record.key)).await;
-        let entry = if_present(read).map_err(unavailable)?.and_then(|mut read| read.entries.pop());
+        let entry = if_present(read).map_err(failure)?.and_then(|mut read| read.entries.pop());
         let Some((_, value)) = entry else { return Ok(StoreReply::Missing) };
         let clip =
             |at: u64| at.saturating_add(PRESENT.len() as u64).min(value.len() as u64) as usize;
@@ -86,12 +86,12 @@ impl Segments {
         let value = [PRESENT, body].concat();
         let write = Write::SetEntry { name: &record.key, value: &value, is_new };
         // Deleting a file takes an append, so it must get in when the pool is full.
-        match self.pool.write(&record.segment, write, FULL_FORCE).await {
+        match self.pool.write(&record.segment, write, EVEN_IF_FULL).await {
             Ok(_) => Ok(StoreReply::Written(no_version())),
             Err(error) => Err(match error.raw_os_error() {
                 Some(libc::ECANCELED) => StoreError::Lost,
                 Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
-                _ => unavailable(error),
+                _ => failure(error),
             }),
         }
     }
@@ -120,21 +120,21 @@ impl Segments {
             let gathered =
                 gathering.lock().expect("nothing panics under this lock").remove(&segment);
             let keys = Vec::from_iter(gathered.expect("only its own trim removes it").keys);
-            if_present(trim(pool, &segment, &keys).await).map(drop).map_err(unavailable)
+            if_present(trim(pool, &segment, &keys).await).map(drop).map_err(failure)
         }
     }
 }
 
 async fn trim(pool: &Pool, segment: &str, keys: &[CString]) -> io::Result<()> {
     if keys.len() == RECORDS {
-        return pool.write(segment, Write::Remove, FULL_FORCE).await.map(drop);
+        return pool.write(segment, Write::Remove, EVEN_IF_FULL).await.map(drop);
     }
-    pool.write(segment, Write::RemoveEntries(keys), FULL_FORCE).await?;
+    pool.write(segment, Write::RemoveEntries(keys), EVEN_IF_FULL).await?;
     let left = pool.read_entries(segment, Entries::After { name: c"", at_most: 1 }).await?;
     if !left.entries.is_empty() {
         return Ok(());
     }
-    match pool.write(segment, Write::RemoveVersion(left.version), FULL_FORCE).await {
+    match pool.write(segment, Write::RemoveVersion(left.version), EVEN_IF_FULL).await {
         // A record has been appended meanwhile.
         Err(error) if matches!(error.raw_os_error(), Some(libc::ERANGE | libc::EOVERFLOW)) => {
             Ok(())

@@ -10,10 +10,19 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, bail};
 
 const IS_THE_DAEMON: &str = "BATON_MOUNT_DAEMON";
+const MOUNTED: &str = "mounted";
 const LOG_DIR: &str = "/var/log/baton";
 
 pub fn is_the_daemon() -> bool {
     std::env::var_os(IS_THE_DAEMON).is_some()
+}
+
+pub fn announce_waiting(why: &str) {
+    tracing::warn!("{why}");
+    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::ExtendTimeoutUsec(60_000_000)]);
+    if is_the_daemon() {
+        let _ = writeln!(io::stdout(), "{why}");
+    }
 }
 
 pub fn announce_ready() {
@@ -21,7 +30,7 @@ pub fn announce_ready() {
     if is_the_daemon() {
         // The terminal that started us may now close.
         let _ = rustix::process::setsid();
-        let _ = writeln!(io::stdout(), "mounted");
+        let _ = writeln!(io::stdout(), "{MOUNTED}");
     }
 }
 
@@ -38,7 +47,12 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
     daemon.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
     let mut daemon = daemon.spawn().context("cannot start the mount's process")?;
     let announcements = BufReader::new(daemon.stdout.take().expect("it is piped"));
-    let is_mounted = announcements.lines().next().is_some();
+    let is_mounted = announcements.lines().map_while(Result::ok).any(|line| {
+        if line != MOUNTED {
+            eprintln!("{line}");
+        }
+        line == MOUNTED
+    });
 
     let mut log = File::open(&path)?;
     log.seek(SeekFrom::Start(start_of_ours))?;

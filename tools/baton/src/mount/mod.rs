@@ -117,11 +117,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
     let options = args.options(&mountpoint, dialer.rights())?;
-    let mut mount = Mount::start(RealHost::through(dialer.clone()).await?, &mountpoint, options)?;
+    let data_url = dialer.cluster().data_url.clone();
+    let open = || async {
+        let store = baton_store::open(&data_url).await;
+        store.context("clients read and write file data in the store themselves, but")
+    };
+    let store = tokio::select! {
+        store = baton_server::wait_for_store(open, background::announce_waiting) => store?,
+        () = told_to_stop() => bail!("stopped while waiting for the store"),
+    };
+    let host = RealHost::new(dialer.clone(), store);
+    let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
     tokio::spawn(fail_once_revoked(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, &addresses);
-    endpoint.serve((mount.client().clone(), mount.waits()));
+    endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
     background::announce_ready();
 
     let is_unmounted = tokio::select! {

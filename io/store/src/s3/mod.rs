@@ -1,18 +1,22 @@
 //! A store in an S3 bucket. A version is an ETag.
 
+mod room;
+
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpConnector, ReqwestConnector};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-    UpdateVersion,
+    ClientConfigKey, ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig, UpdateVersion,
 };
 
+use self::room::Quota;
 use crate::lanes::Lanes;
 use crate::url::BucketUrl;
 use crate::{
@@ -30,17 +34,21 @@ const FULL: [&str; 3] = ["QuotaExceeded", "InsufficientCapacity", "XMinioStorage
 pub struct S3 {
     bucket: PrefixStore<AmazonS3>,
     lanes: Lanes,
+    quota: Quota,
 }
 
 impl S3 {
     pub async fn open(url: &BucketUrl) -> Result<Self, OpenError> {
-        let store = Self::connect(url).map_err(|why| OpenError(format!("{url}: {why}")))?;
+        let store = Self::connect(url).map_err(|why| OpenError::new(format!("{url}: {why}")))?;
         match store.execute(StoreOp::Get { key: "probe".into() }).await {
             Ok(_) => Ok(store),
-            Err(error) => Err(OpenError(format!(
-                "{url}: check that the bucket exists, and AWS_ENDPOINT, AWS_ACCESS_KEY_ID and \
+            Err(error) => Err(OpenError {
+                may_pass: matches!(error, StoreError::Unavailable(_)),
+                why: format!(
+                    "{url}: check that the bucket exists, and AWS_ENDPOINT, AWS_ACCESS_KEY_ID and \
                  AWS_SECRET_ACCESS_KEY ({error})"
-            ))),
+                ),
+            }),
         }
     }
 
@@ -62,19 +70,24 @@ impl S3 {
         {
             return Err("the endpoint is plain HTTP; use https, or set AWS_ALLOW_HTTP=true".into());
         }
+        let allow_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+        let options = ClientOptions::new().with_config(ClientConfigKey::AllowHttp, allow_http);
+        let http = ReqwestConnector::default().connect(&options).map_err(|e| e.to_string())?;
         // We retry ourselves, since only we can keep "full" from hiding an earlier unknown outcome.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let bucket = builder
             .with_bucket_name(&url.bucket)
             .with_retry(once)
             .with_disable_bulk_delete(true)
-            .build();
-        let bucket = PrefixStore::new(bucket.map_err(|e| e.to_string())?, url.prefix.as_str());
-        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH) })
+            .build()
+            .map_err(|error| error.to_string())?;
+        let quota = Quota::new(bucket.clone(), http);
+        let bucket = PrefixStore::new(bucket, url.prefix.as_str());
+        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota })
     }
 
     async fn attempt(&self, op: &StoreOp) -> StoreResult {
-        let path = Path::from(key::of(op));
+        let path = Path::from(op.key());
         let (result, if_missing) = match op {
             StoreOp::Get { .. } => (self.get(&path, GetOptions::new()).await, StoreReply::Missing),
             &StoreOp::GetRange { offset, len, .. } => {
@@ -86,7 +99,7 @@ impl S3 {
         match result {
             // A bucket that has gone must not pass for an empty one.
             Err(error @ Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => Ok(if_missing),
-            other => other.map_err(unavailable),
+            other => other.map_err(failure),
         }
     }
 
@@ -131,10 +144,12 @@ impl S3 {
         match self.bucket.put_opts(path, body.into(), mode.into()).await {
             Ok(written) => Ok(StoreReply::Written(version(written.e_tag.as_deref()))),
             // Amazon's "somebody else is writing": nobody need have won.
-            Err(error) if says(&error, "ConditionalRequestConflict") => Err(unavailable(error)),
+            Err(error) if says(&error, "ConditionalRequestConflict") => Err(failure(error)),
+            // `object_store` takes any 404 of a swap for a failed condition.
+            Err(error) if says(&error, "NoSuchBucket") => Err(failure(error)),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Err(StoreError::Lost),
             Err(error) if FULL.iter().any(|code| says(&error, code)) => Err(StoreError::Full),
-            Err(error) => Err(unavailable(error)),
+            Err(error) => Err(failure(error)),
         }
     }
 }
@@ -144,7 +159,15 @@ impl Store for S3 {
     /// radosgw answers most losers of a swap with a 500. The retry gets the clear answer.
     async fn execute(&self, op: StoreOp) -> StoreResult {
         let _place = self.lanes.enter(&op).await?;
+        let is_block = key::is_block(op.key());
+        if let (StoreOp::Put { body, .. }, true) = (&op, is_block) {
+            self.quota.admit(body.len() as u64).await?;
+        }
         let mut result = self.attempt(&op).await;
+        // The caller tries again if one piece was not enough.
+        if result == Err(StoreError::Full) && !is_block && self.drop_ballast().await {
+            result = self.attempt(&op).await;
+        }
         for pause in RETRIES {
             if !matches!(result, Err(StoreError::Unavailable(_))) {
                 break;
@@ -163,14 +186,18 @@ impl Store for S3 {
         // `object_store` matches only whole words.
         let folder = Path::from(prefix.rsplit_once('/').map_or("", |(folder, _)| folder));
         let prefix = prefix.to_owned();
-        (self.bucket.list(Some(&folder)).map_err(unavailable))
+        (self.bucket.list(Some(&folder)).map_err(failure))
             .map_ok(|object| Listed { key: object.location.into(), size: object.size })
             .try_filter(move |listed| ready(listed.key.starts_with(&prefix)))
             .boxed()
     }
 
     async fn usage(&self) -> Result<Usage, StoreError> {
-        Ok(Usage::UNKNOWN)
+        self.quota.usage().await
+    }
+
+    async fn keep_reserve(&self) -> Result<(), StoreError> {
+        self.restore_ballast().await
     }
 }
 
@@ -184,6 +211,13 @@ fn says(error: &Error, code: &str) -> bool {
     error.to_string().contains(&format!("<Code>{code}</Code>"))
 }
 
-fn unavailable(error: Error) -> StoreError {
-    StoreError::Unavailable(error.to_string().replace('\n', " "))
+fn failure(error: Error) -> StoreError {
+    let why = error.to_string().replace('\n', " ");
+    if matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+        || says(&error, "NoSuchBucket")
+    {
+        let code = why.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+        return StoreError::Refused(code.map_or(&*why, |(code, _)| code).into());
+    }
+    StoreError::Unavailable(why)
 }

@@ -1,0 +1,65 @@
+//! The store as a server uses it: it is waited for at the start, and its refusals are reported.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use baton_net::problems::{Problems, Report};
+use baton_store::{Listing, OpenError, Store, StoreError, StoreOp, StoreResult, Usage};
+
+const RETRY: Duration = Duration::from_secs(1);
+
+/// Repeats a step of a process's start for as long as it fails because the store is silent or
+/// full. After a power cut the store and its users start together, and the store takes longer.
+pub async fn wait_for_store<T, F: Future<Output = anyhow::Result<T>>>(
+    step: impl Fn() -> F,
+    say: impl Fn(&str),
+) -> anyhow::Result<T> {
+    let may_pass = |cause: &(dyn std::error::Error + 'static)| {
+        matches!(cause.downcast_ref(), Some(StoreError::Unavailable(_) | StoreError::Full))
+            || cause.downcast_ref().is_some_and(OpenError::may_pass)
+    };
+    loop {
+        match step().await {
+            Err(error) if error.chain().any(may_pass) => {
+                say(&format!("waiting for the store: {error:#}"));
+            }
+            result => return result,
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Raises a problem whenever the store says no, whichever part of the server asked.
+pub struct Reporting {
+    pub store: Arc<dyn Store>,
+    pub problems: Arc<Problems>,
+}
+
+#[async_trait]
+impl Store for Reporting {
+    async fn execute(&self, op: StoreOp) -> StoreResult {
+        let key = op.key().to_owned();
+        let result = self.store.execute(op).await;
+        if let Err(error @ (StoreError::Full | StoreError::Refused(_))) = &result {
+            self.problems.record(&Report::of_store(&key, error));
+        }
+        result
+    }
+
+    fn list(&self, prefix: &str) -> Listing {
+        self.store.list(prefix)
+    }
+
+    async fn usage(&self) -> Result<Usage, StoreError> {
+        self.store.usage().await
+    }
+
+    async fn metadata_usage(&self) -> Result<Usage, StoreError> {
+        self.store.metadata_usage().await
+    }
+
+    async fn keep_reserve(&self) -> Result<(), StoreError> {
+        self.store.keep_reserve().await
+    }
+}
