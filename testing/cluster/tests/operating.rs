@@ -199,6 +199,8 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
         of_the_exporter("baton_shard_changes_total{shard=\"0\"}") >= 1.0
     });
     assert!(metric(&cluster, "mount-0", "baton_mount_wait_seconds_count") >= 1.0);
+    let (_, scrape) = get(&cluster, "server-0", "/metrics");
+    assert!(scrape.contains("# TYPE baton_server_requests_total counter\n"), "{scrape}");
     let health = |process| get(&cluster, process, "/health");
     eventually("all is well", || {
         ["server-0", "server-1", "mount-0"].map(|it| health(it).0) == [200; 3]

@@ -9,7 +9,9 @@ use baton_shard::Input;
 use crate::history::Victim;
 use crate::nodes::{Actor, Cluster, Running, session_of};
 use crate::trace;
-use crate::world::{Gate, Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world};
+use crate::world::{
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Weather, ms, now, secs, sleep, world,
+};
 
 /// When TCP gives up on a connection that is cut.
 const GIVE_UP: Duration = secs(2);
@@ -177,6 +179,11 @@ impl Cluster {
     pub fn fill_store(&self, room: Room) -> Fault {
         world().store.room.set(room);
         self.fault("fault: store full", Victim::Room, || world().store.room.set(Room::Plenty))
+    }
+
+    pub fn make_store_refuse(&self, refusing: Refusing) -> Fault {
+        world().store.refusing.set(Some(refusing));
+        self.fault("fault: store refuses", Victim::Store, || world().store.refusing.set(None))
     }
 
     pub fn unsettle_store(&self, weather: Weather) -> Fault {

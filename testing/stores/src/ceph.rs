@@ -43,6 +43,52 @@ impl LocalCeph {
         format!("s3://{place}?conf={}/s3.env", self.dir.display())
     }
 
+    /// Returns its URL.
+    pub fn new_pool(&self, name: &str) -> String {
+        self.script("pool", &[name]);
+        self.rados_url(name)
+    }
+
+    /// Returns its URL.
+    pub fn new_bucket(&self, name: &str) -> String {
+        assert!(self.put("baton:local", name, 0), "cannot make the bucket {name}");
+        self.s3_url(name)
+    }
+
+    /// Returns its URL. The user has the same name as the bucket.
+    pub fn bucket_of_a_new_user(&self, name: &str) -> String {
+        let endpoint = self.s3_endpoint();
+        let user = ["--uid", name, "--display-name", name, "--access-key", name, "--secret", name];
+        self.tool("radosgw-admin", &[&["user", "create"], &user[..]].concat());
+        assert!(self.put(&format!("{name}:{name}"), name, 0), "cannot make the bucket {name}");
+        let file = self.dir.join(format!("{name}.env"));
+        let keys = format!("AWS_ACCESS_KEY_ID={name}\nAWS_SECRET_ACCESS_KEY={name}");
+        std::fs::write(&file, format!("{keys}\nAWS_ENDPOINT={endpoint}\nAWS_ALLOW_HTTP=true"))
+            .unwrap();
+        format!("s3://{name}?conf={}", file.display())
+    }
+
+    /// Puts zeros at `BUCKET/KEY` as another program would, and returns whether they were taken.
+    pub fn put_object(&self, place: &str, bytes: usize) -> bool {
+        self.put("baton:local", place, bytes)
+    }
+
+    fn put(&self, keys: &str, place: &str, bytes: usize) -> bool {
+        let endpoint = self.s3_endpoint();
+        let curl = format!(
+            "head -c {bytes} /dev/zero | curl -fs --noproxy '*' -X PUT --data-binary @- \
+             --aws-sigv4 aws:amz:us-east-1:s3 --user {keys} -H 'content-type: text/plain' \
+             -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' {endpoint}/{place}"
+        );
+        Command::new("sh").args(["-c", &curl]).output().unwrap().status.success()
+    }
+
+    fn s3_endpoint(&self) -> String {
+        self.s3_url("");
+        let settings = std::fs::read_to_string(self.dir.join("s3.env")).unwrap();
+        settings.lines().find_map(|line| line.strip_prefix("AWS_ENDPOINT=")).unwrap().into()
+    }
+
     /// Runs one of Ceph's own programs, such as `ceph`, against this cluster.
     pub fn tool(&self, program: &str, arguments: &[&str]) -> String {
         let conf = self.dir.join("ceph.conf");

@@ -70,7 +70,20 @@ async fn scrape(State(watched): State<Arc<dyn Watched>>) -> impl axum::response:
     let mut registry = Registry::with_prefix("baton");
     registry.register_collector(Box::new(metrics));
     text::encode(&mut body, &registry).expect("a string takes anything");
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], to_prometheus_text(&body))
+}
+
+/// The library writes OpenMetrics, which describes a counter under its name without `_total`.
+/// Prometheus's own format, which more programs read, describes it under its full name.
+fn to_prometheus_text(open_metrics: &str) -> String {
+    let mut text = open_metrics.replace("# EOF\n", "");
+    let types = open_metrics.lines().filter_map(|line| line.strip_prefix("# TYPE "));
+    for name in types.filter_map(|line| line.strip_suffix(" counter")) {
+        for word in ["HELP", "TYPE"] {
+            text = text.replace(&format!("# {word} {name} "), &format!("# {word} {name}_total "));
+        }
+    }
+    text
 }
 
 async fn health(State(watched): State<Arc<dyn Watched>>) -> (StatusCode, String) {

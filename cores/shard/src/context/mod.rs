@@ -10,7 +10,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, Now, Tick, Timestamp};
+use baton_protocol::{Id, Now, Op, Tick, Timestamp};
 
 use crate::budget::Budget;
 use crate::interface::{Config, Event, Limits};
@@ -114,6 +114,16 @@ impl Context {
     /// Whether the shard is within its own lease. Past it, a successor may be changing things.
     pub fn is_serving(&self) -> bool {
         self.now.tick < self.log.promised_until
+    }
+
+    /// While the store refuses appends, reading the claim still shows that no successor has changed
+    /// anything. That is enough to answer a question about names, attributes or extents.
+    pub fn may_answer(&self, op: &Op) -> bool {
+        let only_reads = matches!(
+            op,
+            Op::Lookup { .. } | Op::GetAttr { .. } | Op::ReadDir { .. } | Op::Layout { .. }
+        );
+        self.is_serving() || (only_reads && self.now.tick < self.log.lease_until())
     }
 
     /// Whether changes that take room in the store are to be refused.

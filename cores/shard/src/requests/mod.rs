@@ -81,7 +81,7 @@ impl Handler<'_> {
             return Err(Wait::Ack(admitted.client));
         }
         // Past its own lease the shard may have been deposed, and a successor be changing things.
-        if !self.cx.is_serving() {
+        if !self.cx.may_answer(&admitted.request.op) {
             return Err(Wait::Log);
         }
         let Request { seq, ref op, .. } = admitted.request;

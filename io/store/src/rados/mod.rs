@@ -5,18 +5,23 @@
 mod aio;
 #[allow(unsafe_code)]
 mod ffi;
+mod pace;
 #[allow(unsafe_code)]
 mod pool;
 mod segments;
 
 use std::io;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::aio::Write;
 pub use self::ffi::exit;
+use self::pace::Pace;
 use self::pool::Pool;
 use self::segments::{Record, Segments};
 use crate::backend::{failure, if_present, on_a_thread, unavailable};
@@ -28,6 +33,8 @@ use crate::{
 };
 
 const LANE_WIDTH: usize = 128;
+/// How long an upload waits for fresh figures, before it goes by the old ones.
+const FIGURES: Duration = Duration::from_millis(250);
 const LIST_BATCH: usize = 1024;
 const SIZES_IN_FLIGHT: usize = 64;
 
@@ -37,6 +44,7 @@ pub struct Rados {
     /// An object of our own, which exists only for a moment.
     canary: String,
     lanes: Lanes,
+    pace: Mutex<Pace>,
     segments: Segments,
 }
 
@@ -48,7 +56,8 @@ impl Rados {
             .map_err(|error| OpenError::new(format!("{url}: {error}")))??;
         let (lanes, segments) = (Lanes::new(LANE_WIDTH), Segments::new(pool));
         let canary = format!("probe/{:x}", fastrand::u64(..));
-        Ok(Self { pool, name: url.pool.clone(), canary, lanes, segments })
+        let pace = Mutex::new(Pace::new(Instant::now()));
+        Ok(Self { pool, name: url.pool.clone(), canary, pace, lanes, segments })
     }
 
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
@@ -75,6 +84,21 @@ impl Rados {
         }
     }
 
+    /// Returns once a block of this size may be uploaded.
+    async fn admit(&self, bytes: u64) -> Result<(), StoreError> {
+        let pace =
+            || -> MutexGuard<Pace> { self.pace.lock().expect("nothing panics under this lock") };
+        let wants_figures = pace().wants_figures(Instant::now());
+        if wants_figures && let Ok(Ok(usage)) = timeout(FIGURES, self.usage()).await {
+            pace().learn(Instant::now(), usage.available);
+        }
+        let wait = pace().admit(Instant::now(), bytes)?;
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        Ok(())
+    }
+
     async fn put(&self, key: &str, body: &[u8], when: Condition) -> StoreResult {
         let write = match when {
             Condition::Always => Write::Replace(body),
@@ -83,6 +107,9 @@ impl Rados {
                 Write::Swap { version: version.parse().map_err(|_| StoreError::Lost)?, body }
             }
         };
+        if key::is_block(key) {
+            self.admit(body.len() as u64).await?;
+        }
         let swaps = matches!(write, Write::Swap { .. });
         // Deleting a file takes a log append, so metadata must still get in when blocks do not.
         let flags = if key::is_block(key) { ffi::FULL_TRY } else { ffi::EVEN_IF_FULL };
@@ -186,7 +213,7 @@ fn usage_of(pool: &str, df: &Value) -> Option<Usage> {
     if let Some(quota @ 1..) = stats["quota_bytes"].as_u64() {
         available = available.min(quota.saturating_sub(stored));
     }
-    (stored + available > 0).then_some(Usage { total: stored + available, available })
+    (stored + available > 0).then(|| Usage::short_of_reserve(stored + available, available))
 }
 
 #[cfg(test)]
@@ -199,8 +226,8 @@ mod tests {
             let stats = serde_json::json!({"stored": 30, "max_avail": 900, "quota_bytes": quota});
             usage_of("film", &serde_json::json!({"pools": [{"name": "film", "stats": stats}]}))
         };
-        assert_eq!(usage(0), Some(Usage { total: 930, available: 900 }));
-        assert_eq!(usage(100), Some(Usage { total: 100, available: 70 }));
-        assert_eq!(usage(20), Some(Usage { total: 30, available: 0 }));
+        assert_eq!(usage(0), Some(Usage { total: 814, available: 784 }));
+        assert_eq!(usage(100), Some(Usage { total: 88, available: 58 }));
+        assert_eq!(usage(20), Some(Usage { total: 27, available: 0 }));
     }
 }

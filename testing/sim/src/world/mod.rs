@@ -23,7 +23,7 @@ use futures::FutureExt;
 pub use net::{Inlet, Net, Weather};
 pub use process::{DRIFT_MAX, Machine, Pid, Task};
 pub use rules::{Gate, Rule, Rules, Traffic, Verdict};
-pub use store::{Room, Store};
+pub use store::{Refusing, Room, Store};
 pub use trace::{Counts, Trace};
 
 pub struct World {

@@ -25,7 +25,16 @@ pub enum Room {
     None,
 }
 
+/// What the store says no to, as it does when keys are withdrawn or it turns read-only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusing {
+    Blocks,
+    Writes,
+    Everything,
+}
+
 pub struct Store {
+    pub refusing: Cell<Option<Refusing>>,
     pub weather: Cell<Weather>,
     pub room: Cell<Room>,
     /// Nothing happens before this time.
@@ -43,6 +52,7 @@ impl Default for Store {
         Store {
             weather: Cell::new(Weather::calm(Duration::from_micros(400))),
             room: Cell::new(Room::Plenty),
+            refusing: Cell::default(),
             stalled_until: Cell::default(),
             etags: Cell::default(),
             refusals: RefCell::default(),
@@ -63,6 +73,10 @@ enum Mishap {
 
 fn unknown() -> StoreResult {
     Err(StoreError::Unavailable("timed out".into()))
+}
+
+fn refused() -> StoreResult {
+    Err(StoreError::Refused("access denied".into()))
 }
 
 impl Store {
@@ -103,6 +117,9 @@ impl Store {
             trace!(Machine::Store, "{mishap:?}: {by:?} {}", describe(&op));
         }
         let result = match mishap {
+            // The backend's first try landed, and its second met the refusal.
+            Some(LosesToItself) if store.refuses(&op) => store.apply(by, &op).and(refused()),
+            _ if store.refuses(&op) => refused(),
             None => store.apply(by, &op),
             Some(NeverLands) => unknown(),
             Some(LandsUnannounced) => store.apply(by, &op).and(unknown()),
@@ -122,6 +139,14 @@ impl Store {
         verdict.passes().await.then_some(())?;
         Net::until_reaches(Machine::Store, by).await;
         Some(result)
+    }
+
+    fn refuses(&self, op: &StoreOp) -> bool {
+        self.refusing.get().is_some_and(|refusing| match refusing {
+            Refusing::Blocks => op.key().starts_with("data/"),
+            Refusing::Writes => matches!(op, StoreOp::Put { .. } | StoreOp::Delete { .. }),
+            Refusing::Everything => true,
+        })
     }
 
     /// At once, and whatever the faults.

@@ -16,7 +16,7 @@ use crate::faults::{Fault, both_ways};
 use crate::history::Victim;
 use crate::nodes::{Actor, Cluster};
 use crate::world::{
-    Gate, Machine, Pid, Room, Rule, Traffic, Weather, ms, now, secs, sleep, within, world,
+    Gate, Machine, Pid, Refusing, Room, Rule, Traffic, Weather, ms, now, secs, sleep, within, world,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -301,6 +301,10 @@ impl Nemesis {
                 return Some(cluster.slow_client(actor, dice.spread(ms(10), secs(2))));
             }
             Kind::StallStore => return Some(cluster.stall_store(duration)),
+            Kind::FillStore if dice.chance(0.5) => {
+                let refusals = [Refusing::Blocks, Refusing::Writes, Refusing::Everything];
+                return Some(cluster.make_store_refuse(dice.pick(&refusals)));
+            }
             Kind::FillStore => {
                 return Some(cluster.fill_store(dice.pick(&[
                     Room::OnlyForMetadata,

@@ -1,5 +1,7 @@
 //! Real mounts on every kind of store, and on stores that are full, failing or damaged.
 
+mod refusals;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
