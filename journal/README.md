@@ -19,6 +19,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | | |
 |---|---|
 | [The store](store.md) | One small contract on a directory, RADOS and S3 |
+| [A store that says no](full-store.md) | Reserves, ballast and pacing; what a shard can serve without its log |
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
-use baton_net::problems::Report;
+use baton_net::problems::{self, Report};
 use baton_protocol::message::ToShard;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply};
 use baton_protocol::{BlockId, Id, Op, SessionId, Tick, block};
@@ -264,6 +264,11 @@ impl Driver {
         let body = block::encode_pieces(&key, &pieces);
         drop(pieces);
         let result = self.store(StoreOp::Put { key, body, when: Condition::Always }).await;
+        if let Err(error) = &result {
+            let (subject, detail) =
+                (self.options.name.clone(), format!("an upload failed: {error}"));
+            self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+        }
         self.with(|core| core.uploaded(file, block, result.map(drop)));
     }
 

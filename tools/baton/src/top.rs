@@ -110,6 +110,7 @@ fn headline(snapshot: &Snapshot) -> Line<'_> {
     let Snapshot { clients, moves_completed: moves, .. } = snapshot;
     let summary = match &snapshot.trouble {
         Some(trouble) => trouble.clone().red().bold(),
+        None if let Some(worst) = snapshot.problems.first() => worst.problem.to_string().red(),
         None => format!(
             "{up} of {servers} servers up, {clients} clients, {moves} moves, balancer {balancer}"
         )

@@ -1,0 +1,46 @@
+# A store that says no
+
+## The problem
+A full directory store gave `ENOSPC` and could be emptied. On Ceph it was different. When RADOS filled, or a bucket reached its quota, reads and `rm`
+hung, and `status` said "up". A 403 for a block made a read hang with nothing in any log. A server that started before its store exited after 10 s.
+
+There were three causes. The contract with the store had no word for a refusal, so every error but "full" looked like silence and was retried. Only the
+directory store kept room for deletions. And a server had nowhere to say what was wrong, except in its log.
+
+## RADOS: our first guess was wrong
+Ceph's source shows that a daemon past its fail-safe ratio drops a write without an answer, unless the write has `FULL_TRY`. Our metadata had only
+`FULL_FORCE`. That looked like the whole story, so we set both flags, and a test that lowers both ratios passed.
+
+Then we filled a real cluster (three daemons of 2.9 GB, `CEPH_OSD_BYTES=2900000000 scripts/ceph-local up`, and `dd` of 64 MiB files with `conv=fsync`).
+It hung as before, at the 39th file. **All three daemons had aborted** with "No space left on device", 0.5 s after the monitors had first noticed
+that the pool was nearly full. They never marked it full: one `dd` outran them. No flag helps with that, and the last figure that we had from `ceph df` showed 134 MiB free.
+
+| Option | Result |
+|---|---|
+| Both flags alone | The daemons abort |
+| Blocks without `FULL_TRY`, so that the fail-safe drops them | Not built. A daemon updates its fail-safe on the same slow timer, and a writer would wait instead of getting an error |
+| Stop at a reserve, by `ceph df` | Not enough alone: a writer at 300 MB/s passes a reserve of 290 MiB in a second, and the figures are several seconds old |
+| **A reserve, and uploads no faster than would fill the rest in 20 s** | `ENOSPC` at the 34th file, all daemons up, a cold read of 64 MiB in 0.3 s, and `rm` works |
+
+The pace costs nothing on a pool of real size, since a terabyte free allows each client 50 GB/s. On a toy pool it is felt: 2 GiB free allows 100 MiB/s.
+Each client paces only itself, so many fast clients can still outrun a very small pool.
+
+## S3: a reserve and ballast
+A bucket at its quota refuses the log as it refuses blocks. radosgw tells a bucket's quota and use in the answer to a `HEAD`, so blocks stop at a
+reserve there too, and `df` is true. That does not cover a user's quota, another server's limits, or another program that writes to the bucket. For those,
+servers keep 8 MiB of ballast and delete a piece when metadata is refused. Ballast alone would not do either: in a bucket shared with blocks, uploads would take
+each piece as it was freed.
+
+## What a shard can do without its log
+Reading its claim already gave a shard short leases to hand out while appends stall, but it answered no request. The successor waits those leases
+out, so it is as safe to answer a lookup as to let a client use a cached one. Shards now do, and a read-only store can be read.
+
+Changes still wait. A refusal has to be logged like any other outcome, or a stray copy of the request could succeed after its caller had been told
+`ENOSPC` and had deleted the blocks that it names. We chose the wait, which loses nothing, and made it loud.
+
+## A refusal is an unknown outcome
+It is tempting to say that a refused write did not happen. But librados and our S3 backend both resend, and the first copy may have landed before the keys
+were withdrawn. So `Refused` promises nothing, the shard retries it as it does silence, and the simulator lets some refused writes land.
+
+Looking for other errors in disguise found two. librados reports a deleted pool as `ENOENT`, which we took for a missing object or a lost swap. And
+`object_store` reports a swap in a deleted bucket as a failed condition.
