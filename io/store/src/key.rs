@@ -9,6 +9,11 @@ pub fn is_block(key: &str) -> bool {
     key.starts_with(BLOCKS)
 }
 
+/// A shard's anchor is kept with the blocks, but is tiny and must follow the log on a full store.
+pub fn may_use_reserve(key: &str) -> bool {
+    !is_block(key) || key.starts_with("data/anchor.")
+}
+
 pub fn is_log(key: &str) -> bool {
     key.starts_with("log/")
 }

@@ -113,7 +113,7 @@ impl Files {
         body: &[u8],
         when: &Condition,
     ) -> io::Result<Option<File>> {
-        if key::is_block(key) && self.usage()?.available < body.len() as u64 {
+        if !key::may_use_reserve(key) && self.usage()?.available < body.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let (draft, mut file) = self.draft_beside(path)?;

@@ -107,12 +107,12 @@ impl Rados {
                 Write::Swap { version: version.parse().map_err(|_| StoreError::Lost)?, body }
             }
         };
-        if key::is_block(key) {
+        if !key::may_use_reserve(key) {
             self.admit(body.len() as u64).await?;
         }
         let swaps = matches!(write, Write::Swap { .. });
         // Deleting a file takes a log append, so metadata must still get in when blocks do not.
-        let flags = if key::is_block(key) { ffi::FULL_TRY } else { ffi::EVEN_IF_FULL };
+        let flags = if key::may_use_reserve(key) { ffi::EVEN_IF_FULL } else { ffi::FULL_TRY };
         match self.pool.write(key, write, flags).await {
             Ok(version) => Ok(StoreReply::Written(Version(version.to_string()))),
             Err(error) => Err(match error.raw_os_error() {

@@ -159,13 +159,13 @@ impl Store for S3 {
     /// radosgw answers most losers of a swap with a 500. The retry gets the clear answer.
     async fn execute(&self, op: StoreOp) -> StoreResult {
         let _place = self.lanes.enter(&op).await?;
-        let is_block = key::is_block(op.key());
-        if let (StoreOp::Put { body, .. }, true) = (&op, is_block) {
+        let may_use_reserve = key::may_use_reserve(op.key());
+        if let (StoreOp::Put { body, .. }, false) = (&op, may_use_reserve) {
             self.quota.admit(body.len() as u64).await?;
         }
         let mut result = self.attempt(&op).await;
         // The caller tries again if one piece was not enough.
-        if result == Err(StoreError::Full) && !is_block && self.drop_ballast().await {
+        if result == Err(StoreError::Full) && may_use_reserve && self.drop_ballast().await {
             result = self.attempt(&op).await;
         }
         for pause in RETRIES {
