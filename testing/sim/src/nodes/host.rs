@@ -82,8 +82,9 @@ impl Host for SimulatedHost {
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         let client = self.number;
+        let is_upload = matches!(op, StoreOp::Put { .. });
         let note = move |result: &StoreResult| {
-            if *result == Err(StoreError::Full) {
+            if is_upload && matches!(result, Err(StoreError::Full | StoreError::Refused(_))) {
                 world().store.refusals.borrow_mut().push((client, moment()));
             }
         };

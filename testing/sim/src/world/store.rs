@@ -41,7 +41,8 @@ pub struct Store {
     pub stalled_until: Cell<Duration>,
     /// Versions are hashes of the content, as with S3, so that an old one can match again.
     pub etags: Cell<bool>,
-    /// When each client heard that there was no room, which may be after there is again.
+    /// When each client heard that an upload had found no room or was refused, which may be after
+    /// the store has recovered.
     pub refusals: RefCell<Vec<(usize, Duration)>>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
     writes: Cell<u64>,
