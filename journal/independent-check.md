@@ -89,3 +89,38 @@ already had one. The control on tmpfs made 467,000 calls, and no complaint.
 
 **I left out that writes are written back within a second.** Every client calls `syncfs` about once a second, so no write stays buffered for long
 enough to tell, and calling it less often would have weakened promise 1.
+
+## A fourth reading
+
+Ordinary system calls broke four of the five promises, and the check had passed them all. It had never made most of those calls, and where it had, the judge looked away.
+
+| Was excused, and not listed | Now |
+|---|---|
+| An `fsync` vouched only for writes through its own descriptor, and for none after an error | Every sync that succeeds vouches for all earlier writes of its client to the files that it covers |
+| A `syncfs` vouched for nothing once any sync had reported an error | The same |
+| Every published file had been synced first, so a rename never had a loss to hide | Drafts are published without a sync, in three ways |
+| A truncate that failed or never returned might take effect at any later time. One such call excused **every empty read of that file for the rest of the run** | It takes effect before it returns, or before its dead client's lease ends |
+| A full store excused `EIO`, and any error or wait of a read or an unlink | Only `ENOSPC`, and only for calls that need room |
+
+The concessions that remain are all in [testing.md](../docs/testing.md#what-the-judge-concedes) now.
+
+**One rule got looser, because the promise changed.** The judge used to demand that a loss be reported once and never again. A second `fsync` that succeeds is exactly
+how a loss gets hidden, so the documents now say that it is reported until it is mended, and the judge follows. A lost append can never be mended, so after its first expiry a client's
+`syncfs` may fail for the rest of its life. I considered replacing such clients, but a replacement is a fault that excuses others. Instead, a sync that fails ends the time in which a write
+is at risk just as one that succeeds does, so that client's later writes are still due when they return.
+
+**How does a history show that a client expired?** The first judge only knew when one *may* have, which is enough to excuse an error and useless for forbidding a change. The clock will not do,
+since outages and takeovers stop the lease. But when another client gets a lock that this one never let go, it has expired. So each client holds one lock for as long as it can,
+and lets go only after a sync has failed or been slow. A holder that let go on a timer would have done so while frozen, and an unlock in flight proves nothing. The threads that
+truncate, map and idle need not know of the lock: the judge fences every descriptor of that client, those of the old workload too. The lock is mostly on another server than the files.
+
+**Extremes are faults that excuse nothing.** They have rounds of their own, and are left out of the default deck, so that the old rounds deal the same faults from the same seeds. The new threads have new
+numbers and new files for the same reason. Stories of a million calls check their own answers and record only a step every 20 ms, which is enough to time each call.
+
+**A child process closes every file.** Starting the process that is to die with its lock would have flushed every descriptor of the load, and taken their errors. The thread that starts it has a table
+of descriptors of its own.
+
+**The control caught my own bug, expensively.** On tmpfs a write at offset 2^62 does not fail, and one from a null pointer lengthens the file. The readers then read zeros until the machine's memory ran out.
+A read to the end of a file now stops at 1 GiB, and fails the check.
+
+**A killed server kept its port** because the harness waited for the wrapper that sets the server's clocks. It now reaps the whole process group.

@@ -64,7 +64,7 @@ impl Strike<'_> {
     pub fn spoil_relic(&self, damage: bool) -> Result<()> {
         let cluster = self.cluster;
         let (dir, mut pages) = (format!("/{}", relic_dir()), Vec::new());
-        // Moving the directory has its page written, and drops the page from the old owner's cache.
+        // Moving the directory drops its page from the old owner's cache.
         let pass_around = || {
             for server in &cluster.servers {
                 let _ =
@@ -72,7 +72,6 @@ impl Strike<'_> {
             }
         };
         wait_for("the relic's page to be written", || {
-            pass_around();
             pages = cluster.store.pages_with(&RELIC[dir.len()..]).unwrap_or_default();
             !pages.is_empty()
         })?;

@@ -239,6 +239,11 @@ impl History {
             || self.means.get(&op.stamp) == Some(&Means::CopyFileRange)
     }
 
+    /// Whether Linux may answer this read from its own size and pages, without asking the mount.
+    pub fn is_unasked(&self, op: &Op) -> bool {
+        op.call.only_reads() && self.means.contains_key(&op.stamp)
+    }
+
     pub fn first_moment(&self) -> Time {
         self.ops.first().map_or(0, |op| op.begin)
     }

@@ -1,4 +1,5 @@
-use crate::history::Time;
+use super::Case;
+use crate::history::{Op, Time};
 
 type TopTwo<R, T> = [Option<(R, T)>; 2];
 
@@ -32,5 +33,26 @@ impl<R: Ord + Copy, T: Copy> Latest<R, T> {
     pub fn two_before(&self, moment: Time) -> impl Iterator<Item = (R, T)> {
         let count = self.steps.partition_point(|&(at, _)| at < moment);
         self.steps[..count].last().into_iter().flat_map(|&(_, top)| top).flatten()
+    }
+}
+
+/// Answers "of all the writes that this read must see, which ranks highest?".
+pub struct Owed<R, T> {
+    due: Latest<R, T>,
+    synced: Latest<R, T>,
+}
+
+impl<R: Ord + Copy, T: Copy> Owed<R, T> {
+    /// Takes (when it is due, when it is synced, rank, item).
+    pub fn new(writes: impl Iterator<Item = (Time, Time, R, T)> + Clone) -> Self {
+        Owed {
+            due: Latest::new(writes.clone().map(|(due, _, rank, item)| (due, rank, item))),
+            synced: Latest::new(writes.map(|(_, synced, rank, item)| (synced, rank, item))),
+        }
+    }
+
+    pub(super) fn to(&self, read: &Op, case: &Case) -> Option<(R, T)> {
+        let owed = [self.synced.before(read.begin), self.due.before(case.horizon(read))];
+        owed.into_iter().flatten().max_by_key(|&(rank, _)| rank)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::latest::Latest;
+use super::latest::Owed;
 use super::{Case, Verdict};
 use crate::history::{Call, File, Op, Reply, Stamp};
 use crate::promise::Promise;
@@ -35,7 +35,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             }
         }
         check_lengths(case, &appends, &places, &reads, verdict);
-        if let Some(whole) = reads.iter().rfind(|read| read.call == Call::Tail(file, 0)) {
+        let mut plain = reads.iter().filter(|read| !case.history.is_unasked(read));
+        if let Some(whole) = plain.rfind(|read| read.call == Call::Tail(file, 0)) {
             check_losses(case, &appends, whole, verdict);
         }
     }
@@ -114,8 +115,9 @@ fn check_lengths<'h>(
         let fate = case.fates.of(place.append);
         fate.due.min(place.read.end).min(fate.fenced_at().max(place.append.begin))
     };
-    let furthest = Latest::new(places.iter().map(|place| (due(place), place.index, place)));
-    for &read in reads {
+    let synced = |place: &Place<'h>| case.fates.of(place.append).synced_by();
+    let furthest = Owed::new(places.iter().map(|at| (due(at), synced(at), at.index, at)));
+    for &read in reads.iter().filter(|read| !case.is_unreachable(read)) {
         let length = match (&read.call, &read.reply) {
             (Call::Tail(_, from), Some(Reply::Records(stamps))) => from + stamps.len() as u64,
             (Call::Stat(file), Some(Reply::Attributes { size, .. })) => {
@@ -129,7 +131,7 @@ fn check_lengths<'h>(
             }
             _ => continue,
         };
-        let Some((index, place)) = furthest.before(read.begin) else { continue };
+        let Some((index, place)) = furthest.to(read, case) else { continue };
         let fate = case.fates.of(place.append);
         let promise = fate.owed_to(read, &case.trouble);
         verdict.count(promise);

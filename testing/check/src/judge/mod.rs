@@ -22,7 +22,7 @@ mod trouble;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Call, History, Op, Reply, Time};
+use crate::history::{Call, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use fates::Fates;
@@ -70,6 +70,10 @@ impl<'h> Verdict<'h> {
     }
 }
 
+/// The documented two seconds, and the half second for which a machine can stand still without the
+/// history knowing.
+const UNASKED_LAG: Time = 2 * SECOND + SECOND / 2;
+
 /// What every check works from.
 struct Case<'h> {
     history: &'h History,
@@ -78,6 +82,24 @@ struct Case<'h> {
 }
 
 impl<'h> Case<'h> {
+    /// A read must see what was due before this moment, and all that was synced before it began.
+    /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
+    fn horizon(&self, read: &Op) -> Time {
+        read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 }
+    }
+
+    /// Whether the read may show any old state, since nobody could tell its kernel otherwise.
+    fn is_unreachable(&self, read: &Op) -> bool {
+        let mut faults = self.trouble.during(read.begin, read.end);
+        match read.call {
+            Call::Peek(..) => faults.any(|fault| self.trouble.freezes(fault, read.client())),
+            _ if self.history.is_unasked(read) => {
+                faults.any(|fault| self.trouble.silences(fault, read.client()))
+            }
+            _ => false,
+        }
+    }
+
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
     fn group<K: Ord>(&self, key: impl Fn(&Call) -> Option<K>) -> BTreeMap<K, Vec<&'h Op>> {
         let mut groups = BTreeMap::<K, Vec<&Op>>::new();

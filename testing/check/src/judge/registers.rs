@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::fates::Fate;
-use super::latest::Latest;
+use super::latest::{Latest, Owed};
 use super::{Case, Verdict};
 use crate::history::{Call, File, Key, NEVER, Op, Reply, Stamp, Time};
 use crate::promise::Promise;
@@ -86,13 +86,7 @@ fn check_register<'h>(
     let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Peek(..) | Call::Get(_));
     let is_private = |read| file.is_some_and(|file| case.fates.is_private(read, file));
     let (mut reads, writes): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_read);
-    // Nobody can drop the pages of a frozen mount.
-    let frozen = |read: &Op| {
-        let mut faults = case.trouble.during(read.begin, read.end);
-        matches!(read.call, Call::Peek(..))
-            && faults.any(|f| case.trouble.freezes(f, read.client()))
-    };
-    reads.retain(|read| !read.in_doubt() && !frozen(read));
+    reads.retain(|read| !read.in_doubt() && !case.is_unreachable(read));
     let value =
         |write| Value { write, fate: case.fates.of(write), first_read: None, last_use: write };
     let mut values: HashMap<Stamp, Value> = writes.iter().map(|&w| (w.stamp, value(w))).collect();
@@ -128,7 +122,7 @@ fn check_register<'h>(
         if read.end < value.first_seen() {
             value.first_read = Some(read);
         }
-        if read.begin > value.last_use.begin {
+        if case.horizon(read) > case.horizon(value.last_use) {
             value.last_use = read;
         }
         true
@@ -138,10 +132,10 @@ fn check_register<'h>(
     let is_cut = |value: &&Value| {
         matches!(value.write.call, Call::Truncate(_) | Call::TruncatePath(_) | Call::Punch(_))
     };
-    let newest = Latest::new(in_order().map(|v| (v.due(), v.write.begin, v)));
-    let newest_data =
-        Latest::new(in_order().filter(|v| !is_cut(v)).map(|v| (v.due(), v.write.begin, v)));
-    let last_used = Latest::new(in_order().map(|v| (v.due(), v.last_use.begin, v)));
+    let newest = Owed::new(in_order().map(|v| (v.due(), v.fate.synced_by(), v.write.begin, v)));
+    let data = in_order().filter(|v| !is_cut(v));
+    let newest_data = Owed::new(data.map(|v| (v.due(), v.fate.synced_by(), v.write.begin, v)));
+    let last_used = Latest::new(in_order().map(|v| (v.due(), case.horizon(v.last_use), v)));
     let last_cut = Latest::new(in_order().filter(is_cut).map(|v| (v.write.begin, v.placed(), ())));
     let fenced_cuts = in_order().filter(|v| is_cut(v) && v.fate.fenced_at() < v.write.end);
     let last_fenced_cut = Latest::new(fenced_cuts.map(|v| (v.write.begin, v.write.end, v)));
@@ -149,7 +143,7 @@ fn check_register<'h>(
         Latest::new(in_order().filter(|v| v.fate.at_risk).map(|v| (v.write.begin, (), ())));
 
     for read in reads {
-        if let Some((_, due)) = newest.before(read.begin) {
+        if let Some((_, due)) = newest.to(read, case) {
             verdict.count(due.fate.owed_to(read, &case.trouble));
             if last_at_risk.before(due.write.begin).is_some() {
                 verdict.count(Promise::Leased);
@@ -157,7 +151,7 @@ fn check_register<'h>(
         }
         let Some(Reply::Value(stamp)) = read.reply else {
             // Nothing is there at first, and after a truncate.
-            if let Some((begun, missed)) = newest_data.before(read.begin)
+            if let Some((begun, missed)) = newest_data.to(read, case)
                 && last_cut.before(read.end).is_none_or(|(cut, ())| cut < begun)
             {
                 let mut witness: Vec<_> = missed.proof(read.begin).chain([read]).collect();
@@ -173,8 +167,9 @@ fn check_register<'h>(
             continue;
         };
         let seen = &values[&stamp];
-        let mut others = last_used.two_before(read.begin).filter(|(_, v)| v.write.stamp != stamp);
-        if let Some((_, newer)) = newest.before(read.begin).filter(|&(at, _)| seen.placed() < at) {
+        let mut others =
+            last_used.two_before(case.horizon(read)).filter(|(_, v)| v.write.stamp != stamp);
+        if let Some((_, newer)) = newest.to(read, case).filter(|&(at, _)| seen.placed() < at) {
             let mut witness_of_late = None;
             let (promise, why) = if seen.fate.due.min(seen.first_seen()) > newer.write.begin {
                 (Promise::Leased, "an unreachable client's write landed on top of a later one")

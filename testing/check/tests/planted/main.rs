@@ -568,3 +568,24 @@ fn an_inode_number_follows_its_file_and_no_other() {
     finds(FrameName(OTHER, 0), 8).is_lawful();
     finds(FrameName(OTHER, 0), 9).breaks(Promise::Names);
 }
+
+#[test]
+fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_behind_others() {
+    let (mut story, old, _) = overwritten();
+    let record = story.does(ANN, 100, Append(LOG));
+    let story = story.and(CAT, 9000, Tail(LOG, 0), Records(vec![record]));
+    for (read, stale) in [(Read(CELLS, 0), Value(old)), (Tail(LOG, 0), Records(vec![]))] {
+        let splices = |story: &Story, when| {
+            let mut story = story.clone();
+            let read = story.long(BOB, when, when + 1, read.clone(), stale.clone());
+            story.lines.push(Line::By(read, Means::Splice));
+            story
+        };
+        splices(&story, 2500).is_lawful();
+        splices(&story, 2700).breaks(Promise::Coherent);
+        let synced = splices(&story.and(ANN, 110, SyncAll, Done), 120);
+        synced.breaks(Promise::Fresh);
+        synced.under(Effect::Takeover, 0, 900).breaks(Promise::Fresh);
+        synced.under(Effect::Silent(BOB), 0, 900).is_lawful();
+    }
+}
