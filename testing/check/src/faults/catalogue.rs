@@ -35,6 +35,10 @@ const fn on_rados(fault: Fault) -> Fault {
     Fault { possible: |options| options.store == store::Kind::Rados, ..fault }
 }
 
+const fn on_directory(fault: Fault) -> Fault {
+    Fault { possible: |options| options.store == store::Kind::Directory, ..fault }
+}
+
 const fn on_mount(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
     Fault { name, target: Target::Client, possible: |options| options.mounts > 0, cause }
 }
@@ -127,12 +131,7 @@ pub const EXTREMES: &[Fault] = &[
     on_mount("deep-rename", |s| s.rename_from_very_deep()),
     on_two_mounts("append-bursts", |s| s.append_in_bursts()),
     on_two_mounts("wait-for-dead-mount", |s| s.wait_for_a_dead_mount()),
-    Fault {
-        possible: |options| options.store == store::Kind::Directory,
-        ..fault("lose-directory", Target::Everything, |s| s.spoil_relic(false))
-    },
-    Fault {
-        possible: |options| options.store == store::Kind::Directory,
-        ..fault("damage-directory", Target::Everything, |s| s.spoil_relic(true))
-    },
+    on_directory(fault("lose-directory", Target::Everything, |s| s.spoil_relic(false))),
+    on_directory(fault("damage-directory", Target::Everything, |s| s.spoil_relic(true))),
+    on_directory(fault("make-room", Target::Everything, |s| s.make_room())),
 ];

@@ -15,13 +15,17 @@ use crate::load::tree::{RELIC, relic_dir};
 impl Strike<'_> {
     /// Asks these clients for a load, and waits until all have finished it.
     fn ask(&self, seats: &[Seat], extreme: Extreme) -> Result<()> {
+        // The load is many calls, and the judge times each of them.
+        self.ask_within(5 * PATIENCE, seats, extreme)
+    }
+
+    fn ask_within(&self, patience: Duration, seats: &[Seat], extreme: Extreme) -> Result<()> {
         let requests = || seats.iter().map(|&seat| Extreme::request(&self.cluster.history(), seat));
         let text = serde_json::to_vec(&extreme)?;
         requests().try_for_each(|request| fs::write(request, &text))?;
-        // The load is many calls, and the judge times each of them.
-        let deadline = Instant::now() + 5 * PATIENCE;
+        let deadline = Instant::now() + patience;
         while requests().any(|request| request.exists()) {
-            ensure!(Instant::now() < deadline, "the load never finished");
+            ensure!(Instant::now() < deadline, "{extreme:?} did not finish in {patience:?}");
             std::thread::sleep(Duration::from_millis(50));
         }
         Ok(())
@@ -56,6 +60,17 @@ impl Strike<'_> {
             });
             std::thread::sleep(Duration::from_millis(100));
             self.ask(&[0], Extreme::ClaimHoard).and(killer.join().expect("faults do not panic"))
+        })
+    }
+
+    /// Fills the store, and expects the removal of a large file to let a client write again.
+    pub fn make_room(&self) -> Result<()> {
+        self.ask(&[0], Extreme::Ballast)?;
+        self.noted(Effect::StoreFull, "store", || {
+            self.cluster.store.fill(true)?;
+            std::thread::sleep(self.past_takeover());
+            let made = self.ask_within(PATIENCE / 2, &[0], Extreme::Jettison);
+            self.cluster.store.fill(false).and(made)
         })
     }
 

@@ -98,6 +98,8 @@ pub enum Trial {
     HugeOffsets,
     /// Makes, searches, rewrites, punches, truncates and removes files of this many extents.
     Fragments(u32),
+    /// Writes a large file, which a `Discard` is to remove when the store is full.
+    Ballast,
     /// Makes a chain of thousands of directories.
     Descend,
     /// Renames the last directory of that chain to its top.

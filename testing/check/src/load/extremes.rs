@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::actor::Actor;
 use super::roles::{await_period, write};
-use super::tree::{BURSTS, HOARDS};
+use super::tree::{BALLAST, BURSTS, HOARDS};
 use crate::history::{Call, File, SECOND, Seat, Trial};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Extreme {
     /// Files of this many extents.
     Fragments(u32),
@@ -21,6 +21,10 @@ pub enum Extreme {
     Hoard,
     /// Writes all of those files at once, each from a thread of its own.
     ClaimHoard,
+    /// Writes a large file.
+    Ballast,
+    /// Removes that file, and then tries until it can write and sync another.
+    Jettison,
     /// Reads the relic for this many seconds.
     WatchRelic(u64),
 }
@@ -55,6 +59,11 @@ pub fn obey(actor: &mut Actor) {
             }
             Extreme::ClaimHoard => {
                 all_at_once(actor, HOARDS, |actor, number| write(actor, File::Hoard(number), 1, 1))
+            }
+            Extreme::Ballast => _ = actor.call(Call::Try(Trial::Ballast)),
+            Extreme::Jettison => {
+                actor.call(Call::Discard(BALLAST));
+                while !actor.did(Call::Try(Trial::LongAppend)) && actor.pause(1000) {}
             }
             Extreme::WatchRelic(seconds) => {
                 for _ in 0..seconds * 5 {

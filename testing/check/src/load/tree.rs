@@ -21,6 +21,7 @@ pub const SLOTS: u32 = 151;
 /// How many names the large directory always has.
 pub const CROWD: u32 = 500;
 pub const ASSET: Stamp = Stamp(1);
+pub const BALLAST: Stamp = Stamp(2);
 pub const ASSET_LEN: usize = 100_000;
 /// 2001, in nanoseconds.
 pub const BACKDATE: i64 = 1_000_000_000_000_000_000;
@@ -73,6 +74,9 @@ pub fn spare_path(name: Stamp) -> String {
 
 /// Small trials and large ones run on different threads, so each kind has its own directories.
 pub fn trial_path(trial: Trial, stamp: Stamp) -> String {
+    if trial == Trial::Ballast {
+        return spare_path(BALLAST);
+    }
     let large = matches!(trial, Trial::Fragments(_) | Trial::Descend | Trial::Hoist);
     in_shot(shot_of(stamp.0), &format!("{}/{}", if large { "extremes" } else { "trials" }, stamp.0))
 }

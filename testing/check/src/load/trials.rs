@@ -59,12 +59,16 @@ pub fn attempt(
         Trial::Blocks => blocks(&mounted(), stamp, step),
         Trial::HugeOffsets => huge_offsets(fs, path, stamp, step),
         Trial::Fragments(extents) => fragments(fs, path, stamp, extents.into(), step),
+        Trial::Ballast => ballast(fs, path, step),
         Trial::Descend => descend(&mounted(), step).map(|made| *chain = Some(made)).map(|()| None),
         Trial::Hoist => hoist(&chain.take().expect("the chain was made"), step),
     };
     step();
-    let removed =
-        if matches!(trial, Trial::Descend | Trial::Hoist) { Ok(()) } else { fs.unlink(path) };
+    let removed = if matches!(trial, Trial::Ballast | Trial::Descend | Trial::Hoist) {
+        Ok(())
+    } else {
+        fs.unlink(path)
+    };
     finding?.map_or_else(|| removed.map(|()| Reply::Done), |wrong| Ok(Reply::Wrong(wrong)))
 }
 
@@ -246,6 +250,17 @@ fn fragments(fs: &dyn FileSystem, path: &str, stamp: Stamp, pages: u64, step: St
     let pass = |page| if rewritten(&page) { Some(1) } else { (page < kept).then_some(0) };
     let rewrote = scattered.sample(pages, "a truncate and a rewrite", pass)?;
     Ok(made.or(punched).or(passed).or(rewrote))
+}
+
+fn ballast(fs: &dyn FileSystem, path: &str, step: Step) -> Finding {
+    let file = fs.open(path, Access::Create)?;
+    for mebibyte in 0..256 {
+        step();
+        file.write(u64::from(mebibyte) << 20, &stamped(tree::BALLAST, mebibyte, 1 << 20))?;
+        step();
+        file.sync()?;
+    }
+    Ok(None)
 }
 
 /// A file system may limit the depth of its tree, if it says so.
