@@ -41,6 +41,9 @@ pub enum Error {
     TooDeep,
     #[error("the write lease ran out, and unsynced writes and locks were lost")]
     Expired,
+    /// The only refusal of a change that is not final: see [`Deadline`](crate::message::Deadline).
+    #[error("the change has outlasted its deadline; send it again with a later one")]
+    Overdue,
     #[error("the write passes the size that its writer was granted")]
     PastGrant,
     #[error("stored metadata is damaged; the server's log names the object")]

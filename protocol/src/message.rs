@@ -31,6 +31,8 @@
 //! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
 //!    change up, even if its caller has gone. Follow redirects, with backoff after the first few.
 //! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
+//! 9. Send a [`Deadline`] ahead of every [guarded](Op::is_guarded) change, unless the link has
+//!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.
 
 use std::time::Duration;
 
@@ -40,8 +42,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::at_most;
 pub use crate::flow::IN_FLIGHT_MAX;
 use crate::{
-    Entry, Error, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq, ShardId,
-    Watermark,
+    Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq,
+    ShardId, Timestamp, Watermark,
 };
 
 /// The largest encoded message between a client and a shard.
@@ -111,6 +113,34 @@ pub enum ToShard {
     Ack {
         bytes: u64,
     },
+    /// Replaces the link's last deadline, also for the changes that are already waiting.
+    Deadline(Deadline),
+}
+
+/// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
+///
+/// A client's lock may be at one shard while its change waits at another, or in a socket on the
+/// way there. Only the client knows how long all of its holds are sure to last, so it says so, in
+/// the shard's own time. A link that has carried no deadline has no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deadline {
+    /// Once the shard's clock has reached this, it answers `Error::Overdue`.
+    pub until: ForeignTick,
+    /// The changes before this one were begun before the client expired. Those that have not been
+    /// made yet are refused with `Error::Expired`.
+    pub void_below: Seq,
+}
+
+/// The first message on a link.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// Who probably owns what.
+    pub owners: Vec<(Id, ShardId)>,
+    /// The shard's clock, from which the client counts its [`Deadline`]s.
+    pub clock: ForeignTick,
+    /// When an operator last ordered this session's eviction. Every shard gives the same time for
+    /// the same order, so the client expires once for it.
+    pub evicted: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,9 +168,10 @@ pub enum ToClient {
         subtree: Id,
         shard: ShardId,
     },
-    /// The first message on a link: who probably owns what.
-    Map(Vec<(Id, ShardId)>),
-    /// The second, if the session may have missed messages here. Its unanswered revocations follow.
+    Greeting(Greeting),
+    /// A fresh reading of the shard's clock, sent ahead of each `Error::Overdue`.
+    Clock(ForeignTick),
+    /// Follows the greeting, if the session may have missed messages here. Its unanswered revocations follow.
     Resumed,
     Renewed {
         nonce: u64,

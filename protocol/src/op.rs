@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::{
-    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, Name, NameHash, NewInode, SessionId,
-    ShardId, Timestamp, Token,
+    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode,
+    SessionId, ShardId, Timestamp, Token,
 };
 
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
@@ -365,6 +365,16 @@ impl Op {
     /// A change is logged with its outcome, even a refusal, and so happens exactly once.
     pub fn is_change(&self) -> bool {
         self.properties().is_change
+    }
+
+    /// Whether it must not take effect once its client has expired. Taking a hold or giving
+    /// something up harms nobody, and an expired client needs both in order to carry on.
+    pub fn is_guarded(&self) -> bool {
+        match self {
+            Op::Acquire { .. } | Op::Release { .. } => false,
+            Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
+            op => op.is_change(),
+        }
     }
 
     /// The hold that this request renews.

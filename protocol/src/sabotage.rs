@@ -32,6 +32,13 @@ defences! {
     Fence,
     FencesAreKept,
     WhatIsSentAheadStaysDirty,
+    ChangesHaveDeadlines,
+    TransactionsHaveDeadlines,
+    OldCallsAreVoid,
+    OldHandlesAreFenced,
+    EvictionsAreAnnounced,
+    LossesAreKept,
+    PublishingChecksForLosses,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -36,6 +36,18 @@ impl Sub for Tick {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForeignTick(u64);
 
+impl ForeignTick {
+    /// The earliest that the other clock can show once `elapsed` has passed on ours.
+    pub fn at_least_after(self, elapsed: Duration) -> ForeignTick {
+        (Tick(self.0) + shorten_for_drift(elapsed)).into()
+    }
+
+    /// For the node whose clock it is.
+    pub fn has_come(self, now: Tick) -> bool {
+        self.0 <= now.0
+    }
+}
+
 impl From<Tick> for ForeignTick {
     fn from(tick: Tick) -> ForeignTick {
         ForeignTick(tick.0)

@@ -6,7 +6,9 @@ use baton_protocol::codec::Damaged;
 pub enum Error {
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("the write lease ran out, and unsynced writes and locks were lost; reopen the file")]
+    #[error(
+        "the write lease ran out, and unsynced writes and locks were lost; open and write the file again"
+    )]
     Lost,
     #[error("the store is full")]
     StoreFull,
@@ -49,9 +51,11 @@ impl Error {
                 Refusal::Denied => libc::EPERM,
                 Refusal::Locked => libc::EAGAIN,
                 Refusal::Raced | Refusal::Delegated | Refusal::MoveRefused => libc::EBUSY,
-                Refusal::Expired | Refusal::PastGrant | Refusal::Corrupt | Refusal::Forgotten => {
-                    libc::EIO
-                }
+                Refusal::Expired
+                | Refusal::PastGrant
+                | Refusal::Corrupt
+                | Refusal::Overdue
+                | Refusal::Forgotten => libc::EIO,
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
             Error::StoreFull => libc::ENOSPC,

@@ -7,6 +7,7 @@ use baton_protocol::message::ToShard;
 use baton_protocol::{BlockId, Entry, Id, Inode, Leases, Name, SessionId, ShardId, Tick};
 use bytes::Bytes;
 
+use crate::write_lease::WriteLease;
 use crate::{Answer, Error};
 
 #[derive(Clone, Debug)]
@@ -37,6 +38,11 @@ pub struct LinkId {
 /// Chosen by the driver to pair a call with its [`Effect::Done`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
+
+/// How many times the client has expired. A handle or a call belongs to the generation in which it
+/// was opened or begun, and changes nothing in a later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(pub u64);
 
 /// One opening of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,6 +114,14 @@ pub enum Effect {
         id: Id,
         owner: u64,
     },
+    /// The client has expired, and a new [`Generation`] has begun.
+    Expired,
+    /// Changes to the file that had returned to their callers have been dropped.
+    Lost {
+        file: Id,
+        bytes: u64,
+        why: Error,
+    },
 }
 
 /// Since the client began.
@@ -123,6 +137,9 @@ pub struct Stats {
     pub cache_hits: u64,
     pub blocks_fetched: u64,
     pub blocks_uploaded: u64,
+    pub expiries: u64,
+    /// How many times some unsynced changes to a file were lost.
+    pub lost_writes: u64,
 }
 
 pub(crate) const NEVER: Tick = Tick(u64::MAX);
@@ -133,6 +150,7 @@ pub(crate) struct Turn {
     pub wake: Tick,
     pub effects: Vec<Effect>,
     pub stats: Stats,
+    pub write_lease: WriteLease,
 }
 
 impl Turn {

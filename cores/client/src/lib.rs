@@ -10,6 +10,8 @@
 //! | `requests` | what has been asked and not answered |
 //! | `cache` | names, attributes and layouts, by home |
 //! | `upper` | what the cache above us has yet to drop |
+//! | `write_lease` | how long all of our holds are sure to last, and the generation |
+//! | `losses` | the files that lack a lost write |
 //! | `files` | open files, holds, write buffers and locks |
 
 mod answer;
@@ -20,16 +22,18 @@ mod files;
 mod interface;
 mod lane;
 mod links;
+mod losses;
 mod requests;
 mod route;
 mod session;
 mod upper;
+mod write_lease;
 
 pub use answer::Answer;
 pub use error::Error;
 pub use extents::View;
 pub use files::Write;
 pub use interface::{
-    Access, Attr, Config, DirPage, Effect, Handle, Leased, LinkId, Stale, Stats, Ticket,
+    Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
 };
 pub use session::Core;

@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Deadline, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{ShardId, Tick, shorten_for_drift};
+use baton_protocol::{ForeignTick, Seq, ShardId, Tick, shorten_for_drift};
 
 use crate::interface::Turn;
 use crate::{Config, Effect, LinkId};
@@ -54,6 +54,10 @@ struct Link {
     renew_at: Tick,
     /// Renewals sent since it last said anything.
     unanswered: u32,
+    /// The shard's clock had reached the first by the time that ours showed the second.
+    clock: (ForeignTick, Tick),
+    /// The last [`Deadline`] that the link has carried, by our own clock.
+    told: Option<(Tick, Seq)>,
 }
 
 /// What a message says about the link that carried it.
@@ -111,7 +115,14 @@ impl Links {
         if peer.dial.take_if(|(dial, _)| *dial == id).is_none() {
             return Heard::Closed;
         }
-        peer.link = Some(Link { id, lease_until: Tick(0), renew_at: turn.now, unanswered: 0 });
+        peer.link = Some(Link {
+            id,
+            lease_until: Tick(0),
+            renew_at: turn.now,
+            unanswered: 0,
+            clock: Default::default(),
+            told: None,
+        });
         turn.wake_by(turn.now + self.read_lease / 8);
         Heard::Greeting
     }
@@ -124,6 +135,32 @@ impl Links {
         {
             link.lease_until = link.lease_until.max(asked + shorten_for_drift(lease));
             peer.dials = 0;
+        }
+    }
+
+    pub fn saw_clock(&mut self, now: Tick, shard: ShardId, clock: ForeignTick) {
+        if let Some(link) = self.peers.get_mut(&shard).and_then(|peer| peer.link.as_mut()) {
+            (link.clock, link.told) = ((clock, now), None);
+        }
+    }
+
+    /// Tells the shard until when it may make our changes, unless what it was last told will do.
+    pub fn tell_deadline(&mut self, turn: &mut Turn, shard: ShardId) {
+        let Some(link) = self.peers.get_mut(&shard).and_then(|peer| peer.link.as_mut()) else {
+            return;
+        };
+        let (lease, (clock, seen)) = (&turn.write_lease, link.clock);
+        let (deadline, void_below) = (lease.deadline(turn.now), lease.void_below());
+        if link.told.is_none_or(|told| told.1 != void_below || lease.is_outdated(told.0, turn.now))
+        {
+            link.told = Some((deadline, void_below));
+            // A deadline that had passed when the clock was seen may have passed when it was read.
+            let until = if seen < deadline {
+                clock.at_least_after(deadline - seen)
+            } else {
+                ForeignTick::default()
+            };
+            turn.send(link.id, ToShard::Deadline(Deadline { until, void_below }));
         }
     }
 

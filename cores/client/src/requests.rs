@@ -146,7 +146,7 @@ impl Requests {
         Some(shard)
     }
 
-    fn pump(&mut self, turn: &mut Turn, links: &Links, shard: ShardId) {
+    fn pump(&mut self, turn: &mut Turn, links: &mut Links, shard: ShardId) {
         let (Some(link), Some(lane)) = (links.current(shard), self.lanes.get_mut(&shard)) else {
             return;
         };
@@ -157,6 +157,9 @@ impl Requests {
                 turn.send(link, ToShard::Answered(watermark(&self.pending, seq)));
             }
             let pending = self.pending.get_mut(&seq).expect("lanes hold only what is pending");
+            if pending.op.is_guarded() {
+                links.tell_deadline(turn, shard);
+            }
             if pending.first_sent.is_none() {
                 turn.stats.requests += 1;
                 pending.only_link = Some(link);
@@ -183,7 +186,14 @@ impl Requests {
 
     /// The request has left the shard's window. It is sent again soon if the shard has not `kept`
     /// it, and otherwise only as a precaution.
-    pub fn parked(&mut self, turn: &mut Turn, links: &Links, by: ShardId, seq: Seq, kept: bool) {
+    pub fn parked(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        by: ShardId,
+        seq: Seq,
+        kept: bool,
+    ) {
         let Some(pending) = self.pending.get_mut(&seq) else { return };
         if !self.lanes.get_mut(&by).is_some_and(|lane| lane.park(seq)) {
             return;
@@ -197,7 +207,7 @@ impl Requests {
         self.pump(turn, links, by);
     }
 
-    pub fn answered(&mut self, turn: &mut Turn, links: &Links, seq: Seq) -> Option<Pending> {
+    pub fn answered(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) -> Option<Pending> {
         self.pending.get(&seq)?.first_sent?;
         let left = self.leave_lane(seq);
         let pending = self.pending.remove(&seq)?;
@@ -236,6 +246,32 @@ impl Requests {
         turn.wake_by(pending.due);
         self.leave_lane(seq);
         self.pump(turn, links, by.shard);
+    }
+
+    /// The shard would not make the change so late. While the client is in doubt, the change is
+    /// still sent now and then, because its answer may be what ends the doubt.
+    pub fn overdue(&mut self, turn: &mut Turn, links: &mut Links, (by, seq): (LinkId, Seq)) {
+        let Some(pending) = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))
+        else {
+            return;
+        };
+        pending.due = turn.now + self.read_lease / 8;
+        turn.wake_by(pending.due);
+        self.leave_lane(seq);
+        if !turn.write_lease.is_in_doubt(turn.now) {
+            self.dispatch(turn, links, seq);
+        }
+        self.pump(turn, links, by.shard);
+    }
+
+    /// The client has expired. Only the shards know which of its unanswered changes they have made,
+    /// so each is still seen through, behind a deadline that declares it void.
+    pub fn void_all(&mut self, turn: &mut Turn, links: &mut Links) {
+        turn.write_lease.expire(Seq(self.last.0 + 1));
+        let guarded = self.pending.values().filter(|pending| pending.op.is_guarded());
+        for shard in guarded.filter_map(|pending| pending.lane) {
+            links.tell_deadline(turn, shard);
+        }
     }
 
     /// Only its owner asks for a file to be flushed, and it waits only for a writer that it hears

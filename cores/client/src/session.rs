@@ -7,18 +7,20 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Listing, Reply, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Id, Name, NameHash, Op, Outcome, Seq, Tick};
+use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
 use crate::files::Files;
 use crate::interface::{NEVER, Turn};
 use crate::links::{Heard, Links};
+use crate::losses::{Losses, Missing};
 use crate::requests::{Pending, Purpose, Requests};
 use crate::upper::Upper;
+use crate::write_lease::WriteLease;
 use crate::{
-    Answer, Attr, Config, DirPage, Effect, Error, Handle, Leased, LinkId, Stale, Stats, Ticket,
-    View,
+    Answer, Attr, Config, DirPage, Effect, Error, Generation, Handle, Leased, LinkId, Stale, Stats,
+    Ticket, View,
 };
 
 /// One life of one client.
@@ -34,7 +36,10 @@ pub(crate) struct Session {
     pub links: Links,
     pub cache: Cache,
     /// Requests that were kept behind something buffered, and may now be tried again.
-    pub held_back: VecDeque<(Op, Purpose)>,
+    pub held_back: VecDeque<(Op, Purpose, Generation)>,
+    pub losses: Losses,
+    /// A file has found that its hold has ended. The rest of the client has yet to follow.
+    pub has_expired: bool,
     requests: Requests,
     upper: Upper,
 }
@@ -42,7 +47,15 @@ pub(crate) struct Session {
 impl Core {
     pub fn new(config: Config) -> Core {
         let session = Session {
-            turn: Turn { now: Tick(0), wake: NEVER, effects: Vec::new(), stats: Stats::default() },
+            turn: Turn {
+                now: Tick(0),
+                wake: NEVER,
+                effects: Vec::new(),
+                stats: Stats::default(),
+                write_lease: WriteLease::new(config.leases.write),
+            },
+            losses: Losses::default(),
+            has_expired: false,
             links: Links::new(&config),
             cache: Cache::new(&config),
             requests: Requests::new(config.leases.read),
@@ -61,8 +74,15 @@ impl Core {
 
     /// What the driver must now do, in order.
     pub fn effects(&mut self) -> Vec<Effect> {
-        while let Some((op, purpose)) = self.session.held_back.pop_front() {
-            self.ask_in_order(op, purpose);
+        while let Some((op, purpose, began)) = self.session.held_back.pop_front() {
+            match purpose {
+                Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _)
+                    if op.is_guarded() && began != self.generation() =>
+                {
+                    self.session.turn.done(ticket, Err(Error::Lost));
+                }
+                _ => self.ask_in_order(op, purpose),
+            }
         }
         self.session.cache.shrink();
         self.session.pass_on_stale();
@@ -85,6 +105,15 @@ impl Core {
 
     pub fn stats(&self) -> Stats {
         self.session.turn.stats
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.session.turn.write_lease.generation()
+    }
+
+    /// Whether the client may be about to expire, or may have expired without knowing it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.session.turn.write_lease.is_in_doubt(self.session.turn.now)
     }
 
     /// Whether any shard is serving us.
@@ -145,6 +174,16 @@ impl Core {
         }
     }
 
+    /// Begins a new generation: fails every change that has not left, and voids those that have.
+    fn expire(&mut self) {
+        let session = &mut self.session;
+        session.turn.stats.expiries += 1;
+        session.turn.effects.push(Effect::Expired);
+        session.requests.void_all(&mut session.turn, &mut session.links);
+        self.files.expire(session);
+        session.has_expired = false;
+    }
+
     fn ask_in_order(&mut self, op: Op, purpose: Purpose) {
         if let Some((op, purpose)) = self.files.hold_back(&mut self.session, op, purpose) {
             self.session.ask(op, purpose);
@@ -153,28 +192,52 @@ impl Core {
 
     /// Asks for a `Create` with `write`. If that succeeds, the handle has the file open.
     pub fn create_open(&mut self, ticket: Ticket, op: Op) -> Handle {
-        let handle = self.files.reserve_handle();
+        let handle = self.files.reserve_handle(self.generation(), crate::Access::Write);
         self.ask_in_order(op, Purpose::CreateOpen(ticket, handle));
         handle
     }
 
     pub fn receive(&mut self, link: LinkId, message: ToClient) {
-        let Session { turn, links, cache, requests, .. } = &mut self.session;
+        let Session { turn, links, .. } = &mut self.session;
         turn.stats.messages += 1;
-        match links.heard(turn, link) {
-            Heard::Closed => return,
-            Heard::Current => {}
-            Heard::Greeting => requests.relinked(turn, links, link.shard),
+        let heard = links.heard(turn, link);
+        if matches!(heard, Heard::Closed) {
+            return;
+        }
+        if let ToClient::Greeting(greeting) = &message {
+            links.saw_clock(turn.now, link.shard, greeting.clock);
+            // This comes before anything is sent again by the new link.
+            if greeting.evicted.is_some_and(|ordered| turn.write_lease.is_new_eviction(ordered))
+                && !is_off(Defence::EvictionsAreAnnounced)
+            {
+                self.expire();
+            }
+        }
+        let Session { turn, links, cache, requests, .. } = &mut self.session;
+        if matches!(heard, Heard::Greeting) {
+            requests.relinked(turn, links, link.shard);
         }
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
             links.promised(link.shard, turn.now + lease);
         }
         match message {
-            ToClient::Reply(reply) => self.replied(link, reply),
+            ToClient::Reply(Reply { seq, outcome: Err(Refusal::Overdue), .. }) => {
+                requests.overdue(turn, links, (link, seq));
+            }
+            ToClient::Reply(reply) => {
+                let was_in_doubt = self.is_in_doubt();
+                self.replied(link, reply);
+                if self.session.has_expired {
+                    self.expire();
+                } else if was_in_doubt && !self.is_in_doubt() {
+                    self.files.poll(&mut self.session);
+                }
+            }
+            ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
             ToClient::Redirect { seq, subtree, shard } => {
                 requests.redirected(turn, links, (link, seq), (subtree, shard));
             }
-            ToClient::Map(map) => requests.map.greeted(link.shard, map),
+            ToClient::Greeting(greeting) => requests.map.greeted(link.shard, greeting.owners),
             ToClient::Resumed => requests.distrust_sent(Some(link)),
             ToClient::Renewed { nonce, lease } => {
                 let asked = if is_off(Defence::LeaseFromSending) { turn.now } else { Tick(nonce) };
@@ -217,7 +280,7 @@ impl Core {
 
     fn replied(&mut self, link: LinkId, reply: Reply) {
         let session = &mut self.session;
-        let pending = session.requests.answered(&mut session.turn, &session.links, reply.seq);
+        let pending = session.requests.answered(&mut session.turn, &mut session.links, reply.seq);
         let Some(pending) = pending else { return };
         let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();
         let asked = pending.first_sent.expect("only what was sent is answered");
@@ -225,7 +288,15 @@ impl Core {
         session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
 
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
-        let answer = answer.map_err(Error::Refused);
+        let is_void = reply.seq < session.turn.write_lease.void_below();
+        let answer = answer.map_err(|refusal| match refusal {
+            // It tells of the expiry that we know of, and not of another.
+            Refusal::Expired if is_void && pending.op.is_guarded() => Error::Lost,
+            refusal => Error::Refused(refusal),
+        });
+        if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
+        }
         match pending.purpose {
             Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
                 if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
@@ -234,7 +305,10 @@ impl Core {
                 }
                 session.turn.done(ticket, answer);
             }
-            Purpose::AsyncCreate(id) => self.files.registered(session, id, answer),
+            Purpose::AsyncCreate(id) => {
+                let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
+                self.files.registered(session, (id, name), answer);
+            }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
@@ -305,6 +379,16 @@ impl Session {
         seq
     }
 
+    /// Changes to a file that had returned to their callers will never be committed.
+    pub fn lose(&mut self, file: Id, why: &Error, missing: Vec<Missing>) {
+        let size =
+            |piece: &Missing| if let Missing::Bytes(it) = piece { it.end - it.start } else { 0 };
+        let bytes = missing.iter().filter(|it| **it != Missing::EVERYTHING).map(size).sum();
+        self.turn.stats.lost_writes += 1;
+        self.turn.effects.push(Effect::Lost { file, bytes, why: why.clone() });
+        self.losses.record(file, why, missing);
+    }
+
     pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
         let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
         cached.is_some_and(|name| name.value.is_none())
@@ -348,6 +432,15 @@ impl Session {
 
     fn pass_on_stale(&mut self) {
         self.upper.forget(&mut self.turn, std::mem::take(&mut self.cache.stale));
+    }
+}
+
+fn name_made_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Register(create) => Some((create.dir, create.name.hashed())),
+        Op::Rename(rename) => Some((rename.to_dir, rename.to_name.hashed())),
+        _ => None,
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::store::{StoreOp, StoreResult};
-use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting};
+use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::PeerMessage;
@@ -124,6 +124,8 @@ pub enum Input {
     /// Ends the session's holds and its link. Answered by [`Event::Evicted`] with the same number.
     Evict {
         session: SessionId,
+        /// The same at every shard that is given this order.
+        ordered: Timestamp,
         number: u64,
     },
     /// Another server may be about to take the shard. For a moment the shard gives shorter leases,

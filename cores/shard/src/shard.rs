@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::message::{Greeting, ToClient, ToShard};
 use baton_protocol::{Id, Now, Region, ShardId, Tick};
 
 use crate::commit::Clients;
@@ -24,6 +24,7 @@ use crate::routing::Routing;
 use crate::storage::{Cache, Collector, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
+use crate::writers::Evictions;
 
 /// The most damaged objects that a status names.
 const DAMAGE_LISTED: usize = 64;
@@ -98,8 +99,14 @@ impl Shard {
         let Shard { cx, cache, routing, clients, exporter, .. } = self;
         match input {
             Input::Linked { link, session, name, rights } => {
-                let map = ToClient::Map(routing.map(cx));
-                if let Some(client) = clients.sessions.link(cx, link, (session, name, rights), map)
+                let evicted = cx.state.own.sessions.get(&session).and_then(|it| it.evicted);
+                let greeting = ToClient::Greeting(Greeting {
+                    owners: routing.map(cx),
+                    clock: cx.now().into(),
+                    evicted,
+                });
+                if let Some(client) =
+                    clients.sessions.link(cx, link, (session, name, rights), greeting)
                 {
                     clients.caps.repeat_revocations(cx, client, link);
                 }
@@ -113,8 +120,8 @@ impl Shard {
                 }
             }
             Input::Move { dir, to } => exporter.offer(cx, cache, routing, dir, to),
-            Input::Evict { session, number } => {
-                if clients.evictions.evict(cx, &mut clients.sessions, session, number) {
+            Input::Evict { session, ordered, number } => {
+                if clients.evictions.evict(cx, &mut clients.sessions, (session, ordered), number) {
                     self.start_what_is_due();
                 }
             }
@@ -189,6 +196,7 @@ impl Shard {
                 cx.waiting.wake(Wait::Ack(id));
             }
             ToShard::Goodbye => clients.goodbye(cx, session),
+            ToShard::Deadline(deadline) => client.set_deadline(deadline),
             ToShard::Visiting => client.mark_visiting(),
         }
     }
@@ -204,7 +212,7 @@ impl Shard {
             Message::Goodbye(session) => clients.goodbye(cx, session),
             _ if !cx.is_serving() => {}
             Message::Txn { to, txn_message, hops } => {
-                transactions.deliver(cx, routing, to, txn_message, hops)
+                transactions.deliver(cx, (routing, &clients.sessions), to, txn_message, hops)
             }
             Message::Offer { .. } if self.resignation != Resignation::None => {}
             Message::Offer { dir } => importer.offered(cx, routing, from, dir),
@@ -291,6 +299,7 @@ impl Shard {
     fn recovered(&mut self, recovered: Recovered) {
         self.clients.evictions.forget_before(self.cx.now());
         self.cx.recovered(recovered);
+        Evictions::close_early_links(&mut self.cx, &mut self.clients.sessions);
         self.stage = Stage::Running;
         self.clients.liveness.recovered(&self.cx, &self.clients.sessions);
         self.exporter.recovered(&self.cx);
@@ -343,7 +352,9 @@ impl Shard {
         self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
         while !self.cx.io.stopped
             && (!self.cx.waiting.ready.is_empty()
-                || self.transactions.send_messages(&mut self.cx, &self.routing))
+                || self
+                    .transactions
+                    .send_messages(&mut self.cx, (&self.routing, &self.clients.sessions)))
         {
             let Some(work) = self.cx.waiting.ready.pop_front() else { continue };
             let has_room = self.cx.budget.begin_work(matches!(work, Work::Maintenance(_)));

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::format::PageId;
 use crate::ids::{ClientId, Window};
 use crate::interface::LinkId;
-use crate::state::Call;
+use crate::state::{Call, ServiceTime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {
@@ -76,6 +76,8 @@ pub struct Admitted {
     /// The request's place among all arrivals.
     pub arrived: u64,
     pub since: Tick,
+    /// The same moment as `since`.
+    pub heard: ServiceTime,
 }
 
 impl Admitted {

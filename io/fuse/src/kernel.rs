@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::wire::Record;
@@ -66,6 +67,13 @@ impl Kernel {
                 false
             }
         }
+    }
+
+    /// Whether the kernel has queued a request that no thread has read yet.
+    pub fn has_unread_requests(&self) -> bool {
+        let mut device = [PollFd::new(&self.device, PollFlags::IN)];
+        poll(&mut device, Some(&Default::default())).is_err()
+            || device[0].revents().contains(PollFlags::IN)
     }
 
     /// The only notice that sets a size is one that stores bytes, and any byte of ours might land

@@ -112,10 +112,18 @@ impl Session {
     ///
     /// The kernel would wake waiting threads in turn, each on a core that has gone cold. So one
     /// thread at a time is on watch and takes every request, until there is work for two.
-    pub fn serve(&self, mut handler: impl FnMut(Request, Reply)) -> std::io::Result<()> {
+    ///
+    /// `stamp` is called just before each request leaves the kernel's queue, and its result is
+    /// handed on with that request.
+    pub fn serve<S>(
+        &self,
+        stamp: impl Fn() -> S,
+        mut handler: impl FnMut(Request, Reply, S),
+    ) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
         let (mut watch, mut backlog) = (None, 0);
         loop {
+            let stamp = stamp();
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
@@ -142,9 +150,11 @@ impl Session {
                 watch = None;
             }
             match operation {
-                Ok(operation) => {
-                    handler(Request { node: header.node, caller: header.caller, operation }, reply)
-                }
+                Ok(operation) => handler(
+                    Request { node: header.node, caller: header.caller, operation },
+                    reply,
+                    stamp,
+                ),
                 Err(error) => reply.error(error),
             }
         }

@@ -34,7 +34,10 @@ impl OneFile {
         let (kernel, sync) = (session.kernel(), session.sync_delivery().clone());
         let shared = state.clone();
         std::thread::spawn(move || {
-            session.serve(|request, reply| answer(&mut shared.lock().unwrap(), request, reply))
+            session.serve(
+                || (),
+                |request, reply, ()| answer(&mut shared.lock().unwrap(), request, reply),
+            )
         });
         OneFile { dir, state, kernel, sync }
     }

@@ -27,8 +27,8 @@ const EVICTION_GAP: Duration = Duration::from_millis(100);
 pub enum Request {
     Status,
     Clients,
-    /// At every shard of the server that is asked.
-    Evict(SessionId),
+    /// At every shard of the server that is asked. The time tells one order from the next.
+    Evict(SessionId, baton_protocol::Timestamp),
     Order(Order),
 }
 
@@ -251,7 +251,8 @@ impl Dialer {
     /// Returns the shards that may still honour the session, or have passed a hold of its on. Those
     /// that are being taken over or are in mid-move are asked again for a few seconds.
     pub async fn evict(&self, session: SessionId) -> Result<Vec<ShardId>, Error> {
-        let (request, deadline) = (Request::Evict(session), Instant::now() + EVICTION);
+        let request = Request::Evict(session, crate::clock::wall());
+        let deadline = Instant::now() + EVICTION;
         loop {
             self.refresh().await;
             let (servers, began) = (self.cluster().servers.clone(), Instant::now());

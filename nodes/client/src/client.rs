@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, SessionId};
-use futures::future::try_join_all;
 
 use crate::driver::Driver;
+use crate::generation;
 use crate::{
     Access, Attr, BlockCache, DirPage, Error, File, Host, Leased, Paths, Result, Space, Stats,
     UpperCache,
@@ -150,7 +150,10 @@ impl Client {
     /// `None` if the change was made, and the file was gone by the time that we heard so.
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let at = self.driver().host.wall();
-        if self.driver().with(|core| core.set_attr_buffered(id, &change, at)) {
+        if self
+            .driver()
+            .with(|core| generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at))
+        {
             return self.getattr(id).await.map(Some);
         }
         let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
@@ -165,20 +168,9 @@ impl Client {
 
     /// Asks nobody, so it cannot fail. The file stays readable if it is unlinked from now on.
     pub fn open(&self, id: Id, access: Access) -> File {
-        File::new(self.clone(), id, self.driver().with(|core| core.open(id, access)))
-    }
-
-    /// `fsync` without a handle.
-    pub async fn sync_file(&self, id: Id) -> Result<()> {
-        self.driver().flush_and_wait(id).await?;
-        self.driver().with(|core| core.report_loss_of(id))
-    }
-
-    /// `syncfs`. Fails if any write has been lost since the last time.
-    pub async fn sync_all(&self) -> Result<()> {
-        let dirty = self.driver().with(|core| core.dirty_files());
-        try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
-        self.driver().with(|core| core.report_any_loss())
+        let handle =
+            self.driver().with(|core| core.open_in(generation::of_the_call(core), id, access));
+        File::new(self.clone(), id, handle)
     }
 
     pub async fn statfs(&self) -> Result<Space> {

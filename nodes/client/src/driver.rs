@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::{BlockCache, Error, Host, Options, Result};
+use crate::{BlockCache, Error, Host, Options, Result, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A store that fails us alone for this many write leases on end fails the call that needs it.
@@ -110,17 +110,33 @@ impl Driver {
         self: &Arc<Self>,
         call: F,
     ) -> (T, impl Future<Output = Result<Answer>> + use<T, F>) {
+        let (begun, answer) = self.begin_if(false, call);
+        (begun.expect("only a guarded call is refused"), answer)
+    }
+
+    /// As `begin`, but a guarded change is not begun for a call that the client has expired under.
+    pub fn begin_if<T, F: FnOnce(&mut Core, Ticket) -> T>(
+        self: &Arc<Self>,
+        is_guarded: bool,
+        call: F,
+    ) -> (Result<T>, impl Future<Output = Result<Answer>> + use<T, F>) {
         let (sender, answer) = oneshot::channel();
         let begun = self.with_state(|state| {
+            if is_guarded {
+                generation::check(&state.core)?;
+            }
             state.last_ticket += 1;
             state.callers.insert(Ticket(state.last_ticket), sender);
-            call(&mut state.core, Ticket(state.last_ticket))
+            Ok(call(&mut state.core, Ticket(state.last_ticket)))
         });
         (begun, answer.map(|answer| answer.unwrap_or(Err(Error::ShutDown))))
     }
 
     pub async fn ask(self: &Arc<Self>, op: Op) -> Result<Answer> {
-        self.begin(|core, ticket| core.call(ticket, op)).1.await
+        let (checked, answer) =
+            self.begin_if(op.is_guarded(), |core, ticket| core.call(ticket, op));
+        checked?;
+        answer.await
     }
 
     /// Returns once every write to the file that has returned is committed or lost.
@@ -216,6 +232,22 @@ impl Driver {
                     driver.with(|core| core.forgotten(number));
                 }));
             }
+            Effect::Expired => {
+                tracing::warn!(
+                    "this client has lost its write lease or been evicted: its locks and unsynced \
+                     writes are gone, and files that it had open must be opened again"
+                );
+                self.options
+                    .upper_cache
+                    .iter()
+                    .for_each(|upper| upper.expired(state.core.generation()));
+            }
+            Effect::Lost { file, bytes, why } => tracing::error!(
+                %file,
+                bytes,
+                "unsynced changes were lost ({why}); the file cannot be synced or renamed until it \
+                 is written again or removed"
+            ),
             Effect::Unlocked { id, owner } => {
                 if let Some(notify) = state.lock_waiters.get(&(id, owner)).and_then(Weak::upgrade) {
                     notify.notify_waiters();

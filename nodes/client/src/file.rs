@@ -3,7 +3,9 @@
 use std::pin::pin;
 
 use baton_client_core::{Handle, Ticket, Write};
-use baton_protocol::{Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome};
+use baton_protocol::{
+    AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome,
+};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -86,7 +88,27 @@ impl File {
         Ok(done.await?.offset)
     }
 
-    /// `fsync`. Fails if a write to the file has been lost since the last time.
+    /// `ftruncate`, `fchmod` and the like. See [`Client::setattr`].
+    pub async fn setattr(&self, change: AttrChange) -> Result<Option<Leased<Attr>>> {
+        let call = async {
+            self.check_generation()?;
+            self.client.setattr(self.id, change).await
+        };
+        self.client.as_one_call(call).await
+    }
+
+    /// Fails if the file was opened before the client last expired.
+    pub fn check_generation(&self) -> Result<()> {
+        self.client.driver().with(|core| core.check_generation(self.handle))
+    }
+
+    /// Records that a cache above the client has dropped these bytes of the file, although their
+    /// writer believes them written. The file is then incomplete, as after any lost write.
+    pub fn lost(&self, bytes: std::ops::Range<u64>, why: &Error) {
+        self.client.driver().with(|core| core.lost_above(self.id, bytes, why));
+    }
+
+    /// `fsync`. Fails for as long as the file lacks a write that this client has lost.
     pub async fn sync(&self) -> Result<()> {
         self.client.driver().flush_and_wait(self.id).await?;
         self.client.driver().with(|core| core.report_loss(self.handle))
@@ -107,6 +129,7 @@ impl File {
         let unlocks = driver.unlocks_of(self.id, lock.owner);
         let mut place = PlaceInQueue { file: self, lock: Some(lock) };
         loop {
+            self.check_generation()?;
             let unlocked = pin!(unlocks.notified());
             let is_our_turn = match driver.ask(Op::QueueForLock { id: self.id, lock }).await {
                 Ok(_) => true,

@@ -9,7 +9,7 @@ use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
-use crate::Stale;
+use crate::{Generation, Stale};
 
 /// Given the same answers in the same order, a client does the same things. No method may call
 /// back into the client, or poll a task, before it returns.
@@ -73,4 +73,7 @@ pub trait UpperCache: Send + Sync + 'static {
     /// file when a lease lapses. It is not called for a name or attribute that this client has
     /// just changed, if the call that changed it gave the new answer.
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()>;
+
+    /// The client has expired, and `generation` has begun. It must not call back into the client.
+    fn expired(&self, _generation: Generation) {}
 }

@@ -24,6 +24,8 @@
 //!   is seen through, except that a wait for a lock is cancelled.
 //! - Changes to names and attributes are durable when they return; data is after [`File::sync`].
 //!   Every client sees both at once.
+//! - Once the client has expired, its earlier calls and [`File`]s change nothing: they fail with
+//!   [`Error::Lost`]. A file that lacks a lost write can be neither synced, renamed nor linked.
 //! - All contact with the world goes through a [`Host`].
 
 mod admin;
@@ -31,7 +33,9 @@ mod blocks;
 mod client;
 mod driver;
 mod file;
+mod generation;
 mod host;
+mod losses;
 mod names;
 mod paths;
 mod proxy_fallback;
@@ -39,7 +43,7 @@ mod read;
 mod real;
 mod reporter;
 
-pub use baton_client_core::{Access, Attr, DirPage, Error, Leased, Stale, Stats};
+pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
 pub use blocks::BlockCache;
 pub use client::{Client, Options};
 pub use file::File;

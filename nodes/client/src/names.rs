@@ -13,7 +13,7 @@ use baton_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{Attr, Client, Error, File, Leased, Result};
+use crate::{Attr, Client, Error, File, Leased, Result, generation};
 
 /// A climb that is longer than this is left out of a rename's ancestry if the other one will do.
 const LONG_CLIMB: usize = 16;
@@ -71,8 +71,14 @@ impl Drop for Turn<'_> {
 impl Client {
     /// `mkdir`, `symlink` and `mknod`. Fails if the name exists.
     pub async fn create(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
+        self.as_one_call(self.make(dir, name, new)).await
+    }
+
+    async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
         let at = self.driver().host.wall();
-        let born = self.driver().with(|core| core.create_buffered((dir, name), &new, false, at));
+        let born = self.driver().with(|core| {
+            generation::check(core).map(|()| core.create_buffered((dir, name), &new, false, at))
+        })?;
         if let Some((entry, _)) = born
             && let Some(created) = self.born(dir, name, entry).await
         {
@@ -90,8 +96,14 @@ impl Client {
         name: &Name,
         new: NewInode,
     ) -> Result<(Created, File)> {
+        self.as_one_call(self.make_open(dir, name, new)).await
+    }
+
+    async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
         let at = self.driver().host.wall();
-        let born = self.driver().with(|core| core.create_buffered((dir, name), &new, true, at));
+        let born = self.driver().with(|core| {
+            generation::check(core).map(|()| core.create_buffered((dir, name), &new, true, at))
+        })?;
         if let Some((entry, Some(handle))) = born {
             let file = File::new(self.clone(), entry.id, handle);
             if let Some(created) = self.born(dir, name, entry).await {
@@ -99,9 +111,10 @@ impl Client {
             }
         }
         let op = Op::Create { dir, name: name.clone(), new, write: true };
-        let (handle, answer) = self.driver().begin(|core, ticket| core.create_open(ticket, op));
+        let (handle, answer) =
+            self.driver().begin_if(true, |core, ticket| core.create_open(ticket, op));
         // Made before its id is known, so that the handle is closed even if this future is dropped.
-        let mut file = File::new(self.clone(), dir, handle);
+        let mut file = File::new(self.clone(), dir, handle?);
         let answer = answer.await?;
         let entry = created_entry(&answer)?;
         file.id = entry.id;
@@ -112,15 +125,18 @@ impl Client {
         if entry.kind == Kind::Directory {
             return Err(Refusal::Denied.into());
         }
-        self.driver().flush_and_wait(entry.id).await?;
-        let answer = self.change_names(Op::Link { dir, name: name.clone(), entry }).await?;
+        let attempt = || async {
+            self.prepare_to_publish(entry.id, dir).await?;
+            self.change_names(Op::Link { dir, name: name.clone(), entry }).await
+        };
+        let answer = self.unraced(attempt).await?;
         Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
 
     /// `None` if the create had to wait after all, and was refused. It is then made the plain way.
     async fn born(&self, dir: Id, name: &Name, entry: Entry) -> Option<Created> {
         let created = self.named(dir, name, entry, None).await;
-        (!self.driver().with(|core| core.was_refused(entry.id))).then_some(created)
+        (!self.driver().with(|core| core.take_refusal(entry.id, name))).then_some(created)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.
@@ -149,16 +165,28 @@ impl Client {
     async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
         let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
         check_kind(entry, directory)?;
-        self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await.map(drop)
+        self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await?;
+        drop(self.check_unless_removed(entry.id).await);
+        Ok(())
     }
 
-    /// Atomic to every observer. What this client has written to the file is committed first.
+    /// Atomic to every observer. What this client has written to the file, or below the
+    /// directory, is committed first. If any of that has been lost, the rename fails.
     pub async fn rename(
         &self,
         from_dir: Id,
         from: &Name,
         to_dir: Id,
         to: &Name,
+        mode: RenameMode,
+    ) -> Result<()> {
+        self.as_one_call(self.rename_in_turn((from_dir, from), (to_dir, to), mode)).await
+    }
+
+    async fn rename_in_turn(
+        &self,
+        (from_dir, from): (Id, &Name),
+        (to_dir, to): (Id, &Name),
         mode: RenameMode,
     ) -> Result<()> {
         let turn = Turn { client: self, dir: to_dir, name: to, is_kept: AtomicBool::new(false) };
@@ -169,7 +197,6 @@ impl Client {
         {
             // In a directory that many are filling, nobody may cache that a name is absent. It
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
-            self.driver().flush_and_wait(entry.id).await?;
             let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
             let (replaced, exchange) = (None, false);
             let rename = Rename {
@@ -182,7 +209,11 @@ impl Client {
                 exchange,
                 ancestry,
             };
-            match turn.ask(rename).await {
+            let attempt = async {
+                self.prepare_to_publish(entry.id, from_dir).await?;
+                turn.ask(rename).await
+            };
+            match attempt.await {
                 Err(Error::Refused(Refusal::Raced)) => {}
                 outcome => return outcome,
             }
@@ -199,7 +230,7 @@ impl Client {
         let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
-            self.driver().flush_and_wait(entry.id).await.map(|()| entry)
+            self.prepare_to_publish(entry.id, from_dir).await.map(|()| entry)
         };
         let (entry, replaced) = futures::future::join(source, self.lookup(to_dir, to)).await;
         let (entry, replaced) = (entry?, replaced?.value);
@@ -230,12 +261,16 @@ impl Client {
             return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
         }
         if let Some(other) = replaced.filter(|_| exchange) {
-            self.driver().flush_and_wait(other.id).await?;
+            self.prepare_to_publish(other.id, to_dir).await?;
         }
         let (from_name, to_name) = (from.clone(), to.clone());
         let rename =
             Rename { from_dir, from_name, entry, to_dir, to_name, replaced, exchange, ancestry };
-        turn.ask(rename).await
+        turn.ask(rename).await?;
+        if let Some(other) = replaced {
+            drop(self.check_unless_removed(other.id).await);
+        }
+        Ok(())
     }
 
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
@@ -297,7 +332,7 @@ impl Client {
     }
 
     /// `None` once the directory has been removed.
-    async fn parent(&self, dir: Id) -> Result<Option<Id>> {
+    pub(crate) async fn parent(&self, dir: Id) -> Result<Option<Id>> {
         match self.getattr(dir).await {
             Ok(attr) => Ok(attr.value.parent.filter(|_| attr.value.nlink > 0)),
             Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => Ok(None),
@@ -305,7 +340,17 @@ impl Client {
         }
     }
 
-    async fn unraced<F: Future<Output = Result<()>>>(&self, attempt: impl Fn() -> F) -> Result<()> {
+    async fn unraced<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.as_one_call(self.retry_races(attempt)).await
+    }
+
+    async fn retry_races<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
         let mut races: u32 = 0;
         loop {
             match attempt().await {

@@ -146,7 +146,8 @@ impl Paths {
     }
 
     pub async fn open(&self, path: impl AsRef<Path>, access: Access) -> Result<File> {
-        self.open_entry(self.resolve(path).await?, access)
+        let call = async { self.open_entry(self.resolve(path).await?, access) };
+        self.client.as_one_call(call).await
     }
 
     fn open_entry(&self, entry: Entry, access: Access) -> Result<File> {
@@ -159,22 +160,29 @@ impl Paths {
 
     /// `O_CREAT | O_EXCL`.
     pub async fn create_new(&self, path: impl AsRef<Path>) -> Result<File> {
-        let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-        Ok(self.client.create_open(dir, &name, self.new_inode(Kind::File, 0o644)).await?.1)
+        let call = async {
+            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
+            Ok(self.client.create_open(dir, &name, self.new_inode(Kind::File, 0o644)).await?.1)
+        };
+        self.client.as_one_call(call).await
     }
 
     /// `O_CREAT`.
     pub async fn open_or_create(&self, path: impl AsRef<Path>) -> Result<File> {
-        Ok(self.open_or_make(path.as_ref()).await?.0)
+        let call = async { Ok(self.open_or_make(path.as_ref()).await?.0) };
+        self.client.as_one_call(call).await
     }
 
     /// `O_CREAT | O_TRUNC`.
     pub async fn create(&self, path: impl AsRef<Path>) -> Result<File> {
-        let (file, is_new) = self.open_or_make(path.as_ref()).await?;
-        if !is_new {
-            self.client.setattr(file.id(), truncation(0)).await?;
-        }
-        Ok(file)
+        let call = async {
+            let (file, is_new) = self.open_or_make(path.as_ref()).await?;
+            if !is_new {
+                self.client.setattr(file.id(), truncation(0)).await?;
+            }
+            Ok(file)
+        };
+        self.client.as_one_call(call).await
     }
 
     /// Unless the cache says that the file exists, it is quicker to try creating it than to ask.
@@ -208,25 +216,31 @@ impl Paths {
     }
 
     pub async fn mkdir(&self, path: impl AsRef<Path>) -> Result<Entry> {
-        let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-        let new = self.new_inode(Kind::Directory, 0o755);
-        Ok(self.client.create(dir, &name, new).await?.entry.value)
+        let call = async {
+            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
+            let new = self.new_inode(Kind::Directory, 0o755);
+            Ok(self.client.create(dir, &name, new).await?.entry.value)
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn mkdir_all(&self, path: impl AsRef<Path>) -> Result<Entry> {
-        let (mut so_far, mut entry) = (PathBuf::new(), Entry::ROOT);
-        for step in path.as_ref() {
-            so_far.push(step);
-            let found = match self.resolve(&so_far).await {
-                Err(error) if error.is_not_found() => self.mkdir(&so_far).await,
-                found => found,
-            };
-            entry = match found {
-                Err(Error::Refused(Refusal::Exists)) => self.resolve(&so_far).await?,
-                found => found?,
-            };
-        }
-        if entry.kind == Kind::Directory { Ok(entry) } else { Err(Refusal::Exists.into()) }
+        let call = async {
+            let (mut so_far, mut entry) = (PathBuf::new(), Entry::ROOT);
+            for step in path.as_ref() {
+                so_far.push(step);
+                let found = match self.resolve(&so_far).await {
+                    Err(error) if error.is_not_found() => self.mkdir(&so_far).await,
+                    found => found,
+                };
+                entry = match found {
+                    Err(Error::Refused(Refusal::Exists)) => self.resolve(&so_far).await?,
+                    found => found?,
+                };
+            }
+            if entry.kind == Kind::Directory { Ok(entry) } else { Err(Refusal::Exists.into()) }
+        };
+        self.client.as_one_call(call).await
     }
 
     /// In no useful order.
@@ -247,10 +261,13 @@ impl Paths {
     }
 
     pub async fn symlink(&self, target: impl AsRef<Path>, path: impl AsRef<Path>) -> Result<()> {
-        let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-        let target = bytes_of(target.as_ref());
-        let new = NewInode { target, ..self.new_inode(Kind::Symlink, 0o777) };
-        self.client.create(dir, &name, new).await.map(drop)
+        let call = async {
+            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
+            let target = bytes_of(target.as_ref());
+            let new = NewInode { target, ..self.new_inode(Kind::Symlink, 0o777) };
+            self.client.create(dir, &name, new).await.map(drop)
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn read_link(&self, path: impl AsRef<Path>) -> Result<PathBuf> {
@@ -266,9 +283,12 @@ impl Paths {
         existing: impl AsRef<Path>,
         path: impl AsRef<Path>,
     ) -> Result<()> {
-        let entry = self.find(existing.as_ref(), Last::LookUp).await?;
-        let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
-        self.client.link(dir, &name, entry).await.map(drop)
+        let call = async {
+            let entry = self.find(existing.as_ref(), Last::LookUp).await?;
+            let (dir, name) = self.parent(path.as_ref(), Refusal::Exists).await?;
+            self.client.link(dir, &name, entry).await.map(drop)
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn rename(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
@@ -281,44 +301,58 @@ impl Paths {
         to: impl AsRef<Path>,
         mode: RenameMode,
     ) -> Result<()> {
-        let (from_dir, from) = self.parent(from.as_ref(), Refusal::Invalid).await?;
-        let (to_dir, to) = self.parent(to.as_ref(), Refusal::Invalid).await?;
-        self.client.rename(from_dir, &from, to_dir, &to, mode).await
+        let call = async {
+            let (from_dir, from) = self.parent(from.as_ref(), Refusal::Invalid).await?;
+            let (to_dir, to) = self.parent(to.as_ref(), Refusal::Invalid).await?;
+            self.client.rename(from_dir, &from, to_dir, &to, mode).await
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn unlink(&self, path: impl AsRef<Path>) -> Result<()> {
-        let (dir, name) = self.parent(path.as_ref(), Refusal::IsDirectory).await?;
-        self.client.unlink(dir, &name).await
+        let call = async {
+            let (dir, name) = self.parent(path.as_ref(), Refusal::IsDirectory).await?;
+            self.client.unlink(dir, &name).await
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn rmdir(&self, path: impl AsRef<Path>) -> Result<()> {
-        let (dir, name) = self.parent(path.as_ref(), Refusal::Invalid).await?;
-        self.client.rmdir(dir, &name).await
+        let call = async {
+            let (dir, name) = self.parent(path.as_ref(), Refusal::Invalid).await?;
+            self.client.rmdir(dir, &name).await
+        };
+        self.client.as_one_call(call).await
     }
 
     /// `rm -r`.
     pub async fn remove_all(&self, path: impl AsRef<Path>) -> Result<()> {
-        let Place::Named { dir, name, entry } = self.walk(path.as_ref(), Last::LookUp).await?
-        else {
-            return Err(Refusal::Invalid.into());
-        };
-        let mut doomed = vec![(dir, name, entry.ok_or(Refusal::NotFound)?, false)];
-        while let Some((dir, name, entry, emptied)) = doomed.pop() {
-            if entry.kind != Kind::Directory {
-                self.client.unlink(dir, &name).await?;
-            } else if emptied {
-                self.client.rmdir(dir, &name).await?;
-            } else {
-                doomed.push((dir, name, entry, true));
-                let inside = self.list_id(entry.id).await?.into_iter();
-                doomed.extend(inside.map(|(name, child)| (entry.id, name, child, false)));
+        let call = async {
+            let Place::Named { dir, name, entry } = self.walk(path.as_ref(), Last::LookUp).await?
+            else {
+                return Err(Refusal::Invalid.into());
+            };
+            let mut doomed = vec![(dir, name, entry.ok_or(Refusal::NotFound)?, false)];
+            while let Some((dir, name, entry, emptied)) = doomed.pop() {
+                if entry.kind != Kind::Directory {
+                    self.client.unlink(dir, &name).await?;
+                } else if emptied {
+                    self.client.rmdir(dir, &name).await?;
+                } else {
+                    doomed.push((dir, name, entry, true));
+                    let inside = self.list_id(entry.id).await?.into_iter();
+                    doomed.extend(inside.map(|(name, child)| (entry.id, name, child, false)));
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        self.client.as_one_call(call).await
     }
 
     pub async fn setattr(&self, path: impl AsRef<Path>, change: AttrChange) -> Result<()> {
-        self.client.setattr(self.resolve(path).await?.id, change).await.map(drop)
+        let call =
+            async { self.client.setattr(self.resolve(path).await?.id, change).await.map(drop) };
+        self.client.as_one_call(call).await
     }
 
     pub async fn truncate(&self, path: impl AsRef<Path>, size: u64) -> Result<()> {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use crate::convert;
 use crate::files::OpenFile;
 use crate::ledger::{Ledger, RequestContext};
+use crate::names::OpenDirectory;
 use crate::serve::FileSystem;
 
 pub enum Answer {
@@ -34,7 +35,7 @@ pub enum Answer {
     Made(Found),
     Created(Found, OpenFile),
     File(OpenFile),
-    Directory,
+    Directory(OpenDirectory),
     Listing(Listed),
 }
 
@@ -118,8 +119,8 @@ impl FileSystem {
                 let opened = self.hand_out(&mut caches.ledger(), file);
                 reply.opened(&opened);
             }
-            Answer::Directory => {
-                let handle = self.directories.insert(Default::default());
+            Answer::Directory(open) => {
+                let handle = self.directories.insert(context.node, open);
                 reply.opened(&Opened {
                     handle,
                     direct: false,
@@ -140,7 +141,12 @@ impl FileSystem {
         }
         let (direct, flush_on_close) = (file.is_direct, file.is_writable());
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
-        Opened { handle: self.files.insert(file), direct, keep_pages: true, flush_on_close }
+        Opened {
+            handle: self.files.insert(file.node, file),
+            direct,
+            keep_pages: true,
+            flush_on_close,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Client, Stale, UpperCache};
+use baton_client::{Client, Generation, Stale, UpperCache};
 use baton_fuse::{ALL_PAGES, InodeProbe, Kernel, NodeId, Notice};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::dentries::NAME_IS_GONE_IN;
+use crate::expiry::Arrivals;
 use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
 use crate::threads;
@@ -36,14 +37,19 @@ pub struct Caches {
     promising: RwLock<()>,
 }
 
-/// What the client calls when it loses a capability.
-pub struct Forgetter(pub Arc<Caches>);
+/// What the client calls when it loses a capability, or expires.
+pub struct Forgetter(pub Arc<Caches>, pub Arc<Arrivals>);
 
 impl UpperCache for Forgetter {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         let caches = self.0.clone();
         let recall = caches.ledger().revoke(stale, now());
         Box::pin(async move { caches.recall(recall).await })
+    }
+
+    fn expired(&self, generation: Generation) {
+        let arrivals = self.1.clone();
+        tokio::spawn(async move { arrivals.catch_up(generation).await });
     }
 }
 

@@ -134,11 +134,14 @@ impl FileSystem {
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
         self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + len as u64));
         if drop_setid {
+            open.file.check_generation()?;
             self.drop_setid(open.file.id()).await?;
         }
         let changing = self.caches.changing(open.node).await;
         if appends {
             open.file.append(data).await?;
+        } else if is_write_back {
+            self.write_back(open, offset, data).await?;
         } else {
             open.file.write(offset, data).await?;
         }
@@ -160,6 +163,20 @@ impl FileSystem {
             open.file.sync().await?;
         }
         Ok(Answer::Count(len))
+    }
+
+    /// The stores into these pages have returned long ago, so a failure here is a lost write.
+    async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
+        let bytes = offset..offset + data.len() as u64;
+        let written = async {
+            self.check_write_back(open.node)?;
+            open.file.write(offset, data).await
+        };
+        Ok(written.await.inspect_err(|why| {
+            open.file.lost(bytes, why);
+            // The kernel keeps the pages as if they were clean, with the lost stores in them.
+            self.caches.pages(open.node, |pages| pages.wrote(false));
+        })?)
     }
 
     pub async fn fallocate(
@@ -206,6 +223,7 @@ impl FileSystem {
 
     /// For changes other than `write`, about which the kernel does not say who is privileged.
     async fn before_changing(&self, open: &OpenFile, caller: Caller) -> Result<Changing<'_>> {
+        open.file.check_generation()?;
         self.caches.pages(open.node, |pages| pages.wrote(true));
         if caller.uid != 0 {
             self.drop_setid(open.file.id()).await?;

@@ -1,35 +1,53 @@
 //! The open files or directories that the kernel names by number.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_fuse::{Errno, HandleId};
+use baton_fuse::{Errno, HandleId, NodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::convert::Result;
 
-pub struct Handles<T> {
-    open: Mutex<FxHashMap<HandleId, Arc<T>>>,
-    next: AtomicU64,
+pub struct Handles<T>(Mutex<Table<T>>);
+
+struct Table<T> {
+    open: FxHashMap<HandleId, (NodeId, Arc<T>)>,
+    /// (node, handle), so that the handles of one node can be found.
+    by_node: BTreeSet<(u64, u64)>,
+    last: u64,
 }
 
 impl<T> Handles<T> {
     pub fn new() -> Handles<T> {
-        Handles { open: Mutex::default(), next: AtomicU64::new(1) }
+        Handles(Mutex::new(Table { open: FxHashMap::default(), by_node: BTreeSet::new(), last: 0 }))
     }
 
-    pub fn insert(&self, opened: T) -> HandleId {
-        let handle = HandleId(self.next.fetch_add(1, Ordering::Relaxed));
-        self.open.lock().insert(handle, Arc::new(opened));
-        handle
+    pub fn insert(&self, node: NodeId, opened: T) -> HandleId {
+        let table = &mut *self.0.lock();
+        table.last += 1;
+        table.open.insert(HandleId(table.last), (node, Arc::new(opened)));
+        table.by_node.insert((node.0, table.last));
+        HandleId(table.last)
     }
 
     pub fn get(&self, handle: HandleId) -> Result<Arc<T>> {
-        Ok(self.open.lock().get(&handle).ok_or(Errno::BADF)?.clone())
+        Ok(self.0.lock().open.get(&handle).ok_or(Errno::BADF)?.1.clone())
     }
 
     pub fn remove(&self, handle: HandleId) -> Result<Arc<T>> {
-        Ok(self.open.lock().remove(&handle).ok_or(Errno::BADF)?)
+        let table = &mut *self.0.lock();
+        let (node, opened) = table.open.remove(&handle).ok_or(Errno::BADF)?;
+        table.by_node.remove(&(node.0, handle.0));
+        Ok(opened)
+    }
+
+    /// Whether `test` holds for any handle of the node. It runs with the table unlocked.
+    pub fn any_of(&self, node: NodeId, test: impl Fn(&T) -> bool) -> bool {
+        let table = self.0.lock();
+        let handles = table.by_node.range((node.0, 0)..=(node.0, u64::MAX));
+        let opened: Vec<_> = handles.map(|(_, it)| table.open[&HandleId(*it)].1.clone()).collect();
+        drop(table);
+        opened.iter().any(|it| test(it))
     }
 }

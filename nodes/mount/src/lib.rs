@@ -9,6 +9,7 @@
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
 //! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
 //! | `caches`, `changes` | making the kernel forget it |
+//! | `expiry` | keeping requests, descriptors and mappings from before an expiry from changing anything |
 //! | `moved` | directories that the kernel has under an old parent |
 
 mod acl;
@@ -18,6 +19,7 @@ mod caches;
 mod changes;
 mod convert;
 mod dentries;
+mod expiry;
 mod files;
 mod handles;
 mod ledger;
@@ -42,6 +44,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::caches::{Caches, Forgetter};
+use crate::expiry::Arrivals;
 use crate::handles::Handles;
 use crate::serve::FileSystem;
 
@@ -83,12 +86,14 @@ impl Mount {
             options.client.write_through = true;
         }
         let caches = Caches::new(session.kernel(), session.inode_probe());
-        options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone())));
+        let arrivals = Arrivals::new(session.kernel());
+        options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone(), arrivals.clone())));
         let client = Client::new(host, options.client);
         let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();
         let file_system = Arc::new(FileSystem {
             client: client.clone(),
             caches,
+            arrivals,
             files: Handles::new(),
             directories: Handles::new(),
             locks: Default::default(),
@@ -106,8 +111,10 @@ impl Mount {
             let runtime = tokio::runtime::Handle::current();
             let read = move || {
                 let _context = runtime.enter();
-                let _ = ended
-                    .try_send(session.serve(|request, reply| file_system.take(request, reply)));
+                let _ = ended.try_send(session.serve(
+                    || file_system.arrivals.stamp(),
+                    |request, reply, began| file_system.take(request, reply, began),
+                ));
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
@@ -140,7 +147,7 @@ impl Mount {
         tokio::task::spawn_blocking(move || baton_fuse::unmount(&mountpoint)).await?
     }
 
-    /// Flushes everything and ends the session. Fails if any write has been lost unreported.
+    /// Flushes everything and ends the session. Fails if any file lacks a lost write.
     pub async fn shutdown(self) -> baton_client::Result<()> {
         self.sweeper.abort();
         self.client.shutdown().await

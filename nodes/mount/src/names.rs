@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_client::{Attr, Created, DirPage, Error, Leased, RenameMode};
+use baton_client::{Attr, Created, DirPage, Error, Generation, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
 use baton_net::clock::tick as now;
 use baton_protocol::AttrChange;
@@ -26,10 +26,18 @@ const ATTRIBUTES_PATIENCE: Duration = Duration::from_millis(20);
 const AFTER_DOT: u64 = 1;
 const AFTER_DOT_DOT: u64 = 2;
 
-/// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
-/// request, along with the cookie at which the page began.
-#[derive(Default)]
-pub struct OpenDirectory(Mutex<Option<(NameHash, DirPage)>>);
+pub struct OpenDirectory {
+    pub opened_in: Generation,
+    /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
+    /// request, along with the cookie at which the page began.
+    page: Mutex<Option<(NameHash, DirPage)>>,
+}
+
+impl OpenDirectory {
+    pub fn new(opened_in: Generation) -> OpenDirectory {
+        OpenDirectory { opened_in, page: Mutex::default() }
+    }
+}
 
 /// To its users, a directory that is gone has no such name, and takes none.
 fn in_directory(error: Error) -> Failure {
@@ -251,7 +259,7 @@ impl FileSystem {
 
         let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
         let rest = |page: &DirPage| page.names.partition_point(|(name, _)| name.hashed() <= after);
-        let kept = open.0.lock().take().filter(|(began, page)| {
+        let kept = open.page.lock().take().filter(|(began, page)| {
             *began < after && (rest(page) < page.names.len() || !page.more)
         });
         let (began, page) = match kept {
@@ -264,7 +272,7 @@ impl FileSystem {
             (name.clone(), *entry, found)
         });
         let names = names.collect();
-        *open.0.lock() = Some((began, page));
+        *open.page.lock() = Some((began, page));
         Ok(Answer::Listing(Listed { listing, names }))
     }
 

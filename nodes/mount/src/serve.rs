@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use baton_client::Client;
+use baton_client::{Client, Generation};
 use baton_fuse::{Caller, Errno, Operation, Reply, Request, RequestId};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
@@ -17,6 +17,7 @@ use crate::answer::Answer;
 use crate::caches::Caches;
 use crate::changes::SecondTries;
 use crate::convert::{self, Failure, Result, name};
+use crate::expiry::{Arrivals, may_lead_to_a_change};
 use crate::files::OpenFile;
 use crate::handles::Handles;
 use crate::ledger::RequestContext;
@@ -34,6 +35,7 @@ const NOBODY: u32 = 65534;
 pub struct FileSystem {
     pub client: Client,
     pub caches: Arc<Caches>,
+    pub arrivals: Arc<Arrivals>,
     pub files: Handles<OpenFile>,
     pub directories: Handles<OpenDirectory>,
     pub locks: Locks,
@@ -45,7 +47,7 @@ pub struct FileSystem {
 }
 
 impl FileSystem {
-    pub fn take(self: &Arc<Self>, request: Request, reply: Reply) {
+    pub fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
         match &operation {
             Operation::Write { offset, data, .. } => {
@@ -69,7 +71,18 @@ impl FileSystem {
             return reply.error(Errno::STALE);
         };
         let (this, id) = (self.clone(), reply.id());
-        let mut answer = Box::pin(async move { this.answer(id, context, caller, operation).await });
+        let mut answer = Box::pin(Client::began_in(began, async move {
+            let may_lead_on = may_lead_to_a_change(&operation);
+            let mut answer = this.answer(id, context, caller, operation, began).await;
+            if may_lead_on {
+                answer = this.stop_an_old_system_call(caller.thread).await.and(answer);
+            }
+            if matches!(answer, Err(Failure(Errno::IO))) {
+                // A caller that hears of an expiry may open its file again at once.
+                this.arrivals.catch_up(this.client.generation()).await;
+            }
+            answer
+        }));
         if let std::task::Poll::Ready(answer) =
             answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {
@@ -111,6 +124,7 @@ impl FileSystem {
         context: RequestContext,
         caller: Caller,
         operation: Operation,
+        began: Generation,
     ) -> Result<Answer> {
         use Operation::*;
         let RequestContext { node, id, .. } = context;
@@ -128,6 +142,7 @@ impl FileSystem {
         {
             self.finish_reparent(&context, reparent).await;
         }
+        self.check_descriptor(&context, &operation).await?;
         let _change = self.begin_change(&context, &operation)?;
         let _real = self.clear_real_directories(&context, &operation).await;
         match operation {
@@ -148,7 +163,7 @@ impl FileSystem {
             Rename { name: it, to_dir, to_name, flags } => {
                 self.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await
             }
-            OpenDir => Ok(Answer::Directory),
+            OpenDir => Ok(Answer::Directory(OpenDirectory::new(began))),
             ReadDir { handle, cookie, size, with_entries } => {
                 self.read_dir(&context, &*self.directories.get(handle)?, cookie, size, with_entries)
                     .await

@@ -31,7 +31,8 @@ pub enum Doing {
     Unknown,
 }
 
-pub async fn doing(thread: u32) -> Doing {
+/// The number and the first three arguments of the system call that the thread is in.
+async fn system_call(thread: u32) -> Option<(libc::c_long, [u64; 3])> {
     let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
     // We may have read its request before it has gone to sleep.
     let (mut call, started) = (read(), Instant::now());
@@ -40,9 +41,64 @@ pub async fn doing(thread: u32) -> Doing {
         call = read();
     }
     let mut words = call.split(' ');
-    let Some(Ok(number)) = words.next().map(str::parse) else { return Doing::Unknown };
-    let third_argument = words.nth(2).and_then(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
-    let creates = third_argument.is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
+    let number = words.next()?.parse().ok()?;
+    let mut argument = || u64::from_str_radix(words.next()?.get(2..)?, 16).ok();
+    Some((number, [(); 3].map(|()| argument().unwrap_or(0))))
+}
+
+/// False only if the thread is known to be in a system call that changes no file.
+pub async fn may_be_changing(thread: u32) -> bool {
+    let Some((number, [_, _, flags])) = system_call(thread).await else { return true };
+    match number {
+        libc::SYS_openat => flags & (libc::O_CREAT | libc::O_TRUNC | libc::O_ACCMODE) as u64 != 0,
+        libc::SYS_statx
+        | libc::SYS_newfstatat
+        | libc::SYS_fstat
+        | libc::SYS_statfs
+        | libc::SYS_faccessat
+        | libc::SYS_faccessat2 => false,
+        libc::SYS_read
+        | libc::SYS_pread64
+        | libc::SYS_readv
+        | libc::SYS_preadv
+        | libc::SYS_lseek
+        | libc::SYS_getdents64 => false,
+        libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr | libc::SYS_readlinkat => {
+            false
+        }
+        libc::SYS_chdir | libc::SYS_fchdir | libc::SYS_execve | libc::SYS_mmap => false,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => false,
+        _ => true,
+    }
+}
+
+/// True only if the thread is known to be changing attributes without naming a descriptor.
+pub async fn changes_attributes_by_path(thread: u32) -> bool {
+    let Some((number, [dir, path, _])) = system_call(thread).await else { return false };
+    match number {
+        libc::SYS_fchmodat
+        | libc::SYS_setxattr
+        | libc::SYS_lsetxattr
+        | libc::SYS_removexattr
+        | libc::SYS_lremovexattr => true,
+        // With an empty path or none, these change the file that their descriptor has open.
+        libc::SYS_fchownat | libc::SYS_utimensat => {
+            dir as libc::c_int == libc::AT_FDCWD && path != 0
+        }
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_chmod
+        | libc::SYS_chown
+        | libc::SYS_lchown
+        | libc::SYS_utime
+        | libc::SYS_utimes => true,
+        _ => false,
+    }
+}
+
+pub async fn doing(thread: u32) -> Doing {
+    let Some((number, [_, _, flags])) = system_call(thread).await else { return Doing::Unknown };
+    let creates = flags & libc::O_CREAT as u64 != 0;
     match number {
         libc::SYS_openat if creates => Doing::ChangingNames,
         libc::SYS_openat | libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat => {

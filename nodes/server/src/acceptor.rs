@@ -8,7 +8,7 @@ use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
 use baton_net::{Cluster, Connection, Error};
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId};
+use baton_protocol::{SessionId, ShardId, Timestamp};
 use futures::future::join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -140,9 +140,10 @@ async fn answer(node: &Node, request: Request) -> Reply {
             }
             Reply::Clients(clients)
         }
-        Request::Evict(session) => {
+        Request::Evict(session, ordered) => {
             tracing::warn!(%session, "evicting a client on an operator's word");
-            let answers = join_all(node.hosted().into_iter().map(|it| evict(it, session))).await;
+            let answers =
+                join_all(node.hosted().into_iter().map(|it| evict(it, session, ordered))).await;
             Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Order(order) => {
@@ -158,9 +159,13 @@ async fn answer(node: &Node, request: Request) -> Reply {
     }
 }
 
-async fn evict(hosted: Hosted, session: SessionId) -> Option<(ShardId, Duration)> {
+async fn evict(
+    hosted: Hosted,
+    session: SessionId,
+    ordered: Timestamp,
+) -> Option<(ShardId, Duration)> {
     let (reply, answer) = oneshot::channel();
-    hosted.tell(Command::Evict(session, reply)).await;
+    hosted.tell(Command::Evict(session, ordered, reply)).await;
     Some((hosted.reading().shard, timeout(EVICTION, answer).await.ok()?.ok()??))
 }
 

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::Timestamp;
 use baton_shard::Input;
 
 use crate::history::Victim;
@@ -118,8 +119,10 @@ impl Cluster {
     }
 
     pub fn evict(&self, actor: &Actor) {
-        let session = session_of(actor.number);
-        self.running().iter().for_each(|host| host.tell(Input::Evict { session, number: 0 }));
+        let (session, ordered) = (session_of(actor.number), Timestamp(self.serial().into()));
+        self.running()
+            .iter()
+            .for_each(|host| host.tell(Input::Evict { session, ordered, number: 0 }));
         // A paused server gets to it at any time.
         drop(self.fault("fault: client evicted", Victim::Client(actor.number), || {}));
         self.history.borrow_mut().evicted.insert(actor.number);

@@ -258,6 +258,8 @@ impl Watched for (baton_client::Client, Arc<Recorder>, Arc<Problems>) {
             ("cache_hits", "Answers from the client's cache, below the kernel's", stats.cache_hits),
             ("blocks_fetched", "Reads from the store", stats.blocks_fetched),
             ("blocks_uploaded", "Writes to the store", stats.blocks_uploaded),
+            ("expiries", "Times that the mount has lost its write lease", stats.expiries),
+            ("lost_writes", "Times that a file's unsynced changes were lost", stats.lost_writes),
         ];
         for (name, help, count) in counters {
             metrics.counter(&format!("mount_{name}"), help, count as f64);

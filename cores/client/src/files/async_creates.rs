@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use baton_protocol::{
     AsyncCreate, AttrChange, Delegation, Entry, Error as Refusal, Grant, Id, Inode, Kind, Name,
-    NewInode, Op, Outcome, Release, Timestamp, Token, WINDOW,
+    NameHash, NewInode, Op, Outcome, Release, Timestamp, Token, WINDOW,
 };
 
 use super::buffer::Waiter;
 use super::file::File;
 use super::hold::flush_time;
 use super::{Answered, Files};
+use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Access, Core, Error, Handle};
+use crate::{Access, Core, Error, Handle, Stale};
 
 /// Whoever looks in the directory waits for this many, at most.
 const UNREGISTERED_MAX: usize = 64;
@@ -72,15 +73,22 @@ impl Core {
         }
         let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
-        let handle = files.reserve_handle();
-        files.bind(session, handle, entry.id, Access::Write);
+        let handle = files.reserve_handle(session.turn.write_lease.generation(), Access::Write);
+        files.bind(session, handle, entry.id);
         Some((entry, Some(handle)))
     }
 
     /// Whether the shard has refused a file that has only just been born. A lost lease does not
-    /// count, since it may have been lost after the create.
-    pub fn was_refused(&self, id: Id) -> bool {
-        matches!(self.files.unreported.get(&id), Some(Error::Refused(_)))
+    /// count, since it may have been lost after the create. If it has, the caller must make the
+    /// create again and report the outcome, so the name is missed by nobody.
+    pub fn take_refusal(&mut self, id: Id, name: &Name) -> bool {
+        let losses = &mut self.session.losses;
+        let was_refused = matches!(losses.check(id), Err(Error::Refused(_)));
+        if was_refused {
+            losses.forget(id);
+            losses.repair(id.home(), Missing::Name(name.hashed()));
+        }
+        was_refused
     }
 
     /// Whether no other client can be caching names in the directory.
@@ -154,12 +162,19 @@ impl Files {
         let Some(id) = concerned.into_iter().find(is_in_the_way) else {
             return Some((op, purpose));
         };
-        let waiter = Waiter::Request(Box::new((op, purpose)));
+        let waiter =
+            Waiter::Request(Box::new((op, purpose, session.turn.write_lease.generation())));
         self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
         None
     }
 
-    pub fn registered(&mut self, session: &mut Session, id: Id, answer: Answered) {
+    pub fn registered(
+        &mut self,
+        session: &mut Session,
+        (id, name): (Id, NameHash),
+        answer: Answered,
+    ) {
+        let has_ended = matches!(answer, Err(Error::Refused(Refusal::Expired)));
         let outcome = match answer.map(|answer| answer.outcome) {
             Ok(Outcome::Created { grant, .. }) => Ok(grant),
             Ok(_) => Err(Error::BadAnswer),
@@ -177,14 +192,14 @@ impl Files {
             file.one_is_born(session);
         });
         self.update(session, id.home(), |dir, session| {
-            match outcome {
-                Ok(_) => {}
-                Err(Error::Lost) => dir.expire(session),
-                Err(error) => {
-                    // The next create had better hear the reason for itself.
-                    dir.recall(session);
-                    dir.loss = Some(error);
-                }
+            if let Err(error) = outcome {
+                session.lose(dir.id, &error, vec![Missing::Name(name)]);
+                session
+                    .cache
+                    .stale
+                    .extend(session.config.has_upper_cache.then_some(Stale::Inode(dir.id)));
+                // The next create had better hear the reason for itself.
+                if has_ended { dir.hold_ended(session) } else { dir.recall(session) }
             }
             dir.one_is_born(session);
         });

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::extents::Extents;
 use crate::requests::Purpose;
-use crate::{LinkId, Ticket};
+use crate::{Generation, LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
 const PIECES_MAX: usize = 2048;
@@ -75,7 +75,7 @@ pub(super) enum Waiter {
         nonce: u64,
     },
     /// Must not overtake it.
-    Request(Box<(Op, Purpose)>),
+    Request(Box<(Op, Purpose, Generation)>),
 }
 
 impl Buffer {

@@ -10,9 +10,10 @@ use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::locks::Locks;
 use super::{Answered, Write};
+use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Access, Answer, Error, Handle, Ticket};
+use crate::{Answer, Error, Handle, Ticket};
 
 /// A closed file rests for one or two such parts of a read lease.
 const RESTS_PER_LEASE: u32 = 32;
@@ -26,11 +27,21 @@ pub(super) enum Job {
 
 /// The change in flight.
 pub(super) enum Change {
-    Acquire { to_write: bool },
+    Acquire {
+        to_write: bool,
+    },
     Release(Release),
-    Flush { batches: usize, then: Option<Release> },
-    SetAttr(Ticket),
-    Lock { ticket: Option<Ticket>, lock: Lock, cancelled: bool },
+    Flush {
+        batches: usize,
+        then: Option<Release>,
+    },
+    /// With what it would repair of a loss.
+    SetAttr(Ticket, Vec<Missing>),
+    Lock {
+        ticket: Option<Ticket>,
+        lock: Lock,
+        cancelled: bool,
+    },
 }
 
 pub(super) struct File {
@@ -44,7 +55,7 @@ pub(super) struct File {
     pub guard: OpenFileGuard,
     pub locks: Locks,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
-    last_lock: Option<(Ticket, Vec<Lock>)>,
+    pub last_lock: Option<(Ticket, Vec<Lock>)>,
     pub buffer: Buffer,
     /// Until then, its being closed is no reason to upload the buffer.
     rests_until: Tick,
@@ -52,10 +63,10 @@ pub(super) struct File {
     /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
     pub unregistered: usize,
     pub after_async_creates: Vec<Waiter>,
-    /// Writes that had returned have just been dropped.
+    /// Writes that had returned have just been dropped, and the open handles have yet to hear.
     pub loss: Option<Error>,
-    /// So has the right to make more, or a lock. That concerns this file's users, and no `syncfs`.
-    pub has_lost_rights: bool,
+    /// The hold dates from before the client expired. It is released before anything else is done.
+    pub is_abandoned: bool,
 }
 
 /// What became of the job at the head of the queue.
@@ -83,13 +94,13 @@ impl File {
             unregistered: 0,
             after_async_creates: Vec::new(),
             loss: None,
-            has_lost_rights: false,
+            is_abandoned: false,
         }
     }
 
-    pub fn opened(&mut self, session: &mut Session, handle: Handle, access: Access) {
+    pub fn opened(&mut self, session: &mut Session, handle: Handle, is_writer: bool) {
         self.handles += 1;
-        self.writers.extend((access == Access::Write).then_some(handle));
+        self.writers.extend(is_writer.then_some(handle));
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
     }
 
@@ -134,6 +145,11 @@ impl File {
 
     /// Does all that can be done now. Returns whether a write waits for others to make `room`.
     pub fn advance(&mut self, session: &mut Session, room: usize) -> bool {
+        if session.has_expired {
+            // Every job is about to fail, and must not take a new hold first.
+            return false;
+        }
+        self.is_abandoned &= self.hold.is_some() || self.change.is_some();
         let mut progress = Progress::Done;
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
@@ -153,7 +169,13 @@ impl File {
     }
 
     fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
+        let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now);
         match &self.jobs[0] {
+            _ if self.is_abandoned => return Progress::Waiting,
+            Job::Write(..) | Job::SetAttr(..) if is_in_doubt => {
+                self.renew_if_due(session);
+                return Progress::Waiting;
+            }
             Job::Write(..) => return self.try_write(session, room),
             Job::Lock(ticket, lock) if self.change.is_none() && self.locks.is_needless(lock) => {
                 ticket.iter().for_each(|ticket| session.turn.done(*ticket, Ok(Answer::at(0))));
@@ -171,7 +193,14 @@ impl File {
         let id = self.id;
         match (self.jobs.pop_front(), &self.hold) {
             (Some(Job::SetAttr(ticket, change)), _) => {
-                self.send(session, Change::SetAttr(ticket), Op::SetAttr { id, change });
+                let cut_off = change.size.map(|size| Missing::Bytes(size..u64::MAX));
+                let is_renewed = change.size.is_none_or(|size| size == 0);
+                let repairs = cut_off.into_iter().chain(is_renewed.then_some(Missing::Attributes));
+                self.send(
+                    session,
+                    Change::SetAttr(ticket, repairs.collect()),
+                    Op::SetAttr { id, change },
+                );
             }
             (Some(Job::Lock(ticket, lock)), Some(hold)) => {
                 let op = Op::Lock { id, token: hold.token, lock };
@@ -219,20 +248,29 @@ impl File {
         let change = self.change.take().expect("only a change in flight is answered");
         let expired = matches!(answer, Err(Error::Refused(Refusal::Expired)));
         if let (Some(hold), Ok(_)) = (&mut self.hold, &answer)
-            && !matches!(change, Change::SetAttr(_))
+            && !matches!(change, Change::SetAttr(..))
         {
             hold.renewed = hold.renewed.max(asked);
             hold.confirmed = hold.confirmed.max(asked);
         }
         match change {
-            Change::SetAttr(ticket) => session.turn.done(ticket, answer),
+            Change::SetAttr(ticket, repairs) => {
+                if answer.is_ok() {
+                    repairs.into_iter().for_each(|made| session.losses.repair(self.id, made));
+                }
+                session.turn.done(ticket, answer);
+            }
+            // Even if the lock was granted, it goes with the hold.
+            Change::Lock { ticket, .. } if self.is_abandoned => {
+                ticket.into_iter().for_each(|ticket| session.turn.done(ticket, Err(Error::Lost)));
+            }
             Change::Lock { ticket, lock, .. } if expired => {
                 if self.locks.is_empty() {
                     self.jobs.push_front(Job::Lock(ticket, lock));
                 } else if let Some(ticket) = ticket {
                     session.turn.done(ticket, Err(Error::Lost));
                 }
-                self.expire(session);
+                self.hold_ended(session);
             }
             Change::Lock { ticket, lock, cancelled } => {
                 if answer.is_ok() {
@@ -249,7 +287,7 @@ impl File {
             }
             // There was nothing left to lose.
             Change::Release(Release::Hold) => self.released(Release::Hold),
-            _ if expired => self.expire(session),
+            _ if expired => self.hold_ended(session),
             Change::Release(release) => self.released(release),
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
             Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {

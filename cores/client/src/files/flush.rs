@@ -11,6 +11,7 @@ use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::{Answered, Write};
 use crate::extents::Extents;
+use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Stale};
@@ -60,6 +61,9 @@ impl File {
         self.grant().is_some_and(|grant| grant.buffer)
             && self.hold.as_ref().is_some_and(|hold| session.turn.now < hold.confirmed + lease)
             && !session.config.write_through
+            && !session.turn.write_lease.is_in_doubt(session.turn.now)
+            && session.losses.has_room()
+            && !self.is_abandoned
             && !self.is_recalled()
             && !self.is_writing_through()
             && matches!(self.change, None | Some(Change::Flush { then: None, .. }))
@@ -92,6 +96,10 @@ impl File {
             self.buffer.write(now, offset, data.clone(), mtime);
             session.turn.wake_by(flush_time(session, now));
             session.turn.done(*ticket, Ok(Answer::at(offset)));
+            // An append lands where lost bytes would have been, but is not meant to replace them.
+            if matches!(write, Write::At(..)) {
+                session.losses.repair(self.id, Missing::Bytes(offset..end));
+            }
             self.wrote(session);
             if self.buffer.is_full(offset..end) {
                 self.seal(session);
@@ -272,6 +280,12 @@ impl File {
             Ok(Outcome::Flushed { offset: landed, .. }) => {
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
                     let base = if batch.append { landed } else { 0 };
+                    if batch.visible.is_none() && !batch.append {
+                        batch
+                            .extents
+                            .iter()
+                            .for_each(|it| session.losses.repair(self.id, bytes_of(it)));
+                    }
                     batch.waiters.into_iter().for_each(|it| self.tell(session, it, Ok(base)));
                 }
                 then.into_iter().for_each(|release| self.released(release));
@@ -293,18 +307,22 @@ impl File {
     /// Gives up a batch and all that follows it, so that what is committed has no gap.
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
-            self.loss = Some(error.clone());
+            self.loss = Some(error.clone()).filter(|_| !self.is_abandoned);
+            let missing = self.missing_without(from, &error);
+            session.lose(self.id, &error, missing);
             // It has been shown these writes, and no shard will revoke what it never heard of.
             session
                 .cache
                 .stale
                 .extend(session.config.has_upper_cache.then_some(Stale::Inode(self.id)));
-            self.fail_waiting_writes(session, &error);
+            // After an expiry, the only writes left are newer than the gap, and through new handles.
+            if !self.is_abandoned {
+                self.fail_waiting_writes(session, &error);
+            }
         }
+        let keeps_attributes = self.keeps_attributes(from, &error);
         let (buffer, dropped) = (std::mem::take(&mut self.buffer), self.batches.split_off(from));
-        // A `chmod` needs no room in the store, and must not be lost for the data's want of it.
-        let data_failed = dropped.iter().any(|batch| !batch.extents.is_empty());
-        if data_failed && error != Error::Lost {
+        if keeps_attributes {
             for marks in dropped.iter().map(|batch| &batch.marks).chain([&buffer.marks]) {
                 let attrs = marks.attrs.iter();
                 attrs.for_each(|it| self.buffer.set_attr(session.turn.now, it, marks.ctime));
@@ -319,6 +337,24 @@ impl File {
         }
     }
 
+    /// What the file would lack without the buffer and the batches from `from` on.
+    fn missing_without(&self, from: usize, why: &Error) -> Vec<Missing> {
+        let batches = || self.batches.range(from..);
+        let extents = batches().flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
+        let mut missing: Vec<Missing> = extents.map(bytes_of).collect();
+        let mut marks = batches().map(|batch| &batch.marks).chain([&self.buffer.marks]);
+        if marks.any(|marks| marks.attrs.is_some()) && !self.keeps_attributes(from, why) {
+            missing.push(Missing::Attributes);
+        }
+        // Otherwise it is the file's own create that has failed.
+        if missing.is_empty() { vec![Missing::EVERYTHING] } else { missing }
+    }
+
+    /// A `chmod` needs no room in the store, and must not be lost for the data's want of it.
+    fn keeps_attributes(&self, from: usize, why: &Error) -> bool {
+        *why != Error::Lost && self.batches.range(from..).any(|batch| !batch.extents.is_empty())
+    }
+
     fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
         match waiter {
             Waiter::Write { ticket, offset } => {
@@ -331,4 +367,8 @@ impl File {
             }
         }
     }
+}
+
+fn bytes_of(extent: &Extent) -> Missing {
+    Missing::Bytes(extent.offset..extent.end())
 }

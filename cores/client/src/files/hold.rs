@@ -87,6 +87,7 @@ impl File {
         let replaced = self.hold.is_some() || matches!(self.change, Some(Change::Acquire { .. }));
         if grant.is_some() && !replaced {
             self.held(session, token, at, grant);
+            self.is_abandoned |= token.0 < session.turn.write_lease.void_below().0;
         }
     }
 
@@ -128,7 +129,9 @@ impl File {
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
         let hold = self.hold.as_ref()?;
-        if self.id.is_directory() && self.is_delegated() && !hold.recalled {
+        if self.is_abandoned {
+            Some(Release::Hold)
+        } else if self.id.is_directory() && self.is_delegated() && !hold.recalled {
             None
         } else if self.jobs.is_empty() && self.handles == 0 {
             Some(Release::Hold)
@@ -156,20 +159,11 @@ impl File {
         }
     }
 
-    /// The shard has ended the hold. A mere pin is simply taken again.
-    pub fn expire(&mut self, session: &mut Session) {
-        let could_write = self.grant().is_some() && !self.writers.is_empty();
-        if could_write || self.has_unflushed() || !self.locks.is_empty() {
-            self.drop_batches(session, 0, Error::Lost);
-            self.fail_waiting_writes(session, &Error::Lost);
-            self.has_lost_rights = true;
-        }
-        self.released(Release::Hold);
-    }
-
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
-        if self.unregistered > 0 || std::mem::replace(&mut self.guard.refreshing, true) {
+        // A directory's hold is renewed even so: its creates may be waiting for just that.
+        let is_unborn = self.unregistered > 0 && !(self.id.is_directory() && self.hold.is_some());
+        if is_unborn || std::mem::replace(&mut self.guard.refreshing, true) {
             return;
         }
         self.guard.overtaken = self.change.is_some();
@@ -189,14 +183,17 @@ impl File {
             return;
         };
         match answer.map(|answer| answer.outcome) {
-            // A change in flight may have been made before the expiry. Its own answer will tell.
+            // A change in flight under the hold may have released it. Its own answer will tell.
             Err(Error::Refused(Refusal::Expired | Refusal::Stale))
-                if self.change.is_none() && self.unregistered == 0 =>
+                if matches!(self.change, None | Some(Change::SetAttr(..)))
+                    && self.unregistered == 0 =>
             {
-                self.expire(session);
+                self.hold_ended(session);
             }
             Ok(Outcome::Held { grant, .. }) => {
                 hold.confirmed = hold.renewed;
+                // If the answer was long in coming, the next renewal is due at once.
+                session.turn.wake_by(hold.renewed + session.config.leases.write / 4);
                 hold.grant = if self.guard.overtaken { hold.grant } else { grant };
             }
             _ => {}
@@ -213,14 +210,19 @@ impl File {
             if buffers && session.turn.reached(hold.last_write + leases.read * IDLE_LEASES) {
                 hold.recalled = true;
             }
-            if session.turn.reached(hold.renewed + leases.write / 4) {
-                self.refresh(session);
-            }
         }
+        self.renew_if_due(session);
         if self.handles > 0 {
             self.guard_open_file(session);
         }
         session.turn.wake_by(session.turn.now + leases.read / 4);
+    }
+
+    pub fn renew_if_due(&mut self, session: &mut Session) {
+        let interval = session.config.leases.write / 4;
+        if self.hold.as_ref().is_some_and(|hold| session.turn.reached(hold.renewed + interval)) {
+            self.refresh(session);
+        }
     }
 
     fn guard_open_file(&mut self, session: &mut Session) {

@@ -5,16 +5,19 @@
 
 mod async_creates;
 mod buffer;
+mod expiry;
 mod file;
 mod flush;
 mod hold;
 mod locks;
+mod reports;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use baton_protocol::message::ToShard;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     AttrChange, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id, Lock,
     LockMode, Op, Seq, Tick, Timestamp, Token, WINDOW,
@@ -25,10 +28,7 @@ use self::buffer::Waiter;
 use self::file::{File, Job};
 use crate::cache::CachedInode;
 use crate::session::Session;
-use crate::{Access, Answer, Attr, Core, Effect, Error, Handle, LinkId, Ticket, View};
-
-/// Beyond this many closed files with unreported losses, only `syncfs` reports the further ones.
-const UNREPORTED_MAX: usize = 16 << 10;
+use crate::{Access, Answer, Attr, Core, Effect, Error, Generation, Handle, LinkId, Ticket, View};
 
 /// A change to a file's data. Each is atomic.
 #[derive(Clone, Debug)]
@@ -59,8 +59,7 @@ impl Write {
 #[derive(Default)]
 pub(crate) struct Files {
     files: BTreeMap<Id, File>,
-    /// `None` until the create that opens it is answered.
-    handles: BTreeMap<Handle, Option<Opening>>,
+    handles: BTreeMap<Handle, Opening>,
     last_handle: u64,
     /// The sum of every file's [`File::cost`].
     dirty: usize,
@@ -68,27 +67,28 @@ pub(crate) struct Files {
     stalled: BTreeSet<Id>,
     /// Some buffer may be waiting for its timer, which a stalled write must not wait for too.
     any_unsealed: bool,
-    /// Losses that the next `fsync` of the file reports.
-    unreported: BTreeMap<Id, Error>,
-    /// A loss that the next `syncfs` reports.
-    unreported_anywhere: Option<Error>,
     /// Where the last creates were that had to wait, and how many in a row.
     creating_in: Option<(Id, u64)>,
 }
 
 struct Opening {
-    id: Id,
+    /// `None` until the create that opens it is answered.
+    id: Option<Id>,
     access: Access,
-    /// For good: its later writes would land on top of a gap.
-    lost: bool,
+    generation: Generation,
     fail_next_write: Option<Error>,
     fail_next_sync: Option<Error>,
 }
 
 impl Core {
     pub fn open(&mut self, id: Id, access: Access) -> Handle {
-        let handle = self.files.reserve_handle();
-        self.files.bind(&mut self.session, handle, id, access);
+        self.open_in(self.generation(), id, access)
+    }
+
+    /// For a call that began in `generation`, which may be over by now.
+    pub fn open_in(&mut self, generation: Generation, id: Id, access: Access) -> Handle {
+        let handle = self.files.reserve_handle(generation, access);
+        self.files.bind(&mut self.session, handle, id);
         handle
     }
 
@@ -97,22 +97,26 @@ impl Core {
         self.files.close(&mut self.session, handle);
     }
 
-    /// Fails if the handle has lost its lease.
+    /// Fails if the handle was opened for writing before the client expired. Others read on.
     pub fn check_open(&mut self, handle: Handle) -> Result<(), Error> {
-        self.files.opening(handle).map(drop)
+        match self.files.handles.get(&handle) {
+            Some(Opening { access: Access::Read, .. }) => Ok(()),
+            _ => self.check_generation(handle),
+        }
     }
 
-    /// Fails if the next `fsync` is already bound to.
-    pub fn check_writes(&mut self, handle: Handle) -> Result<(), Error> {
-        self.files.opening(handle)?.fail_next_sync.clone().map_or(Ok(()), Err)
+    /// Fails if the handle was opened before the client expired.
+    pub fn check_generation(&mut self, handle: Handle) -> Result<(), Error> {
+        self.files.opening(&self.session, handle).map(drop)
     }
 
     pub fn write(&mut self, ticket: Ticket, handle: Handle, write: Write, mtime: Timestamp) {
-        let checked = self.files.opening(handle).and_then(|opening| match opening.access {
+        let opening = self.files.opening(&self.session, handle);
+        let checked = opening.and_then(|(id, opening)| match opening.access {
             Access::Read => Err(Error::BadHandle),
-            _ if opening.id.is_directory() => Err(Refusal::IsDirectory.into()),
+            _ if id.is_directory() => Err(Refusal::IsDirectory.into()),
             _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
-            Access::Write => opening.fail_next_write.take().map_or(Ok(opening.id), Err),
+            Access::Write => opening.fail_next_write.take().map_or(Ok(id), Err),
         });
         match checked {
             Ok(id) => self.files.submit(&mut self.session, id, Job::Write(ticket, write, mtime)),
@@ -122,11 +126,11 @@ impl Core {
 
     /// Never waits for another holder: it fails with `Locked`.
     pub fn lock(&mut self, ticket: Ticket, handle: Handle, lock: Lock) {
-        let opened = self.files.handles.get(&handle).and_then(|it| Some(it.as_ref()?.id));
-        match self.files.opening(handle).map(|opening| opening.id) {
-            Ok(id) => self.files.submit(&mut self.session, id, Job::Lock(Some(ticket), lock)),
+        let opened = self.files.handles.get(&handle).and_then(|it| it.id);
+        match self.files.opening(&self.session, handle) {
+            Ok((id, _)) => self.files.submit(&mut self.session, id, Job::Lock(Some(ticket), lock)),
             Err(error) => {
-                // A lock that waited through the loss was taken under a new hold, and is real.
+                // The owner may have locked the file again through a newer handle.
                 if let Some(id) = opened.filter(|_| lock.mode == LockMode::Unlock) {
                     self.files.submit(&mut self.session, id, Job::Lock(None, lock));
                 }
@@ -161,26 +165,6 @@ impl Core {
         }
     }
 
-    /// What `fsync` reports, once the file has settled.
-    pub fn report_loss(&mut self, handle: Handle) -> Result<(), Error> {
-        let reported = self.files.handles.get(&handle).and_then(|opening| opening.as_ref());
-        let of_file = reported.map_or(Ok(()), |opening| {
-            self.files.unreported.remove(&opening.id).map_or(Ok(()), Err)
-        });
-        let opening = self.files.opening(handle)?;
-        opening.fail_next_write = None;
-        opening.fail_next_sync.take().map_or(of_file, Err)
-    }
-
-    pub fn report_loss_of(&mut self, id: Id) -> Result<(), Error> {
-        self.files.unreported.remove(&id).map_or(Ok(()), Err)
-    }
-
-    /// What `syncfs` reports, once every file has settled.
-    pub fn report_any_loss(&mut self) -> Result<(), Error> {
-        self.files.unreported_anywhere.take().map_or(Ok(()), Err)
-    }
-
     /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). Retrying is the driver's job.
     pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<(), Error>) {
         // Its batch was given up before any flush could name it.
@@ -198,31 +182,37 @@ impl Files {
         self.files.is_empty()
     }
 
-    pub fn reserve_handle(&mut self) -> Handle {
+    pub fn reserve_handle(&mut self, generation: Generation, access: Access) -> Handle {
         self.last_handle += 1;
-        self.handles.insert(Handle(self.last_handle), None);
+        let opening =
+            Opening { id: None, access, generation, fail_next_write: None, fail_next_sync: None };
+        self.handles.insert(Handle(self.last_handle), opening);
         Handle(self.last_handle)
     }
 
-    fn opening(&mut self, handle: Handle) -> Result<&mut Opening, Error> {
-        let opening = self.handles.get_mut(&handle).and_then(Option::as_mut);
-        Some(opening.ok_or(Error::BadHandle)?).filter(|opening| !opening.lost).ok_or(Error::Lost)
+    /// The handle and its file, if it may still change anything.
+    fn opening(&mut self, session: &Session, handle: Handle) -> Result<(Id, &mut Opening), Error> {
+        let opening = self.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
+        if opening.is_old(session) && !is_off(Defence::OldHandlesAreFenced) {
+            return Err(Error::Lost);
+        }
+        Ok((opening.id.ok_or(Error::BadHandle)?, opening))
     }
 
     fn entry(&mut self, session: &Session, id: Id) -> &mut File {
         self.files.entry(id).or_insert_with(|| File::new(id, session.turn.now))
     }
 
-    fn bind(&mut self, session: &mut Session, handle: Handle, id: Id, access: Access) {
-        let Some(slot) = self.handles.get_mut(&handle) else { return };
-        *slot =
-            Some(Opening { id, access, lost: false, fail_next_write: None, fail_next_sync: None });
-        self.entry(session, id).opened(session, handle, access);
+    fn bind(&mut self, session: &mut Session, handle: Handle, id: Id) {
+        let Some(opening) = self.handles.get_mut(&handle) else { return };
+        opening.id = Some(id);
+        let is_writer = opening.access == Access::Write && !opening.is_old(session);
+        self.entry(session, id).opened(session, handle, is_writer);
     }
 
     fn close(&mut self, session: &mut Session, handle: Handle) {
-        if let Some(opening) = self.handles.remove(&handle).flatten() {
-            self.update(session, opening.id, |file, session| file.closed(session, handle));
+        if let Some(id) = self.handles.remove(&handle).and_then(|opening| opening.id) {
+            self.update(session, id, |file, session| file.closed(session, handle));
         }
     }
 
@@ -254,7 +244,7 @@ impl Files {
         grant: Option<Grant>,
     ) {
         self.entry(session, id);
-        handle.into_iter().for_each(|handle| self.bind(session, handle, id, Access::Write));
+        handle.into_iter().for_each(|handle| self.bind(session, handle, id));
         self.update(session, id, |file, session| file.created(session, Token(seq.0), asked, grant));
     }
 
@@ -344,33 +334,30 @@ impl Files {
         let Some(file) = self.files.get_mut(&id) else { return };
         let others = self.dirty - file.cost();
         act(file, session);
+        session.turn.write_lease.set_claim(id, file.claim());
         if file.advance(session, session.config.dirty_bytes.max(1).saturating_sub(others)) {
             self.stalled.insert(id);
         }
         self.dirty = others + file.cost();
         self.any_unsealed |= !file.buffer.is_empty();
-        if file.loss.is_some() {
-            self.unreported_anywhere.clone_from(&file.loss);
-        }
-        let of_rights = std::mem::take(&mut file.has_lost_rights).then_some(Error::Lost);
-        if let Some(loss) = of_rights.or(file.loss.take()) {
+        session.turn.write_lease.set_claim(id, file.claim());
+        if let Some(loss) = file.loss.take() {
             for handle in &file.writers {
-                let opening = self.handles.get_mut(handle).and_then(Option::as_mut);
-                let opening = opening.expect("a file lists only handles that are open");
-                opening.lost |= loss == Error::Lost;
+                let opening = self.handles.get_mut(handle).expect("only open handles are listed");
                 opening.fail_next_write = Some(loss.clone());
                 opening.fail_next_sync = Some(loss.clone());
-            }
-            if loss == Error::Lost {
-                file.writers.clear();
-            }
-            if self.unreported.len() < UNREPORTED_MAX {
-                self.unreported.insert(id, loss);
             }
         }
         if file.is_finished() {
             self.files.remove(&id);
         }
+    }
+}
+
+impl Opening {
+    /// Whether it was opened before the client last expired.
+    fn is_old(&self, session: &Session) -> bool {
+        self.generation != session.turn.write_lease.generation()
     }
 }
 

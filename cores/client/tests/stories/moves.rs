@@ -47,7 +47,11 @@ fn a_home_is_adopted_only_by_the_very_move_that_took_it() {
 fn the_exporter_s_late_grant_does_not_undo_the_importer_s_revocation() {
     let mut story = Story::new();
     story.learn(Vec::new());
-    story.hear(A, ToClient::Map(vec![(frame().id, B)]));
+    let owners = vec![(frame().id, B)];
+    story.hear(
+        A,
+        ToClient::Greeting(baton_protocol::message::Greeting { owners, ..Default::default() }),
+    );
     story.ask(B, Op::Locate { id: frame().id });
 
     let lookup = story.look_up(A);

@@ -103,14 +103,18 @@ impl Story {
             match effect {
                 Effect::Dial(link) => {
                     self.links.insert(link.shard, link);
-                    self.hear(link.shard, ToClient::Map(Vec::new()));
+                    self.hear(link.shard, ToClient::Greeting(Default::default()));
                 }
+                Effect::Send(_, ToShard::Deadline(_)) => {}
                 Effect::Send(link, message) => self.sent.push_back((link.shard, message)),
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
                 Effect::Discard { block, .. } => self.discards.push(block),
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
-                Effect::Close(_) | Effect::Unlocked { .. } => {}
+                Effect::Close(_)
+                | Effect::Unlocked { .. }
+                | Effect::Expired
+                | Effect::Lost { .. } => {}
             }
         }
         result

@@ -197,13 +197,17 @@ fn a_writer_frozen_past_its_lease_learns_of_the_loss_and_the_client_carries_on()
     );
 
     let (reopened, write) = story.start_writing(BUFFERING);
+    assert_eq!(story.outcome(write), Some(Ok(0)));
+    assert_eq!(story.core.report_loss(reopened), Err(Error::Lost), "an append repairs nothing");
+    let again = Write::At(0, "one".into());
+    let write = story.begin(|core, ticket| core.write(ticket, reopened, again, Timestamp(9)));
     assert_eq!((story.outcome(write), story.core.report_loss(reopened)), (Some(Ok(0)), Ok(())));
     let still_lost = story.append(handle, "three");
     assert_eq!(story.outcome(still_lost), Some(Err(Error::Lost)));
 }
 
 #[test]
-fn a_full_store_fails_one_sync_and_leaves_no_gap() {
+fn a_full_store_leaves_no_gap_and_fails_every_sync_until_the_bytes_are_written_again() {
     let mut story = Story::with(|config| config.inline_bytes = 0);
     let (handle, _) = story.start_writing(BUFFERING);
     let sync = flush_and_wait(&mut story);
@@ -214,6 +218,10 @@ fn a_full_store_fails_one_sync_and_leaves_no_gap() {
     assert_eq!(story.core.report_loss(handle), Err(Error::StoreFull));
 
     let again = story.append(handle, "one");
+    assert_eq!(story.outcome(again), Some(Ok(0)));
+    assert_eq!(story.core.report_loss(handle), Err(Error::StoreFull), "an append repairs nothing");
+    let both = Write::At(0, "onetwo".into());
+    let again = story.begin(|core, ticket| core.write(ticket, handle, both, Default::default()));
     assert_eq!((story.outcome(again), story.core.report_loss(handle)), (Some(Ok(0)), Ok(())));
 }
 

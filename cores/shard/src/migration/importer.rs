@@ -152,7 +152,7 @@ impl Importer {
                 clients.liveness.import(cx, &clients.sessions, from, &region);
             }
             self.enter(routing, from, None);
-            transactions.import(cx, routing);
+            transactions.import(cx, (routing, &clients.sessions));
             cx.io.counters.imports += 1;
             cx.io.report(Event::Imported { dir: region.root, from });
             cx.waiting.wake(Wait::Move);

@@ -1,7 +1,7 @@
 //! Requests that change something. Each is logged together with its completion record, so a repeat
 //! gets the first answer wherever the file has moved meanwhile.
 
-use baton_protocol::message::{Cap, Fact, Request};
+use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
 
 use super::{Handler, Response};
@@ -33,21 +33,30 @@ impl Handler<'_> {
             }
             Progress::New => self.cx.may_change()?,
         }
-        let answered_below = answered_below.min(call.seq);
-        let (outcome, written) = match self.draft_change(admitted) {
-            Ok((change, outcome, written)) => {
-                // Taking the right to buffer changes nothing that the taker caches.
-                let takes_hold = matches!(op, Op::Acquire { .. });
-                let is_spared = |cap| takes_hold || handled.contains(&cap);
-                self.clients.commit(self.cx, change, call.session, |cap| {
-                    is_spared(cap).then_some(admitted.client)
-                })?;
-                (Ok(outcome), written)
+        let vouched = self.check_deadline(admitted);
+        if vouched == Err(Error::Overdue) {
+            // It is not logged, because the same request may come again with a later deadline.
+            if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
+                client.send(ToClient::Clock(self.cx.now().into()), &mut self.cx.io);
             }
-            // A refusal is logged too, or a stray copy of the request could succeed later.
-            Err(Halt::Refuse(error)) => (Err(error), Written::new()),
-            Err(Halt::Wait(wait)) => return Err(wait.into()),
-        };
+            return Err(Error::Overdue.into());
+        }
+        let answered_below = answered_below.min(call.seq);
+        let (outcome, written) =
+            match vouched.map_err(Halt::from).and_then(|()| self.draft_change(admitted)) {
+                Ok((change, outcome, written)) => {
+                    // Taking the right to buffer changes nothing that the taker caches.
+                    let takes_hold = matches!(op, Op::Acquire { .. });
+                    let is_spared = |cap| takes_hold || handled.contains(&cap);
+                    self.clients.commit(self.cx, change, call.session, |cap| {
+                        is_spared(cap).then_some(admitted.client)
+                    })?;
+                    (Ok(outcome), written)
+                }
+                // A refusal is logged too, or a stray copy of the request could succeed later.
+                Err(Halt::Refuse(error)) => (Err(error), Written::new()),
+                Err(Halt::Wait(wait)) => return Err(wait.into()),
+            };
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
@@ -68,6 +77,18 @@ impl Handler<'_> {
             }
         }
         Ok(answer)
+    }
+
+    /// A change under a hold that has ended is refused for good, however late it is: that answer
+    /// may be the very one that its client needs in order to find out that it has expired.
+    fn check_deadline(&self, admitted: &Admitted) -> Result<(), Error> {
+        let Request { seq, ref op, .. } = admitted.request;
+        let client = self.clients.sessions.get(admitted.client).filter(|_| op.is_guarded());
+        let vouched = client.map_or(Ok(()), |client| client.vouches_for(seq, self.cx.now()));
+        if let (Err(_), Some(token)) = (vouched, op.token()) {
+            self.draft().hold(op.target(), admitted.session, token)?;
+        }
+        vouched
     }
 
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {

@@ -30,9 +30,10 @@ impl Intake {
     ) {
         let Some(client) = clients.sessions.get_mut(id) else { return };
         let (session, rights, target) = (client.session(), client.rights(), request.op.target());
+        let heard = cx.served();
         // Even a repeat of a request that is waiting shows that the holder is alive.
         if let Some(token) = request.op.token() {
-            clients.liveness.renew(cx, target, session, token);
+            clients.liveness.renew(cx, target, session, token, heard);
         }
         if !client.begin_request(&request, &mut cx.io) {
             return;
@@ -42,7 +43,8 @@ impl Intake {
             *self.load.entry(target.home()).or_default() += 1;
         }
         let (arrived, since) = (clients.callbacks.next_arrival(), cx.now());
-        let admitted = Admitted { client: id, link, session, rights, request, arrived, since };
+        let admitted =
+            Admitted { client: id, link, session, rights, request, arrived, since, heard };
         cx.waiting.ready.push_back(Work::Request(Box::new(admitted)));
     }
 

@@ -93,6 +93,16 @@ impl Handler<'_> {
             self.cx.io.counters.redirects += 1;
             return Ok(());
         }
+        // The hold may have moved here after the request did. Its client counts on the renewal.
+        if let Some(token) = op.token() {
+            self.clients.liveness.renew(
+                self.cx,
+                op.target(),
+                admitted.session,
+                token,
+                admitted.heard,
+            );
+        }
         let answer = match admitted.is_allowed() {
             Err(error) => Err(error.into()),
             Ok(()) if op.is_change() => self.change(admitted),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Fact, Reply, Request, Rights, ToClient};
-use baton_protocol::{Id, Outcome, Seq, SessionId, ShardId, Tick};
+use baton_protocol::message::{Cap, Deadline, Fact, Reply, Request, Rights, ToClient};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Error, Id, Outcome, Seq, SessionId, ShardId, Tick};
 
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
@@ -36,6 +37,8 @@ pub struct ClientSession {
     pub(super) exported_to: Vec<ShardId>,
     /// Flow control on the client's present link.
     pub(super) window: FlowWindow,
+    /// The last deadline that its present link has carried.
+    pub(super) deadline: Option<Deadline>,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<(Lsn, Reply)>,
     requests: u64,
@@ -55,6 +58,7 @@ impl ClientSession {
             is_visiting: false,
             exported_to: Vec::new(),
             window: FlowWindow::default(),
+            deadline: None,
             parked: Vec::new(),
             requests: 0,
             slow_revocations: 0,
@@ -63,6 +67,25 @@ impl ClientSession {
 
     pub fn session(&self) -> SessionId {
         self.session
+    }
+
+    pub fn set_deadline(&mut self, deadline: Deadline) {
+        self.deadline = Some(deadline);
+    }
+
+    /// Whether the client still stands behind a guarded change that it has asked for. It does not
+    /// once the request has gone with its link, because it may have been evicted or cut off since.
+    pub fn vouches_for(&self, seq: Seq, now: Tick) -> Result<(), Error> {
+        match self.deadline {
+            Some(it) if seq < it.void_below && !is_off(Defence::OldCallsAreVoid) => {
+                Err(Error::Expired)
+            }
+            Some(it) if it.until.has_come(now) && !is_off(Defence::ChangesHaveDeadlines) => {
+                Err(Error::Overdue)
+            }
+            _ if !self.window.has(seq) => Err(Error::Overdue),
+            _ => Ok(()),
+        }
     }
 
     pub fn name(&self) -> &str {

@@ -128,7 +128,7 @@ impl Sessions {
     /// The link is gone, and its requests with it. The client will send them again.
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
-            (client.link, client.owed_renewal) = (Link::Broken, None);
+            (client.link, client.owed_renewal, client.deadline) = (Link::Broken, None, None);
             client.parked.clear();
             client.window = FlowWindow::default();
         }

@@ -60,6 +60,11 @@ impl FlowWindow {
         }
     }
 
+    /// Whether the request has come by this link, and is still unanswered.
+    pub fn has(&self, seq: Seq) -> bool {
+        position(&self.in_flight, seq).or(position(&self.parked, seq)).is_some()
+    }
+
     /// So much of the window is taken that the client may have no room to send what it needs to.
     pub fn is_crowded(&self) -> bool {
         self.in_flight.len() >= IN_FLIGHT_MAX / 2

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Watermark};
+use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
 
 use super::{ServiceTime, SubtreeState};
@@ -34,6 +34,8 @@ pub struct Session {
     pub answered: Watermark,
     pub completed: BTreeMap<(Seq, Part), Completion>,
     pub heard: ServiceTime,
+    /// When an operator last ordered its eviction. Each of its new links is told.
+    pub evicted: Option<Timestamp>,
 }
 
 /// What is known of a call here.
@@ -65,11 +67,12 @@ impl Session {
     /// request may turn up in the region.
     pub fn split_off(&mut self, region: &Region) -> Session {
         let leaving = self.completed.extract_if(.., |_, done| region.contains(&done.id));
-        Session { completed: leaving.collect(), answered: self.answered.clone(), heard: self.heard }
+        Session { completed: leaving.collect(), answered: self.answered.clone(), ..*self }
     }
 
     pub fn absorb(&mut self, arriving: Session) {
         self.advance(&arriving.answered, arriving.heard);
+        self.evicted = self.evicted.max(arriving.evicted);
         self.completed.extend(arriving.completed);
         self.free_records();
     }

@@ -17,7 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Watermark};
+use baton_protocol::{
+    BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +52,7 @@ pub enum Edit {
         hold: Option<Hold>,
     },
     /// Marks all of the session's holds as evicted, so that they are honoured no more.
-    Evict(SessionId),
+    Evict(SessionId, Timestamp),
     Completed {
         call: Call,
         part: Part,
@@ -198,7 +200,9 @@ impl State {
             Edit::Hold { id, session, hold } => {
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
             }
-            Edit::Evict(session) => {
+            Edit::Evict(session, ordered) => {
+                let record = own.session(session);
+                (record.evicted, record.heard) = (Some(ordered), now);
                 let holds = own.holds.iter_mut().filter(|((_, of), _)| *of == session);
                 holds.for_each(|(_, hold)| hold.is_evicted = true);
             }

@@ -9,7 +9,8 @@ mod coordinator;
 mod mailbox;
 mod participant;
 
-use baton_protocol::{Id, Region, Watermark};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Error, Id, Region, Watermark};
 
 use self::coordinator::Coordinator;
 use self::mailbox::Mailbox;
@@ -19,6 +20,7 @@ use crate::context::Context;
 use crate::namespace::Plan;
 use crate::peer::TxnMessage;
 use crate::routing::Routing;
+use crate::sessions::Sessions;
 use crate::state::Call;
 use crate::storage::Cache;
 use crate::waiting::{Admitted, Wait};
@@ -46,7 +48,7 @@ impl Transactions {
     pub fn deliver(
         &mut self,
         cx: &mut Context,
-        routing: &Routing,
+        (routing, sessions): (&Routing, &Sessions),
         to: Id,
         message: TxnMessage,
         hops: u8,
@@ -55,6 +57,14 @@ impl Transactions {
             _ if !cx.owns(to) => self.mailbox.forward(cx, routing, to, message, hops),
             TxnMessage::Command(command) => self.participant.take_command(cx, to, command),
             TxnMessage::Prepared { call, part, by, vote, goes_on } => {
+                // The votes may have taken longer than the client's write lease. If it is alive and
+                // merely has not followed a move or a takeover yet, it will try again.
+                let is_abandoned = cx.state.own.transactions.contains_key(&(to, call))
+                    && sessions
+                        .of(call.session)
+                        .is_none_or(|it| it.vouches_for(call.seq, cx.now()).is_err())
+                    && !is_off(Defence::TransactionsHaveDeadlines);
+                let vote = vote.and(if is_abandoned { Err(Error::Raced) } else { Ok(()) });
                 self.coordinator.prepared(
                     cx,
                     &mut self.mailbox,
@@ -69,17 +79,17 @@ impl Transactions {
     }
 
     /// Delivers or sends the messages that need wait no longer. Returns whether there were any.
-    pub fn send_messages(&mut self, cx: &mut Context, routing: &Routing) -> bool {
+    pub fn send_messages(&mut self, cx: &mut Context, around: (&Routing, &Sessions)) -> bool {
         let mut any = false;
         while let Some((to, message)) = self.mailbox.next_local() {
             match cx.owns(to) {
-                true => self.deliver(cx, routing, to, message, 0),
+                true => self.deliver(cx, around, to, message, 0),
                 false => self.mailbox.post(cx, cx.log.latest, to, message),
             }
             any = true;
         }
         while let Some((to, message)) = self.mailbox.next_outgoing(cx) {
-            self.deliver(cx, routing, to, message, HOPS);
+            self.deliver(cx, around, to, message, HOPS);
             any = true;
         }
         any
@@ -115,9 +125,9 @@ impl Transactions {
     }
 
     /// Delivers the messages that came ahead of a subtree, to save their senders a wait.
-    pub fn import(&mut self, cx: &mut Context, routing: &Routing) {
+    pub fn import(&mut self, cx: &mut Context, around: (&Routing, &Sessions)) {
         for (to, message) in self.mailbox.take_early() {
-            self.deliver(cx, routing, to, message, 1);
+            self.deliver(cx, around, to, message, 1);
         }
     }
 

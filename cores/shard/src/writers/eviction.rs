@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::{SessionId, Tick};
+use baton_protocol::{SessionId, Tick, Timestamp};
 
 use crate::context::Context;
 use crate::interface::Event;
@@ -49,19 +49,27 @@ fn holders(subtree: &SubtreeState) -> impl Iterator<Item = SessionId> {
 }
 
 impl Evictions {
+    /// A client that linked during a replay was greeted without the news of its eviction.
+    pub fn close_early_links(cx: &mut Context, sessions: &mut Sessions) {
+        let evicted = cx.state.own.sessions.iter().filter(|(_, it)| it.evicted.is_some());
+        for session in evicted.map(|(id, _)| *id).collect::<Vec<_>>() {
+            sessions.close(cx, session);
+        }
+    }
+
     /// Marks the session's holds to be ended, and breaks its link. Returns whether it could.
     pub fn evict(
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
-        session: SessionId,
+        (session, ordered): (SessionId, Timestamp),
         number: u64,
     ) -> bool {
         if !cx.is_serving() || self.unanswered.len() >= UNANSWERED_MAX {
             cx.io.report(Event::Evicted { number, settled_for: None });
             return false;
         }
-        cx.log(Edit::Evict(session));
+        cx.log(Edit::Evict(session, ordered));
         sessions.close(cx, session);
 
         let Evictions { departures, known_since, unanswered } = self;

@@ -57,8 +57,14 @@ impl Liveness {
     }
 
     /// A request has named the session's hold on `id` by this token.
-    pub fn renew(&mut self, cx: &mut Context, id: Id, session: SessionId, token: Token) {
-        let served = cx.served();
+    pub fn renew(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        session: SessionId,
+        token: Token,
+        served: ServiceTime,
+    ) {
         if let Some(hold) =
             cx.clocks_mut().holds.get_mut(&(id, session)).filter(|it| it.token == token)
         {

@@ -36,7 +36,10 @@ fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
     let (token, id) = (Token(reply.seq.0), created(reply).id);
     let evict = |stage: &mut Stage, at| {
         stage.events.clear();
-        stage.tell(at, Input::Evict { session: SessionId(WRITER.0), number: 7 });
+        stage.tell(
+            at,
+            Input::Evict { session: SessionId(WRITER.0), ordered: Default::default(), number: 7 },
+        );
         let answer = |event: &Event| match *event {
             Event::Evicted { number: 7, settled_for } => settled_for,
             _ => None,

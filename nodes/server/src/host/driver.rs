@@ -208,10 +208,10 @@ impl Driver {
             }
             Command::Input(input) => self.step(input),
             Command::Move(wish) => self.pending_moves.add(clock::tick(), wish),
-            Command::Evict(session, reply) => {
+            Command::Evict(session, ordered, reply) => {
                 let number = fastrand::u64(..);
                 self.evictions.insert(number, reply);
-                self.step(Input::Evict { session, number });
+                self.step(Input::Evict { session, ordered, number });
             }
             Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
         }

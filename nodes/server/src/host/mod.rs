@@ -12,7 +12,7 @@ use std::time::Duration;
 use baton_balancer::Move;
 use baton_net::Connection;
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId, Sighting};
+use baton_protocol::{SessionId, ShardId, Sighting, Timestamp};
 use baton_shard::{ClientStatus, Config, Input};
 pub use meter::Reading;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -38,7 +38,7 @@ pub enum Command {
     Input(Input),
     Move(Move),
     /// Answered as by [`baton_shard::Event::Evicted`].
-    Evict(SessionId, oneshot::Sender<Option<Duration>>),
+    Evict(SessionId, Timestamp, oneshot::Sender<Option<Duration>>),
     Clients(oneshot::Sender<Vec<ClientStatus>>),
 }
 

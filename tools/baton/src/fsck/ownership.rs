@@ -27,10 +27,10 @@ pub async fn check(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
         let session = dialer.new_session();
         let mut link =
             dialer.dial(server.shard, session, AdminClient::NAME).await.with_context(silent)?;
-        if let ToClient::Map(map) =
+        if let ToClient::Greeting(greeting) =
             timeout(PATIENCE, link.1.recv()).await.with_context(silent)??
         {
-            subtrees.extend(map.into_iter().map(|(subtree, _)| subtree));
+            subtrees.extend(greeting.owners.into_iter().map(|(subtree, _)| subtree));
         }
         links.insert(server.name.clone(), link);
     }

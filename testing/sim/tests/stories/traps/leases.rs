@@ -217,7 +217,8 @@ fn a_writer_leaves_a_frozen_candidate_before_the_real_successor_gives_up_on_it()
             &claim,
             |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if *key == Claim::key(A)),
         );
-        let greeted = Tally::of(sent_to(&writer, Some(A), |it| matches!(it, ToClient::Map(_))));
+        let greeted =
+            Tally::of(sent_to(&writer, Some(A), |it| matches!(it, ToClient::Greeting(_))));
         stage.cluster.kill_server(stage.server_of(A)).heal();
         claim.reached().await;
         drop(first_claim);
@@ -246,7 +247,7 @@ fn a_writer_that_has_slept_through_its_lease_buffers_nothing() {
         let shot = stage.shot;
         let writing = writer.spawn(async move |writer| {
             let file = writer.create_open(shot, &name("frame")).await.unwrap();
-            writer.chgrp(file.id).await.unwrap();
+            writer.stat(file.id).await.unwrap();
             file.write(0..4).await
         });
         sleep(ms(1) / 2).await;

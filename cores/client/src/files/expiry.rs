@@ -1,0 +1,69 @@
+//! What becomes of the files when the client expires.
+//!
+//! One hold's end is the end of all: every file loses what it has buffered, fails the changes that
+//! wait in it, and gives up its locks and its right to write, whichever shard they are at.
+
+use baton_protocol::{Release, Tick};
+
+use super::Files;
+use super::file::{Change, File, Job};
+use super::locks::Locks;
+use crate::Error;
+use crate::session::Session;
+
+impl Files {
+    pub fn expire(&mut self, session: &mut Session) {
+        // No file may move on before all have let go, or it could send something of the old life.
+        for file in self.files.values_mut() {
+            self.dirty -= file.cost();
+            file.abandon(session);
+            self.dirty += file.cost();
+        }
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            self.update(session, id, |_, _| {});
+        }
+    }
+}
+
+impl File {
+    /// When the hold was last confirmed, if somebody would lose something by its end. A hold that
+    /// only keeps an open file alive is simply taken again.
+    pub fn claim(&self) -> Option<Tick> {
+        let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
+        // The directory's hold stands for a file whose create is still on its way to the shard.
+        let is_unborn = self.unregistered > 0 && !self.id.is_directory();
+        let could_write = hold.grant.is_some() && !self.writers.is_empty();
+        let matters = could_write || self.has_unflushed() || !self.locks.is_empty();
+        (matters && !is_unborn).then_some(hold.confirmed)
+    }
+
+    /// The shard has ended the hold.
+    pub fn hold_ended(&mut self, session: &mut Session) {
+        session.has_expired |= self.claim().is_some();
+        if self.has_buffered() {
+            self.drop_batches(session, 0, Error::Lost);
+        }
+        self.released(Release::Hold);
+    }
+
+    fn abandon(&mut self, session: &mut Session) {
+        // Only the shard knows whether it has made a flush that is in flight.
+        let in_flight =
+            if let Some(Change::Flush { batches, .. }) = self.change { batches } else { 0 };
+        if self.batches.len() > in_flight || !self.buffer.is_empty() {
+            self.drop_batches(session, in_flight, Error::Lost);
+        }
+        for job in std::mem::take(&mut self.jobs) {
+            match job {
+                Job::Write(ticket, ..) | Job::SetAttr(ticket, _) | Job::Lock(Some(ticket), _) => {
+                    session.turn.done(ticket, Err(Error::Lost));
+                }
+                Job::Lock(None, _) => {}
+            }
+        }
+        let may_gain = matches!(self.change, Some(Change::Acquire { .. } | Change::Lock { .. }));
+        self.is_abandoned |= may_gain || self.grant().is_some() || !self.locks.is_empty();
+        self.writers.clear();
+        (self.locks, self.last_lock) = (Locks::default(), None);
+    }
+}

@@ -1,0 +1,101 @@
+//! How long the client is sure to keep all that it has claimed, and which life it is in.
+//!
+//! Each hold has a write lease of its own, at the shard that owns its file. But a program that
+//! holds a lock on one file changes others on the strength of it, so the client treats them as one
+//! lease: it is sure of itself only until its oldest claim could run out, and when any claim does,
+//! the whole client expires and begins a new [`Generation`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::{Id, Seq, Tick, Timestamp, shorten_for_drift};
+
+use crate::Generation;
+use crate::interface::NEVER;
+
+/// Shards remember only the last eviction of a session, so few orders can be about at once.
+const EVICTIONS_KEPT: usize = 64;
+
+pub(crate) struct WriteLease {
+    length: Duration,
+    generation: Generation,
+    /// The changes before this one belong to earlier generations.
+    void_below: Seq,
+    /// The files whose holds carry a lock or the right to write, and when each was last confirmed.
+    claims: BTreeMap<Id, Tick>,
+    by_age: BTreeSet<(Tick, Id)>,
+    evictions: BTreeSet<Timestamp>,
+}
+
+impl WriteLease {
+    pub fn new(length: Duration) -> WriteLease {
+        WriteLease {
+            length,
+            generation: Generation(0),
+            void_below: Seq(0),
+            claims: BTreeMap::new(),
+            by_age: BTreeSet::new(),
+            evictions: BTreeSet::new(),
+        }
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn void_below(&self) -> Seq {
+        self.void_below
+    }
+
+    /// `confirmed` is when the last renewal that was answered had been sent. `None` ends the claim.
+    pub fn set_claim(&mut self, id: Id, confirmed: Option<Tick>) {
+        let old = match confirmed {
+            Some(confirmed) => self.claims.insert(id, confirmed),
+            None => self.claims.remove(&id),
+        };
+        if old != confirmed {
+            old.inspect(|old| _ = self.by_age.remove(&(*old, id)));
+            self.by_age.extend(confirmed.map(|confirmed| (confirmed, id)));
+        }
+    }
+
+    /// No shard can have ended a claim before then, except on an operator's order.
+    fn sure_until(&self) -> Tick {
+        self.by_age.first().map_or(NEVER, |(oldest, _)| *oldest + shorten_for_drift(self.length))
+    }
+
+    /// Whether new changes must wait. They begin to wait early, so that those already buffered
+    /// have time to leave, and readers elsewhere are not left waiting for them.
+    pub fn is_in_doubt(&self, now: Tick) -> bool {
+        self.sure_until() <= now + self.length / 4
+    }
+
+    /// Until when a change that is sent now may take effect. It is never far off, so that it also
+    /// comes before the end of any claim that is granted while the change waits.
+    pub fn deadline(&self, now: Tick) -> Tick {
+        self.sure_until().min(now + self.length / 2)
+    }
+
+    /// Whether a link that was last given the deadline `told` should be given the current one.
+    pub fn is_outdated(&self, told: Tick, now: Tick) -> bool {
+        let deadline = self.deadline(now);
+        deadline < told || told + self.length / 8 <= deadline || told <= now && now < deadline
+    }
+
+    /// Whether this is the first that we hear of that order.
+    pub fn is_new_eviction(&mut self, ordered: Timestamp) -> bool {
+        let is_new = self.evictions.insert(ordered);
+        if self.evictions.len() > EVICTIONS_KEPT {
+            let other = self.evictions.iter().copied().find(|it| *it != ordered);
+            other.inspect(|other| _ = self.evictions.remove(other));
+        }
+        is_new
+    }
+
+    /// Begins the next generation, whose first request will be `next`.
+    pub fn expire(&mut self, next: Seq) {
+        (self.generation.0, self.void_below) = (self.generation.0 + 1, next);
+        self.claims.clear();
+        self.by_age.clear();
+    }
+}
