@@ -101,6 +101,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     trace.add("calls checked", history.calls.len() as u64);
     for call in &history.calls {
         match (&call.ask, &call.told) {
+            (Ask::Rename { .. } | Ask::Link { .. }, Told::Failed(baton_client::Error::Lost)) => {
+                trace.count("calls: renames and links stopped by a loss")
+            }
             (_, Told::Failed(baton_client::Error::Lost)) => trace.count("calls: losses reported"),
             (_, Told::Nothing) => trace.count("calls: abandoned"),
             (Ask::Sync { .. } | Ask::SyncAll, Told::Done) => trace.count("calls: syncs"),

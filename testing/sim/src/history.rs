@@ -78,6 +78,9 @@ pub struct Call {
     pub told: Told,
     pub start: Duration,
     pub end: Duration,
+    /// How often the client knew itself to have expired when the call began, or when its handle
+    /// was opened.
+    pub generation: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -33,7 +33,9 @@ impl File {
         // The directory's hold stands for a file whose create is still on its way to the shard.
         let is_unborn = self.unregistered > 0 && !self.id.is_directory();
         let could_write = hold.grant.is_some() && !self.writers.is_empty();
-        let matters = could_write || self.has_unflushed() || !self.locks.is_empty();
+        let may_have_lock =
+            !self.locks.is_empty() || matches!(self.change, Some(Change::Lock { .. }));
+        let matters = could_write || may_have_lock || self.has_unflushed();
         (matters && !is_unborn).then_some(hold.confirmed)
     }
 

@@ -173,7 +173,10 @@ impl File {
         match &self.jobs[0] {
             _ if self.is_abandoned => return Progress::Waiting,
             Job::Write(..) | Job::SetAttr(..) if is_in_doubt => {
-                self.renew_if_due(session);
+                // Otherwise the answer to what is on its way will tell whether the hold stands.
+                if self.is_quiet() {
+                    self.renew_if_due(session);
+                }
                 return Progress::Waiting;
             }
             Job::Write(..) => return self.try_write(session, room),

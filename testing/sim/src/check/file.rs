@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Id;
 
+use super::vouchers::Vouchers;
 use crate::history::{Ask, Call, Cell, History, NEVER, Stamp, Told};
 
 /// A file's group is checked as one more cell, beyond the reach of any truncate.
@@ -38,10 +39,12 @@ pub fn files(history: &History) -> impl Iterator<Item = File<'_>> {
             _ => {}
         }
     }
+    let vouchers = Vouchers::in_history(history);
     calls.into_values().map(move |calls| {
         let changes = calls.iter().filter_map(|call| Change::of(history, call)).collect();
         let mut file = File { history, calls, changes };
         file.learn_from_reads();
+        file.learn_from_vouchers(&vouchers);
         file.learn_from_syncs(&syncs_of_all);
         file
     })
@@ -115,6 +118,35 @@ impl<'a> File<'a> {
                     change.committed = change.committed.min(read.end);
                 }
             }
+        }
+    }
+
+    /// A write that has been lost fails every later sync and publication by its client, unless the
+    /// client has written those cells again or cut them off, or the file has been removed.
+    fn learn_from_vouchers(&mut self, vouchers: &Vouchers) {
+        let is_named = |call: &&&Call| matches!(call.told, Told::Attr(attr) if attr.nlink > 0);
+        let named_until = self.calls.iter().filter(is_named).map(|it| it.start).max();
+        let Some(named_until) = named_until else { return };
+        for index in 0..self.changes.len() {
+            let Change { call: write, cells, .. } = &self.changes[index];
+            let (Ask::Write { file, .. } | Ask::Append { file, .. }) = write.ask else { continue };
+            let repairs = self.changes.iter().filter(|other| {
+                other.call.client == write.client
+                    && !std::ptr::eq(other.call, *write)
+                    && !matches!(other.call.ask, Ask::Append { .. })
+                    && other.call.end > write.start
+                    && other.cells.start < cells.end
+                    && cells.start < other.cells.end
+            });
+            let until = repairs.map(|it| it.call.start).fold(named_until, Duration::min);
+            let proofs = vouchers.of(file).filter(|it| {
+                it.client == write.client
+                    && write.succeeded()
+                    && write.end < it.start
+                    && it.end < until
+            });
+            let committed = self.changes[index].committed;
+            self.changes[index].committed = proofs.map(|it| it.end).fold(committed, Duration::min);
         }
     }
 

@@ -7,6 +7,23 @@ use super::{Verdict, violation};
 use crate::history::{Ask, Call, NEVER};
 
 pub(super) fn check(file: &File) -> Verdict {
+    for (first, second) in overlaps(file) {
+        let expired = |call: &Call| file.history.may_have_expired(call.client, second.end);
+        if !expired(first) && !expired(second) {
+            return violation("two owners held conflicting locks", [first, second]);
+        }
+    }
+    Ok(())
+}
+
+/// Each lock that was lost without being released, with a later lock that shows it.
+pub(super) fn successions<'a>(file: &File<'a>) -> Vec<(&'a Call, &'a Call)> {
+    overlaps(file).into_iter().filter(|(first, second)| first.end < second.start).collect()
+}
+
+/// The conflicting locks of which the second was granted before the first was released.
+fn overlaps<'a>(file: &File<'a>) -> Vec<(&'a Call, &'a Call)> {
+    let mut overlaps = Vec::new();
     let asked = |call: &&Call| match call.ask {
         Ask::Lock { lock, .. } => Some(lock),
         _ => None,
@@ -22,13 +39,10 @@ pub(super) fn check(file: &File) -> Verdict {
         for (second, other) in
             held().filter(|(call, _)| first.end < call.end && call.end < released)
         {
-            let expired = |call: &Call| file.history.may_have_expired(call.client, second.end);
-            if conflict(lock, other) && !expired(first) && !expired(second) {
-                return violation("two owners held conflicting locks", [*first, *second]);
-            }
+            overlaps.extend(conflict(lock, other).then_some((*first, *second)));
         }
     }
-    Ok(())
+    overlaps
 }
 
 fn conflict(one: &Lock, other: &Lock) -> bool {

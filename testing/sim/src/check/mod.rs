@@ -5,16 +5,20 @@
 //! | 1, synced data survives; 2, reads are fresh; coherence without `fsync` | [`contents`] |
 //! | 3, size and mtime never go backward | [`attributes`] |
 //! | 4, only an unreachable client loses anything | [`losses`], [`locks`] |
+//! | 4, an expired client changes nothing | [`expiry`] |
+//! | A lost write is hidden from no sync, rename or link | [`contents`], which `vouchers` tells what must be there |
 //! | 5, every sync finishes in a bounded time | [`progress`] |
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
 
 pub mod attributes;
 pub mod contents;
+pub mod expiry;
 mod file;
 pub mod locks;
 pub mod losses;
 pub mod names;
 pub mod progress;
+mod vouchers;
 
 use std::fmt;
 
@@ -34,14 +38,24 @@ fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>
 }
 
 pub fn all(history: &History) -> Verdict {
+    answers(history)?;
+    losses::check(history)?;
+    progress::check(history)?;
+    let tightened = expiry::tightened(history)?;
+    let late = |Violation { witness, .. }| Violation {
+        what: "a change took effect after its client had expired",
+        witness,
+    };
+    tightened.map_or(Ok(()), |history| answers(&history).map_err(late))
+}
+
+fn answers(history: &History) -> Verdict {
     for file in file::files(history) {
         contents::check(&file)?;
         attributes::check(&file)?;
         locks::check(&file)?;
     }
-    names::check(history)?;
-    losses::check(history)?;
-    progress::check(history)
+    names::check(history)
 }
 
 impl fmt::Display for Violation {

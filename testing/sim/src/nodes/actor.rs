@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_client::{Access, Client, Error, File, Leased, Options, RenameMode};
+use baton_client::{Access, Client, Error, File, Generation, Leased, Options, RenameMode};
 use baton_protocol::{
     AttrChange, Entry, Id, Inode, Kind, Lock, Name, NameHash, NewInode, Timestamp,
 };
@@ -36,6 +36,7 @@ pub struct Actor {
 pub struct Opened {
     pub id: Id,
     handle: Handle,
+    generation: Generation,
     file: Rc<File>,
     actor: Actor,
 }
@@ -76,6 +77,16 @@ impl Actor {
         call: impl Future<Output = Result<T>>,
         told: impl FnOnce(&T) -> Told,
     ) -> Result<T> {
+        self.record_in(self.client.generation(), ask, call, told).await
+    }
+
+    async fn record_in<T>(
+        &self,
+        Generation(generation): Generation,
+        ask: Ask,
+        call: impl Future<Output = Result<T>>,
+        told: impl FnOnce(&T) -> Told,
+    ) -> Result<T> {
         trace!(self.machine(), "CALL {ask:?}");
         let _changing = self.kernel.as_ref().and_then(|kernel| kernel.begin(&ask));
         let index = {
@@ -86,6 +97,7 @@ impl Actor {
                 told: Told::Nothing,
                 start: moment(),
                 end: NEVER,
+                generation,
             });
             calls.len() - 1
         };
@@ -222,7 +234,13 @@ impl Actor {
     fn opened(&self, file: File) -> Opened {
         let handle = self.cluster.serial();
         trace!(self.machine(), "OPEN {} as {handle}", file.id());
-        Opened { id: file.id(), handle, file: Rc::new(file), actor: self.clone() }
+        Opened {
+            id: file.id(),
+            handle,
+            generation: self.client.generation(),
+            file: Rc::new(file),
+            actor: self.clone(),
+        }
     }
 }
 
@@ -259,7 +277,7 @@ impl Opened {
         let (file, handle, stamp) = (self.id, self.handle, self.actor.cluster.serial());
         let call = self.file.write(self.bytes(&cells).0, self.data(stamp, cells.end - cells.start));
         let ask = Ask::Write { file, handle, cells, stamp };
-        self.actor.record(ask, call, done).await.map(|()| stamp)
+        self.actor.record_in(self.generation, ask, call, done).await.map(|()| stamp)
     }
 
     pub async fn append(&self, len: u64) -> Result<Stamp> {
@@ -267,7 +285,7 @@ impl Opened {
         let (ask, call) =
             (Ask::Append { file, handle, len, stamp }, self.file.append(self.data(stamp, len)));
         self.actor
-            .record(ask, call, |at| Told::Landed(self.actor.cells_in(*at)))
+            .record_in(self.generation, ask, call, |at| Told::Landed(self.actor.cells_in(*at)))
             .await
             .map(|_| stamp)
     }
@@ -275,12 +293,14 @@ impl Opened {
     pub async fn punch(&self, cells: Range<u64>) -> Result<()> {
         let (offset, len) = self.bytes(&cells);
         let ask = Ask::Punch { file: self.id, handle: self.handle, cells };
-        self.actor.record(ask, self.file.punch_hole(offset, len), done).await
+        self.actor.record_in(self.generation, ask, self.file.punch_hole(offset, len), done).await
     }
 
     pub async fn allocate(&self, size: u64) -> Result<()> {
         let ask = Ask::Allocate { file: self.id, handle: self.handle, size };
-        self.actor.record(ask, self.file.allocate(self.actor.bytes_in(size)), done).await
+        self.actor
+            .record_in(self.generation, ask, self.file.allocate(self.actor.bytes_in(size)), done)
+            .await
     }
 
     /// The stamp in each cell, up to the end of the file.
@@ -292,19 +312,33 @@ impl Opened {
             Ok(cells.take(self.actor.cells_in(bytes.len() as u64) as usize).collect::<Vec<_>>())
         };
         let ask = Ask::Read { file: self.id, handle: self.handle, cells };
-        let cells = self.actor.record(ask, call, |cells| Told::Cells(cells.clone())).await?;
+        let cells = self
+            .actor
+            .record_in(self.generation, ask, call, |cells| Told::Cells(cells.clone()))
+            .await?;
         Ok(cells.iter().map(|cell| cell.stamp).collect())
+    }
+
+    pub async fn truncate(&self, size: u64) -> Result<()> {
+        let change = AttrChange { size: Some(self.actor.bytes_in(size)), ..AttrChange::default() };
+        let (ask, call) = (Ask::Truncate { file: self.id, size }, self.file.setattr(change));
+        self.actor.record_in(self.generation, ask, call, done).await.map(drop)
     }
 
     pub async fn sync(&self) -> Result<()> {
         self.actor
-            .record(Ask::Sync { file: self.id, handle: self.handle }, self.file.sync(), done)
+            .record_in(
+                self.generation,
+                Ask::Sync { file: self.id, handle: self.handle },
+                self.file.sync(),
+                done,
+            )
             .await
     }
 
     pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
         let ask = Ask::Lock { file: self.id, handle: self.handle, lock };
-        self.actor.record(ask, self.file.lock(lock, wait), done).await
+        self.actor.record_in(self.generation, ask, self.file.lock(lock, wait), done).await
     }
 
     pub async fn stat(&self) -> Result<Attr> {

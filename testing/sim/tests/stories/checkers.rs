@@ -45,6 +45,7 @@ fn stat(cells: u64, mtime: i64) -> (usize, Ask, Told) {
 fn history(calls: impl IntoIterator<Item = (usize, Ask, Told)>) -> History {
     let calls = [create(Id::ROOT, "file", file())].into_iter().chain(calls).zip(0u64..);
     let call = |((client, ask, told), at)| Call {
+        generation: 0,
         client,
         ask,
         told,

@@ -27,7 +27,7 @@ fn needs_with(
     assert!(caught.contains(symptom), "caught, but for another reason: {caught}");
 }
 
-fn needs(defence: Defence, symptom: &str, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+pub fn needs(defence: Defence, symptom: &str, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
     needs_with(Settings::default(), defence, symptom, story);
 }
 

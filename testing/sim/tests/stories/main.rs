@@ -6,6 +6,7 @@ mod checkers;
 mod crashes;
 mod defences;
 mod delegations;
+mod expiry;
 mod pages;
 mod scale;
 mod seeds;

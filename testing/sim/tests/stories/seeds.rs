@@ -11,6 +11,8 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     }
     let rare = [
         "calls: losses reported",
+        "calls: renames and links stopped by a loss",
+        "lease: a successor took the lock",
         "garbage: blocks swept",
         "garbage: leaves swept",
         "lease: holds expired",

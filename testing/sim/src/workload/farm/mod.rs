@@ -6,6 +6,7 @@
 mod extremes;
 mod nemesis;
 mod program;
+mod succession;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -46,6 +47,7 @@ pub async fn run(cluster: &Cluster) {
         Pid::DIRECTOR.spawn(farm.clone().hoard(until)),
         Pid::DIRECTOR.spawn(farm.clone().shred(until)),
         Pid::DIRECTOR.spawn(farm.clone().churn(until)),
+        Pid::DIRECTOR.spawn(farm.clone().succeed_a_client(until)),
     ];
     nemesis::run(&farm, until).await;
 

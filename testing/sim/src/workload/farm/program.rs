@@ -9,7 +9,7 @@ use baton_protocol::{Entry, Id, Kind, Lock, LockKind, LockMode, Name, Timestamp,
 
 use super::Farm;
 use crate::nodes::{Actor, Opened, Settings, name};
-use crate::world::{ms, secs, sleep, within, world};
+use crate::world::{ms, now, secs, sleep, within, world};
 
 const OPEN_MAX: usize = 3;
 const DIRS_MAX: usize = 9;
@@ -40,6 +40,7 @@ enum Verb {
     Rmdir,
     Rename,
     Unpack,
+    Publish,
 }
 
 /// What the programs of one run do, and how fast.
@@ -87,6 +88,7 @@ impl Mix {
             (Unlink, 4),
             (Rmdir, 2),
             (Rename, 8),
+            (Publish, 2),
         ];
         let (data, names) = dice.pick(&[(0.7, 0.0), (0.15, 0.85), (0.6, 0.6)]);
         verbs.extend(on_data.into_iter().filter(|_| dice.chance(data)));
@@ -142,6 +144,60 @@ impl Program {
         if dice.chance(0.7) {
             drop(self.actor.sync_all().await);
         }
+    }
+
+    /// Keeps changing things until then, and goes on with a handle however often it has failed.
+    pub async fn run_stubbornly(mut self, until: Duration) {
+        use Verb::*;
+        let dice = &world().dice;
+        let entry = dice.pick(&self.farm.hot);
+        let file = self.actor.open(entry.id, Access::Write);
+        self.keep(entry, Access::Write, file.clone());
+        while now() < until {
+            let on_file =
+                [Write, Write, Append, Truncate, Truncate, Chgrp, Allocate, Sync, Sync, Read];
+            match dice.chance(0.6) {
+                true => self.call_on(&file, Access::Write, dice.pick(&on_file)).await,
+                false => {
+                    self.call(
+                        dice.pick(&[Publish, Publish, Rename, Unlink, Create, SyncAll]),
+                        false,
+                    )
+                    .await
+                }
+            };
+            sleep(dice.up_to(dice.pick(&[ms(1), ms(300), secs(1)]))).await;
+        }
+    }
+
+    /// Writes a file under a name that nobody else uses, and gives it or its directory one that
+    /// others do use. It takes no notice of errors, and seldom syncs.
+    async fn publish(&mut self, dir: Id, to: (Id, Name)) -> Option<()> {
+        let (dice, actor) = (&world().dice, &self.actor);
+        let draft = (dir, name(&format!("t{}", self.farm.cluster.serial())));
+        let is_tree = dice.chance(0.2);
+        let home = match is_tree {
+            true => actor.create(dir, &draft.1, Kind::Directory).await.ok()?.id,
+            false => dir,
+        };
+        let file = actor.create_open(home, &draft.1).await.ok()?;
+        let entry =
+            Entry { id: file.id, ino: baton_protocol::Ino(file.id.serial()), kind: Kind::File };
+        drop(file.write(self.cells(8)).await);
+        sleep(dice.up_to(ms(600))).await;
+        drop(file);
+        for _ in 0..dice.pick(&[0, 0, 0, 2]) {
+            match dice.chance(0.5) {
+                true => drop(actor.open(entry.id, Access::Read).sync().await),
+                false => drop(actor.sync_all().await),
+            }
+        }
+        match dice.below(4) {
+            0 if !is_tree => actor.link(to.0, &to.1, entry).await,
+            1 => actor.rename(to, draft, RenameMode::Exchange).await,
+            _ => actor.rename(draft, to, RenameMode::Replace).await,
+        }
+        .ok()
     }
 
     /// Looks at the same few things again and again, without waiting for earlier answers, so that
@@ -225,6 +281,7 @@ impl Program {
                 }
                 self.unpack_into(dir).await?;
             }
+            Verb::Publish => self.publish(self.farm.any_dir(), (dir, name)).await?,
             Verb::Link => actor.link(dir, &name, self.open.first()?.0).await.ok()?,
             Verb::Unlink => actor.unlink(dir, &name).await.ok()?,
             Verb::Rmdir => actor.rmdir(dir, &name).await.ok()?,
@@ -304,6 +361,7 @@ impl Program {
         match verb {
             Verb::Stat => file.stat().await.map(drop),
             Verb::Sync => file.sync().await,
+            Verb::Truncate if dice.chance(0.5) => file.truncate(self.cells(1).start).await,
             Verb::Truncate => actor.truncate(file.id, self.cells(1).start).await,
             Verb::Utimens => actor.utimens(file.id, Timestamp((dice.any() >> 2) as i64)).await,
             Verb::Chgrp => actor.chgrp(file.id).await,

@@ -1,0 +1,200 @@
+//! A client that has expired, and a write that has been lost. Each story is told twice: as it
+//! stands, and with the defence that it is about switched off, when a checker must catch it.
+
+#![cfg(debug_assertions)]
+
+use baton_client::{Access, Error, RenameMode};
+use baton_protocol::sabotage::Defence;
+use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode};
+use baton_sim::history::Victim;
+use baton_sim::nodes::{Actor, Opened, name};
+use baton_sim::world::{Room, Traffic, ms, secs, sleep};
+
+use crate::defences::needs;
+use crate::stage::*;
+
+const TOO_LATE: &str = "after its client had expired";
+const HIDDEN: &str = "misses a change that was durable";
+
+/// A new client that holds the job's lock, which is at another shard than the shot. It waits for it.
+async fn worker(stage: &Stage) -> (Actor, Opened) {
+    let (actor, dir) = (stage.cluster.client(), stage.anchors[2]);
+    drop(actor.create(dir, &name("job"), Kind::File).await);
+    let job = actor.open(actor.lookup(dir, &name("job")).await.unwrap().unwrap().id, Access::Read);
+    let (kind, mode, owner) = (LockKind::Flock, LockMode::Exclusive, actor.number as u64);
+    job.lock(Lock { kind, mode, owner, pid: 1, first: 0, last: u64::MAX }, true).await.unwrap();
+    (actor, job)
+}
+
+/// Takes the lock as soon as it is free, and writes the shot's file.
+async fn succeed(stage: &Stage) {
+    let _successor = worker(stage).await;
+    stage.publish().await;
+}
+
+/// A client with a closed file `draft` in `dir`, whose only write a full store has refused.
+async fn lose_a_write(stage: &Stage, dir: Id) -> (Actor, Entry) {
+    let writer = stage.cluster.client();
+    let file = writer.create_open(dir, &name("draft")).await.unwrap();
+    let full = stage.cluster.fill_store(Room::OnlyForMetadata);
+    file.write(0..40).await.unwrap();
+    let entry = Entry { id: file.id, ino: Ino(file.id.serial()), kind: Kind::File };
+    drop(file);
+    full.lasting(secs(2)).await;
+    (writer, entry)
+}
+
+#[test]
+fn a_truncate_that_is_stuck_on_its_way_does_not_outlive_a_lock_at_another_shard() {
+    needs(Defence::ChangesHaveDeadlines, TOO_LATE, async |stage| {
+        let ((old, _lock), file) = (worker(&stage).await, stage.file);
+        old.stat(file).await.unwrap();
+        let number = old.number;
+        let is_its =
+            move |it: Traffic| matches!(it, Traffic::Up { client, .. } if client == number);
+        let stuck = stage.cluster.hold("fault: requests stuck", Victim::Client(number), is_its);
+        let truncate = old.spawn(async move |old| old.truncate(file, 0).await);
+        sleep(ms(100)).await;
+        // Awake, it would give up the silent link, and with it what is stuck there.
+        let frozen = stage.cluster.pause_client(&old);
+        succeed(&stage).await;
+        stuck.heal();
+        frozen.lasting(secs(1)).await;
+        truncate.await;
+    });
+}
+
+#[test]
+fn a_rename_across_shards_that_is_slow_to_prepare_does_not_outlive_its_client() {
+    needs(Defence::TransactionsHaveDeadlines, TOO_LATE, async |stage| {
+        let (old, _lock) = worker(&stage).await;
+        let (from, to) = ((stage.anchors[0], name("draft")), (stage.shot, name("new")));
+        old.create(from.0, &from.1, Kind::File).await.unwrap();
+        old.lookup(to.0, &to.1).await.unwrap();
+        let between = |it: Traffic| matches!(it, Traffic::Peer { from: ROOT, to: A });
+        let slow = stage.cluster.hold("fault: shards out of touch", Victim::Service, between);
+        let target = to.clone();
+        let rename =
+            old.spawn(async move |old| old.rename(from, target, RenameMode::Replace).await);
+        sleep(ms(100)).await;
+        let frozen = stage.cluster.pause_client(&old);
+        let (successor, _lock) = worker(&stage).await;
+        successor.lookup(to.0, &to.1).await.unwrap();
+        slow.heal();
+        frozen.lasting(secs(2)).await;
+        rename.await;
+    });
+}
+
+#[test]
+fn a_change_that_waited_in_doubt_is_not_made_once_the_client_has_found_that_it_expired() {
+    needs(Defence::OldCallsAreVoid, "had expired", async |stage| {
+        let ((old, _lock), shot) = (worker(&stage).await, stage.shot);
+        let cut = stage.cluster.isolate_client(&old);
+        let unlink = old.spawn(async move |old| old.unlink(shot, &name("file")).await);
+        succeed(&stage).await;
+        stage.operator.lookup(shot, &name("file")).await.unwrap();
+        cut.heal();
+        unlink.await;
+    });
+}
+
+#[test]
+fn a_handle_that_was_idle_through_the_expiry_changes_nothing() {
+    needs(Defence::OldHandlesAreFenced, "after it had expired", async |stage| {
+        let (old, _lock) = worker(&stage).await;
+        let idle = old.open(stage.file, Access::Write);
+        let frozen = stage.cluster.pause_client(&old);
+        succeed(&stage).await;
+        frozen.heal();
+        sleep(secs(2)).await;
+        drop(idle.write(0..4).await);
+        drop(idle.truncate(1).await);
+        old.open(stage.file, Access::Write).append(1).await.expect("the client carries on");
+    });
+}
+
+#[test]
+fn an_evicted_client_hears_of_it_from_whichever_shard_it_turns_to() {
+    needs(Defence::EvictionsAreAnnounced, "it has been evicted", async |stage| {
+        let (old, _lock) = worker(&stage).await;
+        let idle = old.open(stage.file, Access::Write);
+        stage.cluster.evict(&old);
+        sleep(ms(100)).await;
+        // The shard that had its lock cannot tell it.
+        let number = old.number;
+        let from_b = move |it: Traffic| matches!(it, Traffic::Down { client, shard: B, .. } if client == number);
+        let deaf = stage.cluster.hold("fault: replies stuck", Victim::Client(number), from_b);
+        succeed(&stage).await;
+        assert_eq!(idle.truncate(1).await, Err(Error::Lost), "it has been evicted");
+        let new = old.open(stage.file, Access::Write);
+        new.append(1).await.unwrap();
+        deaf.heal();
+        sleep(WRITE_LEASE).await;
+        new.append(1).await.expect("one eviction is one expiry, however many shards tell of it");
+    });
+}
+
+#[test]
+fn an_outage_of_the_shard_with_the_lock_holds_changes_up_and_fails_none() {
+    tell(async |stage| {
+        let (actor, _lock) = worker(&stage).await;
+        let file = actor.open(stage.file, Access::Write);
+        file.write(0..4).await.unwrap();
+        let servers: Vec<_> = (0..3).map(|it| stage.cluster.pause_server(it)).collect();
+        let truncate = actor.spawn(async move |_| (file.truncate(1).await, file.sync().await));
+        sleep(3 * WRITE_LEASE).await;
+        servers.into_iter().for_each(|it| it.heal());
+        assert_eq!(truncate.await, Some((Ok(()), Ok(()))));
+        assert_eq!(actor.client.stats().expiries, 0);
+    });
+}
+
+#[test]
+fn a_second_sync_reports_what_the_first_did() {
+    needs(Defence::LossesAreKept, HIDDEN, async |stage| {
+        let (writer, draft) = lose_a_write(&stage, stage.shot).await;
+        for _ in 0..2 {
+            drop(writer.sync_all().await);
+            drop(writer.open(draft.id, Access::Read).sync().await);
+        }
+    });
+}
+
+#[test]
+fn no_rename_exchange_or_link_publishes_a_file_that_lacks_a_write() {
+    for way in 0..4 {
+        needs(Defence::PublishingChecksForLosses, HIDDEN, async move |stage| {
+            let dir = stage.operator.create(stage.shot, &name("take"), Kind::Directory).await;
+            let dir = dir.unwrap().id;
+            let (writer, entry) = lose_a_write(&stage, dir).await;
+            let (draft, file) = ((dir, name("draft")), (stage.shot, name("file")));
+            let (take, last) = ((stage.shot, name("take")), (stage.shot, name("last")));
+            drop(match way {
+                0 => writer.rename(draft, file, RenameMode::Replace).await,
+                1 => writer.rename(file, draft, RenameMode::Exchange).await,
+                2 => writer.link(last.0, &last.1, entry).await,
+                _ => writer.rename(take, last, RenameMode::Replace).await,
+            });
+        });
+    }
+}
+
+#[test]
+fn a_loss_ends_when_the_file_is_written_again_or_emptied_or_removed_by_anybody() {
+    for way in 0..4 {
+        tell(async move |stage| {
+            let (writer, draft) = lose_a_write(&stage, stage.shot).await;
+            assert_eq!(writer.sync_all().await, Err(Error::StoreFull));
+            assert_eq!(writer.client.stats().lost_writes, 1);
+            match way {
+                0 => writer.open(draft.id, Access::Write).write(0..40).await.map(drop),
+                1 => writer.truncate(draft.id, 0).await,
+                2 => writer.unlink(stage.shot, &name("draft")).await,
+                _ => stage.operator.unlink(stage.shot, &name("draft")).await,
+            }
+            .unwrap();
+            assert_eq!(writer.sync_all().await, Ok(()));
+        });
+    }
+}
