@@ -198,7 +198,8 @@ mod tests {
         assert!(!liveness.is_silent(&cx, &sessions, id, WRITER));
 
         for (token, has_expired) in [(Token(2), true), (Token(1), false)] {
-            liveness.renew(&mut cx, id, WRITER, token);
+            let served = cx.served();
+            liveness.renew(&mut cx, id, WRITER, token, served);
             assert_eq!(liveness.has_expired(&cx, id, WRITER), has_expired);
         }
     }

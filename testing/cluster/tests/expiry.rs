@@ -1,0 +1,274 @@
+//! A mount that expires while another takes its place, and a mount that loses writes.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use baton_test_stores::Disk;
+use baton_testing::{Cluster, eventually, syncfs};
+use rustix::fs::{CWD, FallocateFlags, FlockOperation, RenameFlags, XattrFlags, flock};
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
+
+const SIZE: usize = 8192;
+
+/// A child that one test starts would inherit another's descriptors, and wait for a frozen mount
+/// as it closes them. On some kernels that stops every thread of this process.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+/// A cluster with one directory, `/work`, seen through each of two mounts.
+struct Farm {
+    cluster: Cluster,
+    here: PathBuf,
+    there: PathBuf,
+    _turn: MutexGuard<'static, ()>,
+}
+
+fn turn() -> MutexGuard<'static, ()> {
+    ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn farm() -> Farm {
+    let _turn = turn();
+    let cluster = Cluster::builder().leases(Duration::from_secs(2), Duration::from_secs(6)).start();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("work"));
+    // The lock is at one server, and the files at another.
+    cluster.baton(&["balancer", "off"]);
+    fs::create_dir_all(here.join("locks")).unwrap();
+    cluster.move_to("/work", "server-1");
+    cluster.move_to("/work/locks", "server-2");
+    Farm { cluster, here, there, _turn }
+}
+
+fn read_write(path: &Path) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+fn lock(work: &Path) -> File {
+    let file = read_write(&work.join("locks/job"));
+    flock(&file, FlockOperation::LockExclusive).unwrap();
+    file
+}
+
+fn put(path: &Path, byte: u8) {
+    let file = File::create(path).unwrap();
+    file.write_all_at(&[byte; SIZE], 0).unwrap();
+    file.sync_all().unwrap();
+}
+
+#[track_caller]
+fn assert_holds(path: &Path, byte: u8) {
+    assert!(fs::read(path).unwrap() == [byte; SIZE], "{} has changed", path.display());
+}
+
+#[track_caller]
+fn assert_eio<T, E: Into<io::Error>>(result: Result<T, E>) {
+    assert_eq!(result.map(drop).map_err(|it| it.into().raw_os_error()), Err(Some(libc::EIO)));
+}
+
+/// Freezes the first mount. It wakes when this is dropped, so that a failed test hangs nobody.
+struct Frozen<'a>(&'a Farm);
+
+impl<'a> Frozen<'a> {
+    fn new(farm: &'a Farm) -> Frozen<'a> {
+        farm.cluster.pause("mount-0");
+        Frozen(farm)
+    }
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        self.0.cluster.resume("mount-0");
+    }
+}
+
+struct Mapping(*mut std::ffi::c_void);
+
+#[expect(unsafe_code, reason = "there is no safe way to map a file")]
+impl Mapping {
+    fn of(file: &File) -> Mapping {
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: a new mapping overlaps nothing.
+        Mapping(
+            unsafe { rustix::mm::mmap(anywhere, SIZE, access, MapFlags::SHARED, file, 0) }.unwrap(),
+        )
+    }
+
+    fn store(&self, at: usize, byte: u8) {
+        assert!(at < SIZE);
+        // SAFETY: it lies within the mapping, to which there are no references.
+        unsafe { self.0.cast::<u8>().add(at).write_volatile(byte) }
+    }
+
+    fn sync(&self) -> rustix::io::Result<()> {
+        // SAFETY: this is the whole of the mapping.
+        unsafe { rustix::mm::msync(self.0, SIZE, MsyncFlags::SYNC) }
+    }
+}
+
+#[expect(unsafe_code, reason = "there is no safe way to unmap a file")]
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing uses it afterwards.
+        unsafe { rustix::mm::munmap(self.0, SIZE) }.unwrap();
+    }
+}
+
+#[test]
+fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() {
+    let farm = farm();
+    let (here, there) = (&farm.here, &farm.there);
+    // Each in a directory of its own, since the kernel makes one change at a time in a directory.
+    let names = ["idle", "mapped", "ftruncate", "truncate", "reopen", "unlink", "rename"];
+    for name in names {
+        fs::create_dir(here.join(name)).unwrap();
+        put(&here.join(name).join("f"), b'0');
+    }
+    let path = |name: &str| here.join(name).join("f");
+    put(&here.join("rename/draft"), b'A');
+    let _lock = lock(here);
+    let [idle, waiting] = ["idle", "ftruncate"].map(|name| read_write(&path(name)));
+    let (reader, dir) = (File::open(path("idle")).unwrap(), File::open(here.join("idle")).unwrap());
+    let mapping = Mapping::of(&read_write(&path("mapped")));
+    mapping.store(0, b'A');
+
+    std::thread::scope(|scope| {
+        let frozen = Frozen::new(&farm);
+        let truncate = || {
+            let path = std::ffi::CString::new(path("truncate").to_str().unwrap()).unwrap();
+            #[expect(unsafe_code, reason = "nothing safe truncates by path")]
+            // SAFETY: the path outlives the call.
+            let failed = unsafe { libc::truncate(path.as_ptr(), 1) } != 0;
+            if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+        };
+        let calls = [
+            scope.spawn(|| waiting.set_len(1)),
+            scope.spawn(truncate),
+            scope.spawn(|| File::create(path("reopen")).map(drop)),
+            scope.spawn(|| fs::remove_file(path("unlink"))),
+            scope.spawn(|| fs::rename(here.join("rename/draft"), path("rename"))),
+        ];
+        let _successor = lock(there);
+        names.iter().for_each(|name| put(&there.join(name).join("f"), b'B'));
+        drop(frozen);
+        calls.into_iter().for_each(|call| assert_eio(call.join().unwrap()));
+    });
+
+    assert_eio(idle.write_at(b"A", 0));
+    assert_eio(idle.set_len(1));
+    assert_eio(rustix::fs::fallocate(&idle, FallocateFlags::ZERO_RANGE, 0, 10));
+    let source = File::open(here.join("rename/draft")).unwrap();
+    assert_eio(rustix::fs::copy_file_range(&source, None, &idle, None, 10));
+    for old in [&idle, &reader, &dir] {
+        assert_eio(old.set_permissions(Permissions::from_mode(0o700)));
+        assert_eio(old.set_modified(SystemTime::UNIX_EPOCH));
+        assert_eio(rustix::fs::fsetxattr(old, "user.by", b"A", XattrFlags::empty()));
+    }
+    assert_eio(flock(&reader, FlockOperation::LockExclusive));
+    // The kernel writes the old mapping's pages back through the descriptor that was mapped last.
+    let newer = Mapping::of(&read_write(&path("mapped")));
+    mapping.store(1, b'A');
+    assert_eio(newer.sync());
+    drop((mapping, newer));
+    names.iter().for_each(|name| assert_holds(&there.join(name).join("f"), b'B'));
+
+    // The mount carries on, also with the old descriptors still open.
+    assert_eq!(reader.read_at(&mut [0; SIZE], 0).unwrap(), SIZE);
+    fs::set_permissions(path("idle"), Permissions::from_mode(0o600)).unwrap();
+    put(&path("idle"), b'C');
+    assert_holds(&there.join("idle/f"), b'C');
+    // The lost stores do not ride along with a later one in the same page.
+    Mapping::of(&read_write(&path("mapped"))).store(2, b'B');
+    assert_holds(&there.join("mapped/f"), b'B');
+    let mut shell = Command::new("sh");
+    assert!(
+        shell
+            .current_dir(here)
+            .args(["-c", "echo on > new && mv new newer"])
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(fs::read_to_string(there.join("newer")).unwrap(), "on\n");
+}
+
+#[test]
+fn an_evicted_mount_changes_nothing_through_an_old_descriptor() {
+    let farm = farm();
+    let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
+    put(&here, b'0');
+    let (_lock, idle) = (lock(&farm.here), read_write(&here));
+    farm.cluster.baton(&["evict", "mount-0"]);
+    let _successor = lock(&farm.there);
+    put(&there, b'B');
+    assert_eio(idle.set_len(1));
+    assert_eio(idle.write_at(b"A", 0));
+    assert_holds(&there, b'B');
+    put(&here, b'C');
+}
+
+#[test]
+fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_removed() {
+    let farm = farm();
+    let (here, there) = (&farm.here, &farm.there);
+    fs::create_dir_all(here.join("take/deep")).unwrap();
+    let (scene, draft, frame) =
+        (here.join("scene"), here.join("draft"), here.join("take/deep/frame"));
+    put(&scene, b'0');
+    let files = [&draft, &frame].map(|path| read_write(path));
+    let _lock = lock(here);
+    // These stay in the buffer for half a read lease.
+    files.iter().for_each(|file| file.write_all_at(&[b'A'; SIZE], 0).unwrap());
+    let frozen = Frozen::new(&farm);
+    let _successor = lock(there);
+    drop(frozen);
+    drop(files);
+
+    for _ in 0..2 {
+        assert_eio(File::open(&draft).unwrap().sync_all());
+        assert_eio(syncfs(here));
+        assert_eio(fs::rename(&draft, &scene));
+        assert_eio(rustix::fs::renameat_with(CWD, &scene, CWD, &draft, RenameFlags::EXCHANGE));
+        assert_eio(fs::hard_link(&draft, here.join("linked")));
+        assert_eio(fs::rename(here.join("take"), here.join("final")));
+    }
+    assert_holds(&there.join("scene"), b'0');
+    assert_eq!(farm.cluster.log("mount-0").matches("unsynced changes were lost").count(), 2);
+
+    put(&draft, b'A');
+    fs::rename(&draft, &scene).unwrap();
+    assert_holds(&there.join("scene"), b'A');
+    assert_eio(syncfs(here));
+    fs::remove_file(there.join("take/deep/frame")).unwrap();
+    eventually("the closed file is forgotten", || syncfs(here).is_ok());
+    fs::rename(here.join("take"), here.join("final")).unwrap();
+}
+
+#[test]
+fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let cluster = Cluster::builder().option("--store", disk.path().to_str().unwrap()).start();
+    let (scene, draft) = (cluster.mount(0).join("scene"), cluster.mount(0).join("draft"));
+    put(&scene, b'0');
+    let file = read_write(&draft);
+    let ballast = disk.path().join("ballast");
+    let room = rustix::fs::statvfs(cluster.mount(0)).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    rustix::fs::fallocate(read_write(&ballast), FallocateFlags::empty(), 0, room).unwrap();
+    // The first that returns and then finds no room is lost.
+    let mut offset = 0;
+    while file.write_all_at(&vec![b'A'; 1 << 20], offset).is_ok() && offset < 96 << 20 {
+        offset += 1 << 20;
+    }
+    drop(file);
+
+    for _ in 0..2 {
+        assert_eq!(fs::rename(&draft, &scene).unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+        assert_eq!(syncfs(&cluster.mount(0)).unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+    }
+    assert_holds(&cluster.mount(1).join("scene"), b'0');
+    fs::remove_file(&draft).unwrap();
+    eventually("the closed file is forgotten", || syncfs(&cluster.mount(0)).is_ok());
+}
