@@ -37,6 +37,8 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Log segments](log-segments.md) | A third of the store's work was deleting log records |
 | [Listings](lean-listings.md) | How much data one should carry |
 | [A shard's cost](shard-cost.md) | Microseconds and bytes in the core |
+| [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
+| [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 

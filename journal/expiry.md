@@ -1,0 +1,64 @@
+# What an expired client may still do
+
+## The problem
+Promise 4 says that a client which has lost its lease changes nothing more. We had built that for flushes alone: a flush names its
+hold, and the shard refuses it once the hold has ended. Four cases through real mounts showed what that leaves out. In each, one mount
+held a lock and was frozen, a second took the lock and synced new contents, and the first then destroyed them: with an `ftruncate`
+made after it woke, with one made while it slept, with a dirty mapped page, and with a descriptor that had never been written.
+
+Reading for more of the kind gave a longer list. Renames, unlinks and `O_TRUNC` name no hold either. A request can wait in a socket
+for as long as a partition lasts, or at a shard behind a dead writer, or in a transaction whose votes are slow. The lock is often at
+another shard than the file. A system call can be stuck in its lookup, and send its change only after the mount has woken and learned
+the truth. And an eviction ends holds with no time passing at all.
+
+## The options
+None of the losers was built. Each fails on a case that can be stated, so there was nothing to measure.
+
+| Option | Why not |
+|---|---|
+| Give `SetAttr` its file's token | An idle descriptor has no hold, and neither has a rename. The lock is on another file |
+| The client sends nothing while it is in doubt | It cannot call back what it has sent. It also deadlocks: the answer to a flush is sometimes the only way to learn whether the hold stands |
+| Shards drop the links of silent sessions | A client that is cut off from its lock's shard is not silent at the file's. A shard that was itself frozen finds a full socket and no silence |
+| A shard that ends a hold first tells all the others | One shard's outage would then stop every expiry, and each of 4,000 clients would cost 24 log records |
+| **Each change has a deadline, in the shard's own clock** | Chosen |
+
+## What we do
+**One lease.** A hold that carries a lock, unsynced writes or a writer is a *claim*. The client is sure of itself until a write lease after its oldest
+claim was last confirmed (`write_lease.rs`). No shard can have ended a claim before then.
+
+**Deadlines.** A shard's greeting gives its clock. From that and the bound on drift, the client works out a reading which the shard's clock
+cannot reach later than its own reaches the end of its certainty, and sends it as `ToShard::Deadline`. The shard compares that with its clock at the moment
+when it would make the change, and again at each vote of a transaction. So it does not matter where a request has waited. A late
+change is answered `Overdue`, which is not logged, and the client sends it again. An outage therefore fails nothing.
+
+The deadline belongs to the link and not to the request, so that a later one also serves the requests that are already waiting. A link carries one
+every eighth of a write lease at most while all is well, and only ahead of a change. It is never more than half a lease away, which
+also covers a claim that is granted while the change waits. The price is one extra round trip on a link that is old enough for
+the allowance for drift to have eaten that half: by arithmetic, one in about eight minutes.
+
+**Generations.** When any claim turns out to have ended, the client begins a new generation. Handles and calls carry the one in which they began. What has not left fails
+at once. What has left cannot simply fail, because it may have been made in time and only its answer lost. So it is sent again behind a deadline that
+declares it void, and the shard gives the recorded outcome or logs a refusal. A call's generation travels in a task-local value, so that
+a step which somebody adds to a call later is checked without their knowing.
+
+**Eviction.** Every shard logs the time of the operator's order, closes the link, and repeats that time in each later greeting. The client expires once for each time that is
+new to it, before it sends anything by that link.
+
+**The kernel** (`nodes/mount/src/expiry.rs`). Requests have no time, so they count as old until the queue has been seen empty after the expiry. A lookup that
+ends in doubt waits, and fails if the client has expired and `/proc` does not show a harmless system call. `fchmod` and its kin
+carry no handle, and write-back carries the handle that was mapped last, so both are refused while any old descriptor of the file is open.
+
+## What it costs elsewhere
+- While one claim is in doubt, all of the mount's changes wait, even at healthy shards. That takes 10 to 15 s without an answer, against 4 s for a takeover.
+- A transaction whose client has not yet followed a move or a takeover is aborted and tried again.
+
+## Wrong guesses
+- We first meant to hold changes back in the client as well. Sending them with a deadline that has passed turned out simpler, and made each a probe of its own hold.
+- A request that reached an importer ahead of its file did not renew the hold, though its answer told the client that it had. That was harmless until deadlines relied on it.
+- A lock counted as a claim only once it was granted. A grant that is read after a long freeze has already run out, so it now counts from when it is asked for.
+- Our first tests through real mounts hung, and not in the file system: a child process inherited another test's descriptor on a frozen mount, and its `execve` stopped the whole test process.
+
+## How we know
+`testing/sim/tests/stories/expiry.rs` switches each defence off in turn and requires the failure to be noticed. In the random runs a client now works under a lock, is frozen, cut off
+or has its requests held for longer than a write lease, and carries on with its old handles. The checker takes another client's grant of that
+lock as proof of the expiry, and checks the history again as if the old client's calls had ended there.
