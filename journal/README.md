@@ -14,6 +14,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
+| [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
 ## The edges
 | | |
