@@ -47,6 +47,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | | |
 |---|---|
 | [The model](model.md) | Every order of events in a small handoff |
+| [The model of witnesses](witness-model.md) | Nine rules for answering a change before the store has it, and three that were not needed |
 | [The simulator](simulator.md) | The real cores under seeded faults |
 | [The independent check](independent-check.md) | Judging what real clients saw, without a search |
 | [Reading](reading.md) | Bugs that the tests had not met, and why not |

@@ -66,7 +66,7 @@ append counts though its writer never heard of it, and the leases that a read of
 Two of our guesses about where to look were wrong: "only `Adopted` changes the sponsor" is idle until there is a takeover, and
 "`Adopted` names its move" is idle until there are two grants, however many shards there are. To read one:
 
-    cargo run --release -p baton-model -- --lease 1 --own-flush --without own-change-refuses-late-grants --threads 1
+    cargo run --release -p baton-model -- handoff --lease 1 --own-flush --without own-change-refuses-late-grants --threads 1
 
 ## Scopes
 

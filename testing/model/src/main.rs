@@ -1,25 +1,40 @@
-//! Checks the model in a scope of your choosing.
+//! Checks a model in a scope of your choosing.
 
+use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_model::Scope;
+use baton_model::{Verdict, check, handoff, witnesses};
 use clap::Parser;
 
-/// Visits every state of the handoff that the scope allows
+/// Visits every state of a model that the scope allows
 #[derive(Parser)]
-#[command(after_help = "Example:\n  baton-model --moves 2 --takeovers 1 --breaks 1")]
+#[command(after_help = "Example:\n  baton-model handoff --moves 2 --takeovers 1 --breaks 1")]
 struct Arguments {
-    #[command(flatten)]
-    scope: Scope,
-    #[arg(long, default_value_t = 8)]
+    #[command(subcommand)]
+    model: Model,
+    #[arg(long, global = true, default_value_t = 8)]
     threads: usize,
 }
 
+#[derive(clap::Subcommand)]
+enum Model {
+    /// Leases, capabilities and flushes across moves and takeovers
+    Handoff(handoff::Scope),
+    /// Changes that are answered before the store has them
+    Witnesses(witnesses::Scope),
+}
+
 fn main() -> ExitCode {
-    let Arguments { scope, threads } = Arguments::parse();
+    let Arguments { model, threads } = Arguments::parse();
     let began = Instant::now();
-    let verdict = scope.check(threads);
+    match model {
+        Model::Handoff(scope) => report(check(scope, threads), began),
+        Model::Witnesses(scope) => report(check(scope, threads), began),
+    }
+}
+
+fn report(verdict: Verdict<impl Debug>, began: Instant) -> ExitCode {
     println!("{} states in {:.1?}", verdict.states, began.elapsed());
     let Some((property, steps)) = verdict.counterexample else { return ExitCode::SUCCESS };
     println!("it is not true that {property}:");

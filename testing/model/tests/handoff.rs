@@ -1,7 +1,8 @@
 //! The protocol holds in small scopes, and fails without any one of its rules.
 //! `scripts/model` runs the larger scopes.
 
-use baton_model::{FRESH, ONCE, ONE_OWNER, PROGRESS, Rule, Scope};
+use baton_model::check;
+use baton_model::handoff::{FRESH, ONCE, ONE_OWNER, PROGRESS, Rule, Scope};
 use clap::ValueEnum;
 
 const ONE_MOVE: Scope = Scope {
@@ -43,7 +44,7 @@ fn with_every_rule_nothing_goes_wrong() {
         LONG_LEASE,
         STALLED_LOG,
     ] {
-        let verdict = scope.check(THREADS);
+        let verdict = check(scope, THREADS);
         assert_eq!(verdict.counterexample, None, "in {scope:?}");
         println!("{} states in {scope:?}", verdict.states);
     }
@@ -93,7 +94,7 @@ fn without_any_one_rule_something_does() {
     for &rule in Rule::value_variants() {
         let (scope, expected) = needed_for(rule);
         // One thread, so that the same counterexample is found every time.
-        let verdict = Scope { without: Some(rule), ..scope }.check(1);
+        let verdict = check(Scope { without: Some(rule), ..scope }, 1);
         let (broken, steps) = verdict.counterexample.unwrap_or_else(|| panic!("{rule:?} is idle"));
         assert!(expected.contains(&broken), "without {rule:?}, {broken:?} fails: {steps:#?}");
         println!("without {rule:?}, {} steps refute that {broken}", steps.len());

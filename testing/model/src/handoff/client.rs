@@ -1,6 +1,6 @@
 //! The client that caches: the numbered rules of `baton_protocol::message`.
 
-use crate::{Rule, Scope, Ticks};
+use super::{Rule, Scope, Ticks};
 
 /// What a server sends down a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -1,8 +1,8 @@
 //! The servers, the store and the clients together; what can happen; and what must stay true.
 
-use crate::client::{Client, Link, Message};
-use crate::server::{Answer, Log, Server};
-use crate::{Rule, Scope};
+use super::client::{Client, Link, Message};
+use super::server::{Answer, Log, Server};
+use super::{Rule, Scope};
 
 /// Servers are numbered as they start: first one for each shard, then the successors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! One run of one shard. It does not know whether it has been deposed.
 
-use crate::client::Message;
-use crate::{Rule, Scope, Ticks};
+use super::client::Message;
+use super::{Rule, Scope, Ticks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct File {
