@@ -1,5 +1,9 @@
 //! A short run of every benchmark. They check each answer themselves; nothing here is about speed.
 
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -47,11 +51,24 @@ fn a_night_through_the_library_in_two_processes_with_a_dead_client_and_a_slow_on
     assert!(report["clients"] == 150 && report["ailing_clients"] == 2, "{report}");
 }
 
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn owners_below(path: &Path) -> BTreeSet<u32> {
+    let below = entries(path).into_iter().flat_map(|child| owners_below(&child));
+    below.chain([fs::symlink_metadata(path).unwrap().uid()]).collect()
+}
+
 #[test]
 fn a_night_through_mounts() {
     let cluster = Cluster::start();
     let mounts = format!("{},{}", cluster.mount(0).display(), cluster.mount(1).display());
     bench(&cluster, &format!("{NIGHT} --mounts {mounts}"), NIGHT_FIGURES);
+    let is_night = |path: &PathBuf| path.to_string_lossy().contains("bench-night");
+    let night = entries(&cluster.mount(0)).into_iter().find(is_night).unwrap();
+    assert_eq!(owners_below(&night.join("software")), [0].into(), "root makes the software");
+    assert!(owners_below(&night).contains(&60001), "and an ordinary user renders");
     bench(&cluster, &format!("single --files 100 --mib 9 --mounts {mounts}"), &["read_mb_per_s"]);
 }
 

@@ -110,6 +110,9 @@ pub struct Common {
     /// Make system calls on these mounts of one file system, instead of using the library
     #[arg(long, global = true, value_name = "PATH,...", value_delimiter = ',', help_heading = TARGET)]
     pub mounts: Vec<PathBuf>,
+    /// When started as root, make those calls as this user and group, who own none of the files
+    #[arg(long, global = true, value_name = "UID", default_value_t = 60001, value_parser = value_parser!(u32).range(..i64::from(u32::MAX)), help_heading = TARGET)]
+    pub user: u32,
     /// More mounts, one for each hundred clients, whose daemons play the slow and the dead
     #[arg(long, global = true, value_name = "PATH=PID,...", value_delimiter = ',', requires = "mounts", help_heading = TARGET)]
     pub ailing_mounts: Vec<FreezableMount>,

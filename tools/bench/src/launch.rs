@@ -24,6 +24,7 @@ use crate::record::{Count, Record};
 use crate::report::Report;
 use crate::run::{Run, Settings, Workload};
 use crate::syncing::Syncing;
+use crate::user::User;
 use crate::workers::{Assignment, Workers};
 use crate::{plot, progress};
 
@@ -103,6 +104,7 @@ impl Launch {
             points: self.common.mounts.clone(),
             freezable: self.common.ailing_mounts.clone(),
             directory: self.directory.clone(),
+            user: User::for_load(self.common.user),
         }
     }
 
@@ -115,12 +117,15 @@ impl Launch {
                 return self.work(&workload, &driver, assignment).await.map(|()| None);
             }
             if !self.common.prepared {
-                self.make_directory(&*driver).await?;
-                workload.prepare(&*driver, &self.operator).await?;
+                let owner = driver.for_preparation();
+                let owner = owner.as_ref().unwrap_or(&driver);
+                self.make_directory(owner).await?;
+                workload.prepare(owner, &self.operator).await?;
             }
             if self.common.prepare {
                 return Ok(None);
             }
+            self.check_access(&*driver).await?;
             self.lead(&workload, &driver, &clients).await?
         });
         let outcome = self.outcome(clients, record);
@@ -138,6 +143,18 @@ impl Launch {
         });
         made.await.with_context(|| {
             format!("cannot make {}; check the mounts, or give another --name", self.directory)
+        })
+    }
+
+    async fn check_access<D: Driver>(&self, driver: &D) -> Result<()> {
+        let client = driver.client(self.settings.clients, None);
+        let found = fs::start(&client.clone(), async move {
+            client.list("").await?;
+            client.leave().await
+        });
+        found.await.with_context(|| {
+            let (directory, user) = (&self.directory, self.common.user);
+            format!("cannot reach {directory}; user {user} must be able to enter the mounts")
         })
     }
 

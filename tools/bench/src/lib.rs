@@ -22,6 +22,7 @@ mod report;
 mod run;
 mod single;
 mod syncing;
+mod user;
 mod workers;
 
 use std::path::PathBuf;

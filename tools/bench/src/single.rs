@@ -1,7 +1,8 @@
 //! What one thread gets from one mount. Whatever it writes is read back through the last mount.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use crate::args::Common;
 use crate::content::Content;
 use crate::record::{Histogram, Record};
 use crate::report::Report;
+use crate::user::User;
 
 const MIB: u64 = 1 << 20;
 const SYNCED_BYTES: u64 = 4096;
@@ -42,7 +44,9 @@ struct Single<'a> {
 pub fn run(flags: &Flags, common: &Common) -> Result<Report> {
     let (first, last) = (common.mounts.first().zip(common.mounts.last()))
         .context("say where to measure with --mounts")?;
-    let scratch = tempfile::Builder::new().prefix("bench-single-").tempdir_in(first)?;
+    let (user, open) = (User::for_load(common.user), Permissions::from_mode(0o777));
+    let scratch =
+        tempfile::Builder::new().prefix("bench-single-").permissions(open).tempdir_in(first)?;
     let mut single = Single {
         flags,
         content: Content::of(common.seed, "single"),
@@ -50,11 +54,15 @@ pub fn run(flags: &Flags, common: &Common) -> Result<Report> {
         there: last.join(scratch.path().file_name().expect("it has a prefix")),
         report: Report::new("single", 1, &Record::default()),
     };
-    single.names()?;
-    single.untar()?;
-    single.fsync()?;
-    single.stream()?;
-    Ok(single.report)
+    let measure = move || {
+        user.map(User::assume).transpose()?;
+        single.names()?;
+        single.untar()?;
+        single.fsync()?;
+        single.stream()?;
+        Ok(single.report)
+    };
+    std::thread::scope(|scope| scope.spawn(measure).join()).expect("the benchmark panicked")
 }
 
 fn timed(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
@@ -84,12 +92,22 @@ impl Single<'_> {
     fn untar(&mut self) -> Result<()> {
         let Some(archive) = &self.flags.tar else { return Ok(()) };
         let tar = |verb: &str, place: &Path| {
-            let status =
-                Command::new("tar").arg(verb).arg(archive).arg("-C").arg(place).status()?;
-            ensure!(status.success(), "tar {verb} failed");
+            let mut tar = Command::new("tar");
+            let output =
+                tar.env("LC_ALL", "C").arg(verb).arg(archive).arg("-C").arg(place).output()?;
+            // Only root could have given the files to the owners that the archive names.
+            let differences = String::from_utf8_lossy(&output.stdout);
+            let only_owners_differ = output.status.code() == Some(1)
+                && output.stderr.is_empty()
+                && differences.lines().all(|line| line.ends_with("id differs"));
+            let errors = String::from_utf8_lossy(&output.stderr);
+            ensure!(
+                output.status.success() || only_owners_differ,
+                "tar {verb} failed: {errors}{differences}"
+            );
             Ok(())
         };
-        self.report.number("untar_s", timed(|| tar("-xf", self.here))?.as_secs_f64());
+        self.report.number("untar_s", timed(|| tar("-xpf", self.here))?.as_secs_f64());
         tar("-df", &self.there)
     }
 

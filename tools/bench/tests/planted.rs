@@ -127,7 +127,7 @@ async fn night_with(lie: Lie) -> Report {
     let disk = tempfile::tempdir().unwrap();
     let patience = if lie == Lie::Hang { "3" } else { "120" };
     let line = "bench night --clients 31 --seconds 6 --tasks-per-second 4 --software-files 100";
-    let more = ["--patience", patience, "--mounts", disk.path().to_str().unwrap()];
+    let more = ["--user=0", "--patience", patience, "--mounts", disk.path().to_str().unwrap()];
     let Args { command, common } = Line::parse_from(line.split(' ').chain(more)).args;
     let Command::Scenario(scenario) = command else { unreachable!() };
     let launch = Launch::new(scenario, common, None).unwrap();

@@ -42,6 +42,14 @@ pub trait Driver: Send + Sync + 'static {
     /// A client with no part in the workload is numbered past those that have one.
     fn client(&self, number: u32, ailment: Option<Ailment>) -> Self::Client;
 
+    /// The driver that makes the files that a run starts from, if that is another user's.
+    fn for_preparation(&self) -> Option<Self>
+    where
+        Self: Sized,
+    {
+        None
+    }
+
     /// Whether that client would really have the ailment.
     fn can_ail(&self, number: u32, ailment: Ailment) -> bool;
 }

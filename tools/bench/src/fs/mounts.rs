@@ -14,6 +14,7 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Ailment, Driver, FileSystem, Open, PAGE};
+use crate::user::User;
 
 /// A mount whose daemon may be stopped and continued: `MOUNTPOINT=PID`.
 #[derive(Clone, Debug)]
@@ -34,12 +35,15 @@ impl FromStr for FreezableMount {
     }
 }
 
+#[derive(Clone)]
 pub struct Mounts {
     pub points: Vec<PathBuf>,
     /// One for each hundred clients, since that is how many ail.
     pub freezable: Vec<FreezableMount>,
     /// The directory of the run.
     pub directory: String,
+    /// Who makes the calls, if not the user who started the benchmark.
+    pub(crate) user: Option<User>,
 }
 
 impl Mounts {
@@ -56,7 +60,11 @@ impl Driver for Mounts {
             Some(mount) => (&mount.point, Some(mount.daemon)),
             None => (&self.points[number as usize % self.points.len()], None),
         };
-        Mount { root: point.join(&self.directory).into(), daemon }
+        Mount { root: point.join(&self.directory).into(), daemon, user: self.user }
+    }
+
+    fn for_preparation(&self) -> Option<Mounts> {
+        Some(Mounts { user: None, ..self.clone() })
     }
 
     fn can_ail(&self, number: u32, ailment: Ailment) -> bool {
@@ -68,6 +76,7 @@ impl Driver for Mounts {
 pub struct Mount {
     root: Arc<Path>,
     daemon: Option<Pid>,
+    user: Option<User>,
 }
 
 /// A stopped process, which is continued even if the run is cut short.
@@ -91,7 +100,11 @@ impl FileSystem for Mount {
 
     fn spawn(&self, process: impl Future<Output = ()> + Send + 'static) {
         let runtime = tokio::runtime::Handle::current();
-        std::thread::spawn(move || runtime.block_on(process));
+        let user = self.user;
+        std::thread::spawn(move || {
+            user.map(User::assume).transpose().expect("root can act as any user");
+            runtime.block_on(process);
+        });
     }
 
     /// Tokio's timers are up to a millisecond late, and lateness counts as wait.

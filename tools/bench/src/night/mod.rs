@@ -1,7 +1,7 @@
 //! The main job: a render night. Tasks arrive at a fixed rate whether or not the file system keeps
 //! up, while artists watch and publish, a few clients stall or die, and the busiest directories move.
 //!
-//! This workload is frozen, so that any commit can be timed against the one tagged `baseline`.
+//! This workload is frozen, so that any commit can be timed against any other since 721f9ec.
 
 mod plan;
 mod studio;
