@@ -34,6 +34,12 @@ pub fn encode_onto<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8>
     postcard::serialize_with_flavor(value, Onto(buffer)).expect("our own types always encode")
 }
 
+/// The length of the value's encoding, found without making it.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    let size = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, size).expect("our own types always encode")
+}
+
 /// Postcard's own `to_extend` copies a page or a block one byte at a time.
 struct Onto(Vec<u8>);
 

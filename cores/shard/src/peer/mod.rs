@@ -68,6 +68,12 @@ pub struct Bundle {
 }
 
 impl PeerMessage {
+    /// The number of the move, if this is its bundle. A bundle is large and is sent again on a
+    /// timer, so a driver does well to drop a copy of one that it has yet to write.
+    pub fn bundle_number(&self) -> Option<u64> {
+        if let Message::Bundle(bundle) = &self.0 { Some(bundle.number) } else { None }
+    }
+
     /// For traces, and for tests that hold back one step of a protocol.
     pub fn kind(&self) -> &'static str {
         match &self.0 {

@@ -18,7 +18,7 @@ use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Op, Seq, ShardId, Tick};
-use baton_shard::{Config, Effect, Event, Input, LinkId, PeerMessage, Shard, Stop};
+use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Stop};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -54,7 +54,7 @@ pub struct Driver {
     links_made: u64,
     inboxes: FuturesUnordered<Waiting>,
     unflushed: Vec<LinkId>,
-    peers: FxHashMap<ShardId, mpsc::Sender<PeerMessage>>,
+    peers: FxHashMap<ShardId, peer::Outbox>,
     shards_known: usize,
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
@@ -260,7 +260,7 @@ impl Driver {
             match effect {
                 Effect::Send { link: id, message } => {
                     let Some(link) = self.links.get_mut(&id) else { continue };
-                    if let ToClient::Reply(Reply { seq, .. }) | ToClient::Redirect { seq, .. } =
+                    if let ToClient::Reply(Reply { seq, .. }) | ToClient::Redirect { seq, .. } | ToClient::Parked { seq, kept: false } =
                         message
                         && let Some((_, taken)) = link.timed.take_if(|(timed, _)| *timed == seq)
                     {
@@ -275,8 +275,8 @@ impl Driver {
                     self.links.remove(&link).iter().for_each(|link| link.sender.close());
                 }
                 Effect::Peer { to, message } => {
-                    let speak = || peer::speak_to(self.node.clone(), self.id, to);
-                    let _ = self.peers.entry(to).or_insert_with(speak).try_send(message);
+                    let speak = || peer::Outbox::new(&self.node, self.id, to);
+                    self.peers.entry(to).or_insert_with(speak).send(message);
                 }
                 Effect::Store { ticket, op } => {
                     let node = self.node.clone();

@@ -1,49 +1,112 @@
 //! Messages between shards. The cores resend what matters, so these may drop what does not fit.
+//!
+//! Large messages, which are the parts of a move, have a connection of their own. So a transaction
+//! or an announcement never waits behind one.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
-use baton_protocol::ShardId;
+use baton_protocol::{ShardId, codec};
 use baton_shard::{Input, PeerMessage};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Command;
 use crate::Node;
 
-const QUEUED_MAX: usize = 4096;
 /// A bundle, and room to spare.
 const MESSAGE_MAX: usize = 256 << 20;
+/// A longer message than this is bulk. It is also the most that is written in one batch.
 const BATCH_BYTES: usize = 256 << 10;
+const QUEUED_BYTES_MAX: usize = 8 << 20;
+const QUEUED_BULK_BYTES_MAX: usize = 64 << 20;
 const REDIAL: Duration = Duration::from_millis(20);
 
-/// Follows the shard `to` from host to host, through a relay if need be.
-pub fn speak_to(node: Arc<Node>, from: ShardId, to: ShardId) -> mpsc::Sender<PeerMessage> {
-    let (sender, mut queue) = mpsc::channel(QUEUED_MAX);
-    tokio::spawn(async move {
-        while let Some(first) = queue.recv().await {
-            if let Err(Error::Silent) = converse(&node, (from, to), first, &mut queue).await {
-                while queue.try_recv().is_ok() {}
-            }
-            tokio::time::sleep(REDIAL).await;
+/// What one shard has to say to another. It follows that shard from host to host, through a relay
+/// if need be.
+pub struct Outbox {
+    small: Queue<PeerMessage>,
+    bulk: Queue<PeerMessage>,
+}
+
+impl Outbox {
+    pub fn new(node: &Arc<Node>, from: ShardId, to: ShardId) -> Outbox {
+        let [small, bulk] = [QUEUED_BYTES_MAX, QUEUED_BULK_BYTES_MAX].map(|bytes_max| {
+            let (queue, queued) = Queue::new(bytes_max);
+            tokio::spawn(speak(node.clone(), (from, to), queued));
+            queue
+        });
+        Outbox { small, bulk }
+    }
+
+    pub fn send(&mut self, message: PeerMessage) {
+        let (bytes, bundle) = (codec::encoded_len(&message), message.bundle_number());
+        let queue = if bytes > BATCH_BYTES { &mut self.bulk } else { &mut self.small };
+        queue.push(message, bytes, bundle);
+    }
+}
+
+/// Bounded by bytes, and without a second copy of a bundle whose first has yet to be written.
+struct Queue<T> {
+    sender: mpsc::UnboundedSender<Queued<T>>,
+    room: Arc<Semaphore>,
+    bytes_max: usize,
+    /// The number of the last bundle, for as long as it is queued.
+    bundle: Weak<u64>,
+}
+
+/// Dropping it gives its room back.
+struct Queued<T> {
+    message: T,
+    _room: OwnedSemaphorePermit,
+    _bundle: Option<Arc<u64>>,
+}
+
+impl<T> Queue<T> {
+    fn new(bytes_max: usize) -> (Queue<T>, mpsc::UnboundedReceiver<Queued<T>>) {
+        let ((sender, queued), room) = (mpsc::unbounded_channel(), Semaphore::new(bytes_max));
+        (Queue { sender, room: Arc::new(room), bytes_max, bundle: Weak::new() }, queued)
+    }
+
+    /// A message that is larger than the whole queue is taken when the queue is empty.
+    fn push(&mut self, message: T, bytes: usize, bundle: Option<u64>) {
+        if self.bundle.upgrade().is_some_and(|queued| Some(*queued) == bundle) {
+            return;
         }
-    });
-    sender
+        let bytes = (bytes + size_of::<T>()).min(self.bytes_max) as u32;
+        let Ok(room) = self.room.clone().try_acquire_many_owned(bytes) else { return };
+        let bundle = bundle.map(Arc::new).inspect(|it| self.bundle = Arc::downgrade(it));
+        let _ = self.sender.send(Queued { message, _room: room, _bundle: bundle });
+    }
+}
+
+async fn speak(
+    node: Arc<Node>,
+    shards: (ShardId, ShardId),
+    mut queue: mpsc::UnboundedReceiver<Queued<PeerMessage>>,
+) {
+    while let Some(first) = queue.recv().await {
+        if let Err(Error::Silent) = converse(&node, shards, first, &mut queue).await {
+            while queue.try_recv().is_ok() {}
+        }
+        tokio::time::sleep(REDIAL).await;
+    }
 }
 
 async fn converse(
     node: &Node,
     (from, to): (ShardId, ShardId),
-    mut next: PeerMessage,
-    queue: &mut mpsc::Receiver<PeerMessage>,
+    mut next: Queued<PeerMessage>,
+    queue: &mut mpsc::UnboundedReceiver<Queued<PeerMessage>>,
 ) -> Result<(), Error> {
     let (sender, mut receiver) = node.dialer.dial_for(to, Purpose::Peer { from, to }).await?;
     loop {
-        sender.queue(&next);
+        sender.queue(&next.message);
         if queue.is_empty() || sender.backlog() > BATCH_BYTES {
             receiver.drained().await?;
         }
+        drop(next);
         next = tokio::select! {
             biased;
             Some(message) = queue.recv() => message,
@@ -62,5 +125,34 @@ pub async fn listen(
     loop {
         let input = Input::Peer { from, message: connection.recv().await? };
         shard.send(Command::Input(input)).await.map_err(|_| Error::Closed)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_is_not_queued_behind_its_own_copy() {
+        let (mut queue, mut queued) = Queue::new(1000);
+        (0..5).for_each(|_| queue.push("bundle", 100, Some(7)));
+        assert_eq!(queued.len(), 1);
+
+        let being_written = queued.try_recv().unwrap();
+        queue.push("bundle", 100, Some(7));
+        assert!(queued.is_empty());
+        drop(being_written);
+        queue.push("bundle", 100, Some(7));
+        assert_eq!(queued.len(), 1);
+    }
+
+    #[test]
+    fn a_queue_is_bounded_by_bytes_and_yet_takes_any_message_when_empty() {
+        let (mut queue, mut queued) = Queue::new(1000);
+        (0..100).for_each(|_| queue.push((), 400, None));
+        queue.push((), 5000, None);
+        assert_eq!(std::iter::from_fn(|| queued.try_recv().ok()).count(), 2);
+        queue.push((), 5000, None);
+        assert_eq!(queued.len(), 1);
     }
 }
