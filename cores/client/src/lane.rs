@@ -55,7 +55,7 @@ impl Lane {
             // A link loses nothing, so a copy could only pile up behind the original.
             Some((_, Stage::Sent)) if size.bulk_bytes > 0 => return,
             // It has had its turn, and goes behind those that have not.
-            Some((_, Stage::Parked)) => newest,
+            Some((_, Stage::Parked)) => Seq(newest.0 + 1),
             Some((_, Stage::Sent)) | None => seq,
         };
         self.set(seq, size, Stage::Queued(place));

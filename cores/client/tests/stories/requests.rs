@@ -1,5 +1,6 @@
-use baton_protocol::message::{IN_FLIGHT_MAX, ToClient};
-use baton_protocol::{Op, Outcome};
+use baton_protocol::flow::REQUEST_WINDOW_BYTES;
+use baton_protocol::message::{IN_FLIGHT_MAX, ToClient, ToShard};
+use baton_protocol::{Ino, Kind, NewInode, Op, Outcome};
 
 use crate::story::*;
 
@@ -58,4 +59,58 @@ fn a_flush_gets_through_however_many_reads_are_waiting() {
     assert!(story.requests().len() < IN_FLIGHT_MAX);
     story.act(|core| core.close(handle));
     assert!(matches!(story.request(A).op, Op::Flush(_)));
+}
+
+/// Asks for a hundred creates of a mebibyte each.
+fn ask_in_bulk(story: &mut Story) {
+    let new =
+        NewInode { kind: Kind::Symlink, target: vec![7; 1 << 20].into(), ..Default::default() };
+    for number in 0..100 {
+        let (name, new) = (name(&number.to_string()), new.clone());
+        let create = Op::Create { dir: shot(), name, new, write: false };
+        story.begin(|core, ticket| core.call(ticket, create));
+    }
+}
+
+#[test]
+fn bulk_is_sent_a_window_at_a_time_and_once_on_each_link() {
+    let mut story = Story::new();
+    ask_in_bulk(&mut story);
+    let sent = story.requests();
+    assert_eq!(sent.len(), REQUEST_WINDOW_BYTES >> 20);
+    story.refuse(&sent[0].1, baton_protocol::Error::Exists);
+    story.request(A);
+    story.wait(5000);
+    assert!(story.requests().is_empty(), "copies pile up behind the originals");
+
+    story.said();
+    story.break_link(A);
+    story.wait(10);
+    assert!(matches!(story.said()[..], [(A, ToShard::Renew { .. }), _, _, _, _]));
+}
+
+#[test]
+fn a_small_request_does_not_wait_for_room_for_bulk() {
+    let mut story = Story::new();
+    ask_in_bulk(&mut story);
+    story.requests();
+    story.look_up(A);
+}
+
+#[test]
+fn a_request_that_the_shard_could_not_keep_gives_way_and_is_sent_again() {
+    let mut story = Story::new();
+    for number in 0..200 {
+        let op = Op::GetAttr { id: shot().file(Ino(number)), whole: false };
+        story.begin(|core, ticket| core.call(ticket, op));
+    }
+    let first = story.requests().remove(0).1;
+    story.hear(A, ToClient::Parked { seq: first.seq, kept: false });
+    let mut next = story.request(A);
+    story.wait(100);
+    while next.seq != first.seq {
+        story.reply(A, &next, Outcome::Done, Vec::new());
+        next = story.request(A);
+    }
+    assert_eq!(story.core.stats().requests, 200, "it went behind those that had not been sent");
 }

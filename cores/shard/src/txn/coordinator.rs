@@ -14,7 +14,7 @@ use crate::state::{Call, Completion, Edit, Transaction};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
-const LATER_MAX: usize = 8;
+const LATER_MAX: usize = 64;
 
 /// How far one round of commands has got: those to prepare, or those that give the verdict.
 #[derive(Default)]
@@ -103,7 +103,8 @@ impl Coordinator {
             round.acknowledged.clear();
             cx.log(Edit::Transaction { id, call, transaction: Some(decided) });
             self.send_commands(cx, mailbox, key);
-        } else if !goes_on {
+        } else if !goes_on || round.acknowledged.contains(&part.saturating_add(1)) {
+            // Votes can overtake each other. If the next part's came first, no other follows this one.
             self.send_commands(cx, mailbox, key);
         }
     }

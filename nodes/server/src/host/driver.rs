@@ -260,8 +260,9 @@ impl Driver {
             match effect {
                 Effect::Send { link: id, message } => {
                     let Some(link) = self.links.get_mut(&id) else { continue };
-                    if let ToClient::Reply(Reply { seq, .. }) | ToClient::Redirect { seq, .. } | ToClient::Parked { seq, kept: false } =
-                        message
+                    if let ToClient::Reply(Reply { seq, .. })
+                    | ToClient::Redirect { seq, .. }
+                    | ToClient::Parked { seq, kept: false } = message
                         && let Some((_, taken)) = link.timed.take_if(|(timed, _)| *timed == seq)
                     {
                         self.node.waits.requests.record(now - taken);

@@ -65,6 +65,26 @@ fn a_counter_under_a_lock_misses_no_step() {
 }
 
 #[test]
+fn waiters_get_a_lock_in_the_order_in_which_they_came() {
+    let farm = Farm::start();
+    let first = read_write(&farm.here.join("lock"));
+    flock(&first, LockExclusive).unwrap();
+    let order = std::sync::Mutex::new(Vec::new());
+    std::thread::scope(|scope| {
+        for number in 0..6 {
+            let (file, order) = (read_write(&farm.both("lock")[number % 2]), &order);
+            scope.spawn(move || {
+                flock(&file, LockExclusive).unwrap();
+                order.lock().unwrap().push(number);
+            });
+            std::thread::sleep(Duration::from_millis(400));
+        }
+        flock(&first, Unlock).unwrap();
+    });
+    assert_eq!(order.into_inner().unwrap(), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn a_signal_ends_the_wait_for_a_lock_and_leaves_nothing_behind() {
     let farm = Farm::start();
     let ours = read_write(&farm.here.join("lock"));

@@ -1,6 +1,7 @@
 //! The POSIX that studio software uses, across mounts, while directories move and servers die.
 
 mod coherence;
+mod fairness;
 mod files;
 mod large;
 mod locks;

@@ -7,6 +7,7 @@ mod crashes;
 mod defences;
 mod delegations;
 mod expiry;
+mod fairness;
 mod pages;
 mod scale;
 mod seeds;
