@@ -130,7 +130,12 @@ impl Checkpoints {
             || (dirty_bytes == 0 && spent >= WORTH_TRIMMING.max(self.checkpoint_bytes / 2));
         let overdue = records >= 8 * limits.log_records || self.log_bytes >= 2 * limits.dirty_bytes;
         let due = if now < self.postponed_until { overdue } else { due };
-        if due && matches!(self.phase, Phase::Idle) && self.trimming.records.is_empty() {
+        // Deleting can be slower than appending. A long log must not wait for that, or each replay
+        // would be longer than the last.
+        let is_long = records >= limits.log_records || self.log_bytes >= limits.dirty_bytes;
+        let may_write =
+            self.trimming.records.is_empty() || is_long && self.trimming.checkpoint.is_none();
+        if due && may_write && matches!(self.phase, Phase::Idle) {
             let key = checkpoint_key(config.id, (end, self.claim.term));
             let body = seal(&key, state);
             (self.log_bytes, self.checkpoint_bytes) = (0, body.len());
@@ -145,7 +150,9 @@ impl Checkpoints {
             (LogIo::WriteCheckpoint, _, &Phase::Writing(end)) => self.phase = Phase::Written(end),
             (LogIo::WriteClaim, Answer::Won(version), Phase::Claiming(claim)) => {
                 (self.claim, self.claim_version) = (claim.clone(), Some(version));
+                let reached = self.trimming.records.start;
                 self.trimming = self.claim.trimmed.clone();
+                self.trimming.records.start = self.trimming.records.start.max(reached);
                 self.phase = Phase::Idle;
                 let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
                 io.report(Event::Checkpointed { position, bytes });
@@ -161,11 +168,18 @@ impl Checkpoints {
             && end <= durable_below
             && self.claim_damage.is_none()
         {
-            let trimmed = Trimmed {
-                records: self.claim.replay_from()..end,
-                fences: std::mem::take(&mut self.fences),
-                checkpoint: self.claim.checkpoint,
+            // The claim goes on naming what is left to trim, with the wave that is under way, so
+            // that a successor finishes it.
+            let (unfinished, left) = (&self.claim.trimmed, &self.trimming.records);
+            let start = match left.is_empty() {
+                true => self.claim.replay_from(),
+                false => left.start.saturating_sub(WAVE).max(unfinished.records.start),
             };
+            let mut fences = unfinished.fences.clone();
+            fences.retain(|position| *position >= start);
+            fences.append(&mut self.fences);
+            let trimmed =
+                Trimmed { records: start..end, fences, checkpoint: self.claim.checkpoint };
             let checkpoint = Some((end, self.claim.term));
             let claim = Claim { checkpoint, trimmed, ..self.claim.clone() };
             let key = Claim::key(config.id);

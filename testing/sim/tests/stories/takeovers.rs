@@ -1,11 +1,15 @@
 //! What a lost server costs its writers: the wait for its leases passes while it is being missed.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use baton_client::RenameMode;
-use baton_shard::Input;
+use baton_protocol::store::StoreOp;
+use baton_shard::{Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
-use baton_sim::nodes::name;
-use baton_sim::world::{Machine, ms, secs, sleep};
+use baton_sim::nodes::{Settings, name};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, Verdict, ms, secs, sleep};
 
 use crate::stage::*;
 
@@ -73,5 +77,34 @@ fn a_warned_importer_still_has_its_successor_wait_for_the_leases_that_came_with_
         stage.publish().await;
         cut.lasting(secs(1)).await;
         dead.heal();
+    });
+}
+
+#[test]
+fn a_store_that_is_slow_to_delete_does_not_lengthen_the_replay() {
+    let limits = Limits { log_records: 100, ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        // Each wave of deletes takes as long as 300 appends.
+        let gate = Rc::new(RefCell::new(Gate::default()));
+        let held = gate.clone();
+        let slow = Rule::new(move |traffic| match traffic {
+            Traffic::Store { op: StoreOp::Delete { key }, .. } if key.starts_with("log/") => {
+                held.borrow().hold()
+            }
+            _ => Verdict::Pass,
+        });
+        let (_writer, file) = stage.writer();
+        for round in 1..=4000 {
+            file.write(0..4).await.and(file.sync().await).unwrap();
+            if round % 300 == 0 {
+                gate.take().open();
+            }
+        }
+        stage.cluster.kill_server(stage.server_of(A)).heal();
+        drop(slow);
+        gate.borrow().open();
+        file.write(0..4).await.and(file.sync().await).unwrap();
+        let is_long = |event: &Event| matches!(event, Event::Serving { replayed: 450.., .. });
+        assert_eq!(stage.cluster.count_events(is_long), 0);
     });
 }
