@@ -1,0 +1,37 @@
+# A slow failover
+
+One run of `baton bench failover --clients 4300 --seconds 20`, on one machine with six servers and after two storms, had an `fsync` of 5.2 s.
+The bound is 4 s. Its logs were not kept, so **its cause is not proven**. This is what five more failovers of `cb817b4` showed. The machine was
+shared, with a load of 40 to 190 on 32 cores.
+
+| Storms before | Store | Records replayed | Takeover took | Longest `fsync` |
+|---|---|---|---|---|
+| two of 5 s, with rests | memory | 143 | 0.06 s | 2.2 s |
+| two of 8 s | disk | 520 | 0.56 s | 2.3 s |
+| two of 16 s | disk | 2,212 | 1.66 s | 2.3 s |
+| the same cluster again | disk | 277 | 0.34 s | 2.3 s |
+| one of 6 s | disk | 624 | 3.42 s | 10.3 s |
+
+## The replay had no bound
+A takeover takes about a millisecond for each record, and hides behind the 2 s wait for the old leases only up to about 2,000 records.
+A checkpoint is due after 1,000, and yet one run replayed 2,212. A checkpoint waited until the log before the last one had been deleted.
+Watching the store showed about 300 records deleted each second against 200 appended, so that trimming took four seconds of every five.
+Once deleting is the slower of the two, each log is longer than the last. Storms are what would bring a shard to that state.
+
+A long log is now checkpointed whatever is left to trim, and the claim names the rest for a successor.
+`a_store_that_is_slow_to_delete_does_not_lengthen_the_replay` fails without that.
+
+## A stalled disk
+In the last run the shard's appends had fallen from 200 a second to about 30 before it was killed, and a short log took 3.4 s to replay.
+Other work was using the disk. We take that for a stall of the store, which the bound excludes, but did not trace it.
+
+## Wrong guesses
+- The listener's queue overflows: the kernel counted no overflow.
+- Moves put checkpoints off: they can, up to twice the bytes, but these runs had too few moves.
+- A dial hangs for its whole 5 s, which would fit the figure: no run showed it. It is not ruled out.
+
+## A frozen client in a shared dialer
+A dialer asked for news of the cluster under a lock, in its caller's task. The benchmark freezes a client by not polling its tasks. One that
+held the lock, or was next in its queue, kept every client of the process from finding a new server, so their writers looked silent.
+`a_client_that_freezes_while_it_asks_for_news_holds_up_no_other` shows that on the old code. That it caused the two stale reads after a power
+cut on separate machines fits what was seen, and was not run again there. The survey is now a task of its own.
