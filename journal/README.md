@@ -26,6 +26,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
+| [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |
 

@@ -79,4 +79,4 @@ takes that lock if a page in its range is dirty *or merely locked*, and another 
 one append, and two readers, one of each kind; the stuck one's stack ends in `fuse_direct_io`. It happens before the kernel tells us of the read.
 
 Opening every reader one way would make it rarer, but `O_DIRECT` is the program's choice, and every race in [a file's size](file-size.md) lies on the cached side. The cure is a
-write that never waits under that lock, and we know of none that keeps appends atomic. So it stays a stated miss, and the check still fails a run that meets it.
+write that never waits under that lock, and we know of none that keeps appends atomic. So it stays a stated limit. We [looked again](old-sizes.md#what-cannot-be-done) later, and found more calls that wait there.

@@ -103,6 +103,11 @@ pub enum ToShard {
         id: Id,
         nonce: u64,
     },
+    /// The answer to `CatchUp`, on the link that asked.
+    CaughtUp {
+        id: Id,
+        nonce: u64,
+    },
     /// The session is over and caches nothing, so nobody need wait for its read lease.
     Goodbye,
     /// First on a link, from a session that will cache nothing. It is given no lease.
@@ -183,6 +188,12 @@ pub enum ToClient {
     },
     /// Somebody wants to read a file that this client buffers: flush, answer, and keep buffering.
     FlushRequest {
+        id: Id,
+        nonce: u64,
+    },
+    /// Another client has changed a file that this one holds, or was refused a lock on it. Bring
+    /// the kernel's size and pages up to date, release the locks of dead processes, and answer.
+    CatchUp {
         id: Id,
         nonce: u64,
     },

@@ -81,6 +81,11 @@ pub enum Op {
     AwaitRecall {
         dir: Id,
     },
+    /// Answered once every other holder of the file has answered a `ToClient::CatchUp`, or has been
+    /// silent for a read lease. A mount holds each open file that no capability covers.
+    CatchUp {
+        id: Id,
+    },
     /// A rename onto this name lost a race. Answered once nobody who lost before is still ahead.
     AwaitTurn {
         dir: Id,
@@ -292,6 +297,8 @@ pub enum Outcome {
         size: u64,
         mtime: Timestamp,
         data_version: u64,
+        /// Another session holds the file, so an [`Op::CatchUp`] should follow.
+        watched: bool,
     },
     Listed,
     /// In order of hash.
@@ -347,6 +354,7 @@ impl Op {
             | Op::Layout { id, .. }
             | Op::RenewHold { id, .. }
             | Op::TestLock { id, .. }
+            | Op::CatchUp { id }
             | Op::QueueForLock { id, .. }
             | Op::LeaveLockQueue { id, .. }
             | Op::FindGarbage { id, .. }

@@ -64,6 +64,7 @@ impl Op {
             | Op::TestLock { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
+            | Op::CatchUp { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),

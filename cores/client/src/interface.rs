@@ -93,6 +93,10 @@ pub enum Effect {
     Send(LinkId, ToShard),
     Close(LinkId),
     Done(Ticket, Result<Answer, Error>),
+    /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
+    Watched(Id),
+    /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
+    CatchUp(Id, Option<(LinkId, u64)>),
     /// Store the concatenated pieces as one block, and tell `uploaded`.
     Upload {
         file: Id,

@@ -248,11 +248,18 @@ impl Core {
                 cache.revoke(cap);
                 cache.stale.extend(requests.told(cap));
                 self.session.pass_on_stale();
+                // Ahead of the acknowledgement, so that the writer's first flush finds the hold.
+                if let Cap::Inode(id) = cap {
+                    self.files.watch(&mut self.session, id, None);
+                }
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }
             ToClient::FlushRequest { id, nonce } => {
                 requests.flush_requested_by(turn, links, link.shard, id);
                 self.files.flush_requested(&mut self.session, id, link, nonce);
+            }
+            ToClient::CatchUp { id, nonce } => {
+                turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
@@ -326,6 +333,16 @@ impl Core {
         }
     }
 
+    /// The upper cache has carried out an [`Effect::CatchUp`].
+    pub fn caught_up(&mut self, id: Id, (link, nonce): (LinkId, u64)) {
+        self.session.turn.send(link, ToShard::CaughtUp { id, nonce });
+    }
+
+    /// Done once the open file has a hold, or at once if none can be asked for just now.
+    pub fn watch(&mut self, ticket: Ticket, id: Id) {
+        self.files.watch(&mut self.session, id, Some(ticket));
+    }
+
     /// The upper cache has carried out an [`Effect::Forget`].
     pub fn forgotten(&mut self, number: u64) {
         self.session.upper.forgotten(&mut self.session.turn, number);
@@ -350,6 +367,10 @@ impl Core {
 }
 
 impl Session {
+    pub fn stay_in_touch_with_owner(&mut self, id: Id) {
+        self.links.use_shard(&mut self.turn, self.requests.map.owner(id));
+    }
+
     pub fn ask(&mut self, op: Op, purpose: Purpose) {
         let handled = ended_by(&op);
         let mut told = Vec::new();

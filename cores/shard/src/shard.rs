@@ -187,6 +187,7 @@ impl Shard {
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
+            ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark) if watermark.is_well_formed() => {
                 cx.advance_watermark(session, &watermark)
             }

@@ -22,6 +22,7 @@ pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
 pub use rustix::io::Errno;
 pub use session::Session;
+pub use sys::memory_file;
 
 /// The number by which the kernel names an inode. Not its `st_ino`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -25,6 +25,8 @@ const LONG_READ: u32 = 256 << 10;
 mod feature {
     const ASYNC_READ: u32 = 1 << 0;
     const POSIX_LOCKS: u32 = 1 << 1;
+    /// The kernel looks up `.` and `..` to open a file handle whose inode it has forgotten.
+    const EXPORT_SUPPORT: u32 = 1 << 4;
     const BIG_WRITES: u32 = 1 << 5;
     const DONT_MASK: u32 = 1 << 6;
     const FLOCK_LOCKS: u32 = 1 << 10;
@@ -32,7 +34,6 @@ mod feature {
     const AUTO_INVAL_DATA: u32 = 1 << 12;
     const DO_READDIRPLUS: u32 = 1 << 13;
     const READDIRPLUS_AUTO: u32 = 1 << 14;
-    const ASYNC_DIO: u32 = 1 << 15;
     const PARALLEL_DIROPS: u32 = 1 << 18;
     const POSIX_ACL: u32 = 1 << 20;
     const MAX_PAGES: u32 = 1 << 22;
@@ -47,16 +48,17 @@ mod feature {
     pub const DIRECT_IO_ALLOW_MMAP: u32 = 1 << 4;
 
     /// Linux has offered all of these since 5.13. The write-back cache is left out on purpose:
-    /// with it the kernel trusts its own idea of a file's size over ours.
+    /// with it the kernel trusts its own idea of a file's size over ours. So is `ASYNC_DIO`:
+    /// with it the pieces of one write race each other, and an append lands shuffled.
     pub const NEEDED: u32 = ASYNC_READ
         | POSIX_LOCKS
+        | EXPORT_SUPPORT
         | BIG_WRITES
         | DONT_MASK
         | FLOCK_LOCKS
         | AUTO_INVAL_DATA
         | DO_READDIRPLUS
         | READDIRPLUS_AUTO
-        | ASYNC_DIO
         | PARALLEL_DIROPS
         | POSIX_ACL
         | MAX_PAGES

@@ -21,6 +21,11 @@ struct LoopConfig {
     after_flags: [u32; 60],
 }
 
+/// An empty file that lives in memory.
+pub fn memory_file() -> io::Result<File> {
+    Ok(File::from(rustix::fs::memfd_create("fuse", MemfdFlags::CLOEXEC)?))
+}
+
 /// Makes a loop device on a few empty pages of memory. It lasts until its last user closes it.
 pub fn loop_device() -> io::Result<(PathBuf, File)> {
     const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
@@ -29,7 +34,7 @@ pub fn loop_device() -> io::Result<(PathBuf, File)> {
     const ATTEMPTS: usize = 100;
     const { assert!(size_of::<LoopConfig>() == 304) };
 
-    let backing = File::from(rustix::fs::memfd_create("fuseblk", MemfdFlags::CLOEXEC)?);
+    let backing = memory_file()?;
     backing.set_len(64 << 10)?;
     let config = LoopConfig {
         backing: backing.as_raw_fd() as u32,

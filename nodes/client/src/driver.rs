@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use crate::catch_up::Watched;
 use crate::{BlockCache, Error, Host, Options, Result, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
@@ -35,6 +36,7 @@ pub(crate) struct Driver {
     pub session: SessionId,
     pub blocks: BlockCache,
     pub blocks_fetched: AtomicU64,
+    pub watched: Watched,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
     earlier: Notify,
@@ -91,6 +93,7 @@ impl Driver {
         let driver = Arc::new(Driver {
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
             blocks_fetched: AtomicU64::new(0),
+            watched: Watched::default(),
             state: Mutex::new(state),
             earlier: Notify::new(),
             host,
@@ -221,6 +224,16 @@ impl Driver {
                 let (driver, key) = (self.clone(), block.key(file));
                 self.host.spawn(Box::pin(async move {
                     drop(driver.host.store(StoreOp::Delete { key }).await);
+                }));
+            }
+            Effect::Watched(id) => self.flushed_while_watched(id),
+            Effect::CatchUp(id, asked) => {
+                let driver = self.clone();
+                self.host.spawn(Box::pin(async move {
+                    if let Some(upper) = &driver.options.upper_cache {
+                        upper.catch_up(id).await;
+                    }
+                    asked.into_iter().for_each(|it| driver.with(|core| core.caught_up(id, it)));
                 }));
             }
             Effect::Forget { number, stale } => {

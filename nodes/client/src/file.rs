@@ -46,6 +46,14 @@ impl File {
         self.client.getattr(self.id).await
     }
 
+    /// The size, if it is cached and no other client can be changing it.
+    pub fn size_while_sole_writer(&self) -> Option<u64> {
+        self.client.driver().with(|core| {
+            let attr = core.is_sole_writer(self.id).then(|| core.cached_attr(self.id))??;
+            Some(attr.value.size)
+        })
+    }
+
     /// Every client sees it once this returns. Each 4 MiB of it is atomic.
     pub async fn write(&self, mut offset: u64, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
@@ -111,6 +119,7 @@ impl File {
     /// `fsync`. Fails for as long as the file lacks a write that this client has lost.
     pub async fn sync(&self) -> Result<()> {
         self.client.driver().flush_and_wait(self.id).await?;
+        self.client.driver().announce(self.id).await?;
         self.client.driver().with(|core| core.report_loss(self.handle))
     }
 

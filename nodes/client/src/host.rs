@@ -76,4 +76,10 @@ pub trait UpperCache: Send + Sync + 'static {
 
     /// The client has expired, and `generation` has begun. It must not call back into the client.
     fn expired(&self, _generation: Generation) {}
+
+    /// Another client has changed an open file that no capability covers, or was refused a lock on
+    /// it. That client's call waits for the future, but for no longer than a read lease.
+    fn catch_up(&self, _file: baton_protocol::Id) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 }

@@ -30,6 +30,7 @@
 
 mod admin;
 mod blocks;
+mod catch_up;
 mod client;
 mod driver;
 mod file;

@@ -13,6 +13,7 @@ impl Client {
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
         self.driver().flush_and_wait(id).await?;
+        self.driver().announce(id).await?;
         self.driver().with(|core| core.check_complete(id))
     }
 
@@ -20,6 +21,7 @@ impl Client {
     pub async fn sync_all(&self) -> Result<()> {
         let dirty = self.driver().with(|core| core.dirty_files());
         try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
+        self.driver().announce_all().await?;
         self.driver().with(|core| core.report_any_loss())?;
         let mut last = None;
         while let Some(id) = self.driver().with(|core| core.incomplete_files(last).next()) {

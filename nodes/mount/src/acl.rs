@@ -83,12 +83,6 @@ pub fn inherit(mut new: NewInode, umask: u16, parent: &Inode) -> NewInode {
     new
 }
 
-/// The mode that is left once someone without privilege has changed the file. Setgid without group
-/// execute grants nothing, and stays.
-pub fn without_setid(mode: u16) -> u16 {
-    mode & !SETUID & if mode & 0o010 == 0 { !0 } else { !SETGID }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

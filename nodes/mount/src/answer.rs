@@ -29,6 +29,8 @@ pub enum Answer {
     Changed(Leased<Attr>),
     Absent(Leased<Name>),
     Found(Found),
+    /// What a file handle leads to.
+    Nameless(Entry, Leased<Attr>),
     /// A directory, under a node of its own.
     StandIn(Found),
     /// A new name, for a new inode or an old one.
@@ -52,9 +54,26 @@ pub struct Listed {
     pub names: Vec<(Name, Entry, Option<Found>)>,
 }
 
+impl Answer {
+    /// Visits the inodes that the kernel will know after this answer.
+    fn for_each_entry(&self, mut visit: impl FnMut(&Entry)) {
+        match self {
+            Answer::Nameless(entry, _) => visit(entry),
+            Answer::Found(found) | Answer::Made(found) | Answer::Created(found, _) => {
+                visit(&found.entry.value)
+            }
+            Answer::Listing(listed) => listed.names.iter().for_each(|(_, entry, _)| visit(entry)),
+            _ => {}
+        }
+    }
+}
+
 impl FileSystem {
     pub fn send(&self, context: &RequestContext, answer: Answer, reply: Reply) {
         let caches = &self.caches;
+        if let Some(table) = self.handle_table.as_ref().filter(|it| it.outlives_the_mount()) {
+            answer.for_each_entry(|entry| table.record(NodeId(entry.ino.0), entry.id));
+        }
         match answer {
             Answer::Done => reply.done(),
             Answer::Data(data) => reply.data(&data),
@@ -82,6 +101,21 @@ impl FileSystem {
             ),
             Answer::Found(found) => caches.promise(
                 |ledger, now| found.enter(ledger, context, now),
+                |entry| reply.entry(&entry),
+            ),
+            Answer::Nameless(entry, attr) => caches.promise(
+                |ledger, now| {
+                    let (node, Leased { value, valid_for }) =
+                        (ledger.remember(entry, &attr.value), attr);
+                    let attr_timeout =
+                        ledger.promise_attrs(context, (node, &value), false, valid_for, now);
+                    fuse::Entry {
+                        node,
+                        attr: convert::attr(&value),
+                        name_timeout: Duration::ZERO,
+                        attr_timeout,
+                    }
+                },
                 |entry| reply.entry(&entry),
             ),
             Answer::StandIn(Found { name, entry, attr }) => {
@@ -139,7 +173,7 @@ impl FileSystem {
         if file.uses_pages() {
             ledger.opened(file.node);
         }
-        let (direct, flush_on_close) = (file.is_direct, file.is_writable());
+        let (direct, flush_on_close) = (file.is_direct, file.reports_close);
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
         Opened {
             handle: self.files.insert(file.node, file),

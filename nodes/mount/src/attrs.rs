@@ -1,18 +1,22 @@
 //! Requests about attributes, extended ones too.
 
 use baton_client::{Attr, Leased};
-use baton_fuse::{Caller, Errno, HandleId, SetAttr, Space};
+use baton_fuse::{Caller, Errno, HandleId, SetAttr, SetTime, Space};
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
 
 use crate::acl::{self, Acl};
 use crate::answer::Answer;
+use crate::caller::{self, Credentials, Truncater};
 use crate::convert::{self, Result};
 use crate::ledger::RequestContext;
 use crate::serve::{FileSystem, done};
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
+const SETID: u16 = acl::SETUID | acl::SETGID;
+/// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
+const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
 
 impl FileSystem {
     pub async fn getattr(
@@ -28,7 +32,12 @@ impl FileSystem {
         Ok(Answer::Attr(attr))
     }
 
-    pub async fn setattr(&self, id: Id, asked: SetAttr) -> Result<Answer> {
+    pub async fn setattr(&self, id: Id, caller: Caller, asked: SetAttr) -> Result<Answer> {
+        if let Some(handle) = asked.handle.filter(|_| asked.size.is_some())
+            && self.is_rollback(handle, caller).await?
+        {
+            return Ok(Answer::Changed(self.client.getattr(id).await?));
+        }
         let mut change = AttrChange {
             mode: asked.mode.map(convert::permissions),
             uid: asked.uid,
@@ -39,23 +48,41 @@ impl FileSystem {
             mtime: asked.mtime.filter(|_| asked.size.is_none()).map(convert::timestamp),
             xattr: None,
         };
-        if change.mode.is_some() || asked.drop_setid {
+        if change.mode.is_some() || asked.size.is_some() || asked.drop_setid {
             let inode = self.client.getattr(id).await?.value;
             if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
                 let acl = acl.with_permissions(mode).beyond_the_mode();
                 change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));
             }
             let mode = change.mode.unwrap_or(inode.mode);
-            if asked.drop_setid && acl::without_setid(mode) != mode {
-                change.mode = Some(acl::without_setid(mode));
+            if asked.drop_setid && mode & SETID != 0 {
+                let less = Credentials::of(caller).without_setid(mode, inode.gid);
+                change.mode = change.mode.map(|_| less).or((less != mode).then_some(less));
+            }
+            let now = convert::timestamp(SetTime::Now);
+            if asked.size.is_some() && inode.mtime.0 > now.0 + CLOCKS_DIFFER_BY_NS {
+                change.mtime = Some(now);
             }
         }
         let attr = self.change(id, change).await?.ok_or(Errno::STALE)?;
         // During a truncate the kernel writes no page back, so dropping one could wait for ever.
         if asked.size.is_none() {
             self.caches.before_telling(&attr.value).await;
+        } else {
+            self.client.let_others_catch_up(id).await?;
         }
         Ok(Answer::Changed(attr))
+    }
+
+    /// After a failed asynchronous write the kernel truncates the file to the size that it
+    /// remembers, which may be older than another mount's data. The request is that of `ftruncate`.
+    /// If we cannot see which it is and a write has just failed, we fail: a rollback ignores that.
+    async fn is_rollback(&self, handle: HandleId, caller: Caller) -> Result<bool> {
+        let follows_a_failed_write = self.files.get(handle)?.take_failed_write();
+        match caller::truncater(caller.thread).await {
+            None if follows_a_failed_write => Err(Errno::AGAIN.into()),
+            truncater => Ok(truncater == Some(Truncater::Rollback)),
+        }
     }
 
     async fn change(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
@@ -64,14 +91,20 @@ impl FileSystem {
         Ok(self.client.setattr(id, change).await?)
     }
 
-    pub async fn drop_setid(&self, id: Id) -> Result<Answer> {
-        let mode = self.client.getattr(id).await?.value.mode;
-        match acl::without_setid(mode) {
-            same if same == mode => Ok(Answer::Done),
-            less => done(
-                self.change(id, AttrChange { mode: Some(less), ..AttrChange::default() }).await,
-            ),
+    /// The caller is changing the file's bytes, which takes its setuid and setgid bits away unless
+    /// the caller is privileged. The kernel says that only of a `write`.
+    pub async fn drop_setid(&self, id: Id, caller: Caller, is_unprivileged: bool) -> Result<()> {
+        let inode = self.client.getattr(id).await?.value;
+        if inode.mode & SETID == 0 {
+            return Ok(());
         }
+        let mut credentials = Credentials::of(caller);
+        credentials.keeps_setid &= !is_unprivileged;
+        let mode = credentials.without_setid(inode.mode, inode.gid);
+        if mode != inode.mode && !credentials.keeps_setid {
+            self.change(id, AttrChange { mode: Some(mode), ..AttrChange::default() }).await?;
+        }
+        Ok(())
     }
 
     pub async fn get_xattr(&self, id: Id, name: &[u8], room: u32) -> Result<Answer> {

@@ -5,7 +5,7 @@
 //! notices go out on blocking threads, and nobody waits for one beyond the point where it matters.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use baton_client::{Client, Generation, Stale, UpperCache};
@@ -21,6 +21,7 @@ use crate::dentries::NAME_IS_GONE_IN;
 use crate::expiry::Arrivals;
 use crate::ledger::{Ledger, MARGIN, Recall};
 use crate::pages::Pages;
+use crate::serve::FileSystem;
 use crate::threads;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
@@ -37,19 +38,44 @@ pub struct Caches {
     promising: RwLock<()>,
 }
 
-/// What the client calls when it loses a capability, or expires.
-pub struct Forgetter(pub Arc<Caches>, pub Arc<Arrivals>);
+/// What the client calls when it loses a capability or expires, and when another client has changed a file.
+pub struct KernelCache {
+    caches: Arc<Caches>,
+    arrivals: Arc<Arrivals>,
+    file_system: OnceLock<Weak<FileSystem>>,
+}
 
-impl UpperCache for Forgetter {
+impl KernelCache {
+    pub fn new(caches: Arc<Caches>, arrivals: Arc<Arrivals>) -> KernelCache {
+        KernelCache { caches, arrivals, file_system: OnceLock::new() }
+    }
+
+    pub fn serve(&self, file_system: &Arc<FileSystem>) {
+        self.file_system.get_or_init(|| Arc::downgrade(file_system));
+    }
+}
+
+impl UpperCache for KernelCache {
     fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
-        let caches = self.0.clone();
+        let caches = self.caches.clone();
         let recall = caches.ledger().revoke(stale, now());
         Box::pin(async move { caches.recall(recall).await })
     }
 
     fn expired(&self, generation: Generation) {
-        let arrivals = self.1.clone();
+        let arrivals = self.arrivals.clone();
         tokio::spawn(async move { arrivals.catch_up(generation).await });
+    }
+
+    fn catch_up(&self, id: Id) -> BoxFuture<'static, ()> {
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        let found = file_system.zip(self.caches.ledger().node(id));
+        Box::pin(async move {
+            if let Some((file_system, node)) = found {
+                file_system.release_abandoned_locks(node).await;
+                file_system.catch_up(id).await;
+            }
+        })
     }
 }
 
@@ -205,6 +231,13 @@ impl Caches {
             let caches = self.clone();
             let _ = spawn_blocking(move || caches.shorten(node)).await;
         }
+        self.show_new_bytes(inode).await;
+    }
+
+    /// Drops the pages that are older than this inode, and makes the file at least as long.
+    pub async fn show_new_bytes(self: &Arc<Self>, inode: &Inode) {
+        let node = NodeId(inode.ino.0);
+        self.pages(node, |pages| pages.size.rely_on(inode));
         if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }

@@ -1,5 +1,8 @@
 //! Requests about open files.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
 use baton_net::clock::tick as now;
@@ -7,10 +10,12 @@ use baton_protocol::Id;
 use bytes::Bytes;
 
 use crate::answer::Answer;
-use crate::caches::{Caches, Changing};
+use crate::caches::Caches;
+use crate::caller;
 use crate::convert::Result;
 use crate::pages::Pages;
 use crate::serve::{FileSystem, done};
+use crate::write_back::{Bypass, Bypasses};
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
@@ -19,7 +24,10 @@ pub struct OpenFile {
     pub file: File,
     pub node: NodeId,
     pub is_direct: bool,
+    /// The kernel tells us of each `close`, and not only of the last.
+    pub reports_close: bool,
     flags: i32,
+    last_write_failed: AtomicBool,
 }
 
 pub fn access(flags: i32) -> Access {
@@ -34,6 +42,14 @@ impl OpenFile {
     /// Whatever can be read can be mapped.
     pub fn uses_pages(&self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    pub fn note_write(&self, has_failed: bool) {
+        self.last_write_failed.store(has_failed, Relaxed);
+    }
+
+    pub fn take_failed_write(&self) -> bool {
+        self.last_write_failed.swap(false, Relaxed)
     }
 
     pub async fn seek(&self, offset: u64, whence: i32) -> Result<Answer> {
@@ -72,7 +88,16 @@ impl FileSystem {
     /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
-        let mut open = OpenFile { file, node, flags, is_direct: false };
+        let was_locked = self.caches.pages(node, |pages| pages.was_locked);
+        let reports_close = was_locked || access(flags) == Access::Write;
+        let mut open = OpenFile {
+            file,
+            node,
+            flags,
+            reports_close,
+            is_direct: false,
+            last_write_failed: false.into(),
+        };
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
                 || self.caches.inode_probe.is_none()
@@ -85,13 +110,23 @@ impl FileSystem {
 
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
         let open = self.opened(self.client.open(id, access(flags)), node, flags);
-        if open.uses_pages() && self.caches.pages(node, |pages| !pages.is_empty()) {
-            let inode = open.file.attr().await?.value;
-            if self.caches.pages(node, |pages| pages.is_stale(&inode)) {
-                self.caches.drop_pages(node, Some(inode.data_version)).await;
+        if open.uses_pages() {
+            let mut attr = open.file.attr().await?;
+            // Nothing will be revoked from us, so only a hold tells the file's writers of us.
+            if attr.valid_for.is_zero() {
+                open.file.watch().await;
+                attr = open.file.attr().await?;
             }
+            self.caches.show_new_bytes(&attr.value).await;
         }
         Ok(open)
+    }
+
+    /// Sets the kernel's size and pages right, for the calls that use them without asking us.
+    pub async fn catch_up(&self, id: Id) {
+        if let Ok(attr) = self.client.getattr(id).await {
+            self.caches.show_new_bytes(&attr.value).await;
+        }
     }
 
     pub async fn read(
@@ -122,40 +157,44 @@ impl FileSystem {
     pub async fn write(
         &self,
         open: &OpenFile,
-        offset: u64,
-        data: Bytes,
+        caller: Caller,
+        (offset, data): (u64, Bytes),
         flags: i32,
         drop_setid: bool,
-        thread: u32,
     ) -> Result<Answer> {
-        let (len, appends) = (data.len(), flags & libc::O_APPEND != 0);
+        let (len, end) = (data.len(), offset + data.len() as u64);
         let is_write_back = access(flags) == Access::Read;
         let holds_pages = is_write_back || !open.is_direct;
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
-        self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + len as u64));
+        let appends = !is_write_back && self.appends(open, caller, offset, flags).await;
+        self.caches.pages(open.node, |pages| pages.size.may_grow_to(end));
         if drop_setid {
             open.file.check_generation()?;
-            self.drop_setid(open.file.id()).await?;
+            self.drop_setid(open.file.id(), caller, true).await?;
         }
         let changing = self.caches.changing(open.node).await;
-        if appends {
-            open.file.append(data).await?;
-        } else if is_write_back {
-            self.write_back(open, offset, data).await?;
-        } else {
-            open.file.write(offset, data).await?;
-        }
-        let may_be_mapped = self.caches.pages(open.node, |pages| {
-            pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
-            pages.size.may_grow_to(offset + len as u64);
-            if pages.handles > 0 {
-                pages.size.will_be_set_by(thread, now());
+        let write = async |data: Bytes| {
+            let mut landed = offset;
+            if appends {
+                landed = open.file.append(data.clone()).await?;
+            } else if is_write_back {
+                self.write_back(open, offset, data.clone()).await?;
+            } else {
+                open.file.write(offset, data.clone()).await?;
             }
-            pages.may_be_mapped() || pages.size.end_is_being_read()
-        });
-        if may_be_mapped && !holds_pages {
-            let changed = if appends { ALL_PAGES } else { offset..offset + len as u64 };
-            self.caches.drop_some_pages(open.node, changed).await;
+            self.caches.pages(open.node, |pages| {
+                pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
+                pages.size.may_grow_to(end);
+                if pages.handles > 0 {
+                    pages.size.will_be_set_by(caller.thread, now());
+                }
+            });
+            Ok(Bypass::write(landed, data))
+        };
+        if holds_pages {
+            self.bypasses(open).write_back(offset, data, write).await?;
+        } else {
+            self.bypass_pages(open, appends, write(data)).await?;
         }
         drop(changing);
         // The kernel follows up with an `fsync` only when it has used its pages.
@@ -179,6 +218,41 @@ impl FileSystem {
         })?)
     }
 
+    /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
+    /// puts an append at the size that it remembers. So we ask the caller when the offset and
+    /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
+    async fn appends(&self, open: &OpenFile, caller: Caller, offset: u64, flags: i32) -> bool {
+        let by_descriptor = flags & libc::O_APPEND != 0;
+        let by_offset = self.caches.pages(open.node, |pages| pages.size.may_be_believed(offset));
+        if by_offset == by_descriptor || open.file.size_while_sole_writer() == Some(offset) {
+            return by_descriptor;
+        }
+        caller::appends(caller.thread).await.unwrap_or(by_descriptor)
+    }
+
+    fn bypasses(&self, open: &OpenFile) -> Arc<Bypasses> {
+        self.caches.pages(open.node, Pages::bypasses)
+    }
+
+    /// Makes a change that the kernel's pages know nothing of, and drops those that it concerns.
+    /// After an append that is all of them, since the kernel has the wrong idea of where it went.
+    async fn bypass_pages(
+        &self,
+        open: &OpenFile,
+        appends: bool,
+        change: impl Future<Output = Result<Bypass>>,
+    ) -> Result<()> {
+        let drop_pages = async |changed| {
+            let in_use =
+                |pages: &mut Pages| pages.may_be_mapped() || pages.size.end_is_being_read();
+            if self.caches.pages(open.node, in_use) {
+                let range = if appends { ALL_PAGES } else { changed };
+                self.caches.drop_some_pages(open.node, range).await;
+            }
+        };
+        self.bypasses(open).make(change, drop_pages).await
+    }
+
     pub async fn fallocate(
         &self,
         open: &OpenFile,
@@ -191,12 +265,19 @@ impl FileSystem {
         if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
             return Err(Errno::OPNOTSUPP.into());
         }
-        let _changing = self.before_changing(open, caller).await?;
-        self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
+        open.file.check_generation()?;
+        self.drop_setid(open.file.id(), caller, false).await?;
+        let _changing = self.caches.changing(open.node).await;
+        self.caches.pages(open.node, |pages| pages.wrote(true));
         if mode & ZEROING != 0 {
-            open.file.punch_hole(offset, length).await?;
+            let punch = async {
+                open.file.punch_hole(offset, length).await?;
+                Ok(Bypass { range: offset..offset + length, data: None })
+            };
+            self.bypass_pages(open, false, punch).await?;
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
             open.file.allocate(offset + length).await?;
         }
         Ok(Answer::Done)
@@ -212,23 +293,25 @@ impl FileSystem {
     ) -> Result<Answer> {
         let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
         let len = data.len();
-        let _changing = self.before_changing(to, caller).await?;
-        self.caches.pages(to.node, |pages| pages.size.may_grow_to(to_offset + len as u64));
-        to.file.write(to_offset, data).await?;
+        if len == 0 {
+            return Ok(Answer::Count(0));
+        }
+        to.file.check_generation()?;
+        self.drop_setid(to.file.id(), caller, false).await?;
+        let _changing = self.caches.changing(to.node).await;
+        self.caches.pages(to.node, |pages| {
+            pages.wrote(true);
+            pages.size.may_grow_to(to_offset + len as u64)
+        });
+        let write = async {
+            to.file.write(to_offset, data.clone()).await?;
+            Ok(Bypass::write(to_offset, data))
+        };
+        self.bypass_pages(to, false, write).await?;
         if to.flags & libc::O_DSYNC != 0 {
             to.file.sync().await?;
         }
         Ok(Answer::Count(len))
-    }
-
-    /// For changes other than `write`, about which the kernel does not say who is privileged.
-    async fn before_changing(&self, open: &OpenFile, caller: Caller) -> Result<Changing<'_>> {
-        open.file.check_generation()?;
-        self.caches.pages(open.node, |pages| pages.wrote(true));
-        if caller.uid != 0 {
-            self.drop_setid(open.file.id()).await?;
-        }
-        Ok(self.caches.changing(open.node).await)
     }
 
     pub async fn close(&self, open: &OpenFile, lock_owner: u64) -> Result<Answer> {

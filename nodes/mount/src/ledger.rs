@@ -143,14 +143,18 @@ impl Ledger {
     }
 
     pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<RequestContext> {
+        Some(self.begin_with_id((node, self.id(node)?), thread, at))
+    }
+
+    /// For a node that need not be on the books.
+    pub fn begin_with_id(
+        &mut self,
+        (node, id): (NodeId, Id),
+        thread: u32,
+        at: Tick,
+    ) -> RequestContext {
         self.told.remove(&thread);
-        Some(RequestContext {
-            node,
-            id: self.id(node)?,
-            thread,
-            at,
-            revocations_before: self.revocations,
-        })
+        RequestContext { node, id, thread, at, revocations_before: self.revocations }
     }
 
     pub fn id(&self, node: NodeId) -> Option<Id> {

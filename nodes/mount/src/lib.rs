@@ -10,16 +10,23 @@
 //! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
 //! | `caches`, `changes` | making the kernel forget it |
 //! | `expiry` | keeping requests, descriptors and mappings from before an expiry from changing anything |
+//! | `abandoned_locks` | locks that end without a word from the kernel |
+//! | `file_handles` | inodes that the kernel has forgotten, and that a handle still names |
+//! | `write_back` | mapped pages that would undo a `write` |
+//! | `caller`, `threads` | what `/proc` adds to a request |
 //! | `moved` | directories that the kernel has under an old parent |
 
+mod abandoned_locks;
 mod acl;
 mod answer;
 mod attrs;
 mod caches;
+mod caller;
 mod changes;
 mod convert;
 mod dentries;
 mod expiry;
+mod file_handles;
 mod files;
 mod handles;
 mod ledger;
@@ -31,6 +38,7 @@ mod places;
 mod serve;
 mod size;
 mod threads;
+mod write_back;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -43,8 +51,9 @@ use baton_net::latency::Recorder;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
-use crate::caches::{Caches, Forgetter};
+use crate::caches::{Caches, KernelCache};
 use crate::expiry::Arrivals;
+pub use crate::file_handles::HandleTable;
 use crate::handles::Handles;
 use crate::serve::FileSystem;
 
@@ -59,6 +68,8 @@ pub struct Options {
     pub sync_close: bool,
     /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
     pub squash_root: bool,
+    /// Without one, file handles last for this mount's life, as far as a table in memory reaches.
+    pub handle_table: Option<Arc<HandleTable>>,
 }
 
 pub struct Mount {
@@ -87,9 +98,9 @@ impl Mount {
         }
         let caches = Caches::new(session.kernel(), session.inode_probe());
         let arrivals = Arrivals::new(session.kernel());
-        options.client.upper_cache = Some(Arc::new(Forgetter(caches.clone(), arrivals.clone())));
+        let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
+        options.client.upper_cache = Some(kernel_cache.clone());
         let client = Client::new(host, options.client);
-        let sweeper = tokio::spawn(caches.clone().sweep(client.clone())).abort_handle();
         let file_system = Arc::new(FileSystem {
             client: client.clone(),
             caches,
@@ -97,12 +108,22 @@ impl Mount {
             files: Handles::new(),
             directories: Handles::new(),
             locks: Default::default(),
+            handle_table: options
+                .handle_table
+                .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             second_tries: Default::default(),
             sync_close: options.sync_close,
             waits: Arc::default(),
             squash_root: options.squash_root,
             maps_direct_files: session.maps_direct_files(),
         });
+        kernel_cache.serve(&file_system);
+        let sweeping = file_system.clone();
+        let sweeper = tokio::spawn(async move {
+            let sweep = sweeping.caches.clone().sweep(sweeping.client.clone());
+            tokio::join!(sweep, sweeping.watch_for_abandoned_locks())
+        })
+        .abort_handle();
 
         let (ended, readers) = mpsc::channel(READERS);
         for _ in 0..READERS {

@@ -3,18 +3,25 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_fuse::{Errno, HandleId, LockRequest, NodeId, RequestId};
+use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, RequestId};
 use baton_protocol::{Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::convert::{self, Result};
+use crate::abandoned_locks::Descriptor;
+use crate::answer::Answer;
+use crate::convert::{self, Failure, Result};
 use crate::files::OpenFile;
+use crate::handles::Handles;
+use crate::serve::FileSystem;
 
 /// An interrupt can overtake its request, when two threads read them.
 const INTERRUPTS_KEPT: usize = 1024;
+/// How often we look for abandoned locks on behalf of those who wait for one.
+const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 /// Whoever may hold locks on one file, and the handle through which it last asked. It stays locked
 /// while an owner's locks are released, so that a late release cannot take a newer lock with it.
@@ -25,6 +32,8 @@ struct Owner {
     kind: LockKind,
     owner: u64,
     handle: HandleId,
+    /// Set if the kernel will not say when this descriptor is closed.
+    watched: Option<Descriptor>,
 }
 
 #[derive(Default)]
@@ -34,19 +43,87 @@ pub struct Locks {
     interruption: Notify,
 }
 
+impl FileSystem {
+    pub async fn test_lock(&self, request: LockRequest) -> Result<Answer> {
+        let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
+        self.release_abandoned_locks(open.node).await;
+        let mut conflict = open.file.test_lock(lock).await?;
+        if conflict.is_some_and(|held| held.mode == LockMode::Shared) {
+            self.client.let_others_catch_up(open.file.id()).await?;
+            conflict = open.file.test_lock(lock).await?;
+        }
+        Ok(Answer::Lock(convert::conflict(conflict)))
+    }
+
+    pub async fn set_lock(
+        &self,
+        caller: Caller,
+        request: LockRequest,
+        waiting: Option<RequestId>,
+    ) -> Result<Answer> {
+        let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
+        let (is_range, takes) = (lock.kind == LockKind::Range, lock.mode != LockMode::Unlock);
+        let mut watched = None;
+        if is_range && takes {
+            self.caches.pages(open.node, |pages| pages.was_locked = true);
+            self.release_abandoned_locks(open.node).await;
+            if !open.reports_close {
+                watched = Descriptor::being_locked(caller.thread, lock.pid).await;
+            }
+        }
+        match self.locks.set(&open, (request, watched), waiting).await {
+            // An abandoned lock is always a shared one, and only its own mount can tell.
+            Err(Failure(Errno::AGAIN)) if is_range && lock.mode == LockMode::Exclusive => {
+                self.client.let_others_catch_up(open.file.id()).await?;
+                self.locks.set(&open, (request, watched), waiting).await?
+            }
+            outcome => outcome?,
+        }
+        if takes && open.uses_pages() {
+            // The last holder need not have synced what it wrote.
+            self.catch_up(open.file.id()).await;
+        }
+        Ok(Answer::Done)
+    }
+
+    pub async fn release_abandoned_locks(&self, node: NodeId) {
+        self.locks.release_abandoned(&self.files, node).await;
+    }
+
+    /// Never returns.
+    pub async fn watch_for_abandoned_locks(&self) {
+        loop {
+            tokio::time::sleep(WATCH_EVERY).await;
+            let nodes: Vec<NodeId> = self.locks.owners.lock().keys().copied().collect();
+            futures::future::join_all(nodes.into_iter().map(|it| self.release_abandoned_locks(it)))
+                .await;
+        }
+    }
+}
+
 impl Locks {
+    async fn release_abandoned(&self, files: &Handles<OpenFile>, node: NodeId) {
+        let Some(owners) = self.owners.lock().get(&node).cloned() else { return };
+        let is_abandoned = |known: &Owner| known.watched.is_some_and(|it| it.is_closed());
+        let handle = owners.lock().await.iter().find(|it| is_abandoned(it)).map(|it| it.handle);
+        drop(owners);
+        if let Some(Ok(open)) = handle.map(|handle| files.get(handle)) {
+            self.unlock(&open, is_abandoned).await;
+        }
+    }
+
     /// Waits for the lock if `waiting` names the request that a signal would interrupt.
-    pub async fn set(
+    async fn set(
         &self,
         open: &OpenFile,
-        request: LockRequest,
+        (request, watched): (LockRequest, Option<Descriptor>),
         waiting: Option<RequestId>,
     ) -> Result<()> {
         let lock = convert::lock(&request);
         if lock.mode == LockMode::Unlock {
             return Ok(open.file.lock(lock, false).await?);
         }
-        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle };
+        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle, watched };
         self.note(open.node, owner).await;
         match waiting {
             None => open.file.lock(lock, false).await?,

@@ -3,9 +3,12 @@
 //! The kernel drops pages by itself when size or mtime change. That is not enough: both can stay
 //! the same while the bytes change, and mappings never ask. So we go by the data version.
 
+use std::sync::{Arc, Weak};
+
 use baton_protocol::{Inode, Tick};
 
 use crate::size::Size;
+use crate::write_back::Bypasses;
 
 pub struct Pages {
     pub size: Size,
@@ -13,6 +16,8 @@ pub struct Pages {
     pub handles: u32,
     /// Reads and writes under way that hold pages locked.
     pub transfers: u32,
+    /// Somebody has asked this mount for an `fcntl` lock on the file.
+    pub was_locked: bool,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
     /// Counts the transfers that filled pages, and how many of them the last drop undid.
@@ -22,6 +27,8 @@ pub struct Pages {
     written: bool,
     trusted_until: Tick,
     is_being_checked: bool,
+    /// Lasts only while some write is under way.
+    bypasses: Weak<Bypasses>,
 }
 
 /// How things stood when a drop was begun.
@@ -36,13 +43,21 @@ impl Pages {
             size: Size::new(inode),
             handles: 0,
             transfers: 0,
+            was_locked: false,
             version: Some(inode.data_version),
             fills: 0,
             dropped_fills: 0,
             written: false,
             trusted_until: Tick(0),
             is_being_checked: false,
+            bypasses: Weak::new(),
         }
+    }
+
+    pub fn bypasses(&mut self) -> Arc<Bypasses> {
+        let bypasses = self.bypasses.upgrade().unwrap_or_default();
+        self.bypasses = Arc::downgrade(&bypasses);
+        bypasses
     }
 
     pub fn is_empty(&self) -> bool {

@@ -8,7 +8,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use baton_client::{Client, Generation};
-use baton_fuse::{Caller, Errno, Operation, Reply, Request, RequestId};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, RequestId};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::{Kind, NewInode};
@@ -18,6 +18,7 @@ use crate::caches::Caches;
 use crate::changes::SecondTries;
 use crate::convert::{self, Failure, Result, name};
 use crate::expiry::{Arrivals, may_lead_to_a_change};
+use crate::file_handles::HandleTable;
 use crate::files::OpenFile;
 use crate::handles::Handles;
 use crate::ledger::RequestContext;
@@ -39,6 +40,7 @@ pub struct FileSystem {
     pub files: Handles<OpenFile>,
     pub directories: Handles<OpenDirectory>,
     pub locks: Locks,
+    pub handle_table: Option<Arc<HandleTable>>,
     pub second_tries: SecondTries,
     pub sync_close: bool,
     pub waits: Arc<Recorder>,
@@ -57,17 +59,22 @@ impl FileSystem {
         }
         let node = match operation {
             Operation::Forget(forgotten) => {
-                let mut ledger = self.caches.ledger();
-                return forgotten.into_iter().for_each(|(node, count)| ledger.forget(node, count));
+                return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
             }
             Operation::Interrupt(request) => return self.locks.interrupt(request),
             // These can outlive their node, or have none.
             Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
-                baton_fuse::NodeId::ROOT
+                NodeId::ROOT
             }
             _ => node,
         };
-        let Some(context) = self.caches.ledger().begin(node, caller.thread, now()) else {
+        let known = self.caches.ledger().begin(node, caller.thread, now());
+        let by_handle = || {
+            let is_dot = matches!(&operation, Operation::Lookup { name } if name == ".");
+            let id = self.handle_table.as_ref().filter(|_| is_dot)?.find(node)?;
+            Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
+        };
+        let Some(context) = known.or_else(by_handle) else {
             return reply.error(Errno::STALE);
         };
         let (this, id) = (self.clone(), reply.id());
@@ -104,6 +111,16 @@ impl FileSystem {
             let recall = this.caches.ledger().revoke_all();
             this.caches.recall(recall).await;
         });
+    }
+
+    fn forget(&self, node: NodeId, lookups: u64) {
+        let id = self.caches.ledger().id(node);
+        if let Some((table, id)) = self.handle_table.as_ref().zip(id)
+            && self.caches.ledger().stands_in_for(node).is_none()
+        {
+            table.record(node, id);
+        }
+        self.caches.ledger().forget(node, lookups);
     }
 
     fn finish(&self, context: &RequestContext, answer: Result<Answer>, reply: Reply) {
@@ -146,6 +163,9 @@ impl FileSystem {
         let _change = self.begin_change(&context, &operation)?;
         let _real = self.clear_real_directories(&context, &operation).await;
         match operation {
+            Lookup { name: it } if it == "." || it == ".." => {
+                self.look_up_by_handle(node, id, it == "..").await
+            }
             Lookup { name: it } => self.lookup(&context, name(it)?).await,
             Make { name: it, mode, umask, rdev } => {
                 self.make(id, name(it)?, new(mode, rdev), umask).await
@@ -172,7 +192,7 @@ impl FileSystem {
             FsyncDir => done(self.client.sync_file(id).await),
 
             GetAttr { handle } => self.getattr(&context, handle).await,
-            SetAttr(change) => self.setattr(id, change).await,
+            SetAttr(change) => self.setattr(id, caller, change).await,
             ReadLink => Ok(Answer::Data(self.client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => self.get_xattr(id, &name, size).await,
             ListXattr { size } => self.list_xattrs(id, caller, size).await,
@@ -188,15 +208,10 @@ impl FileSystem {
                 self.read(&*self.files.get(handle)?, offset, size, fills_pages, caller.thread).await
             }
             Write { handle, offset, data, flags, drop_setid } => {
-                self.write(
-                    &*self.files.get(handle)?,
-                    offset,
-                    data,
-                    flags,
-                    drop_setid,
-                    caller.thread,
-                )
-                .await
+                let open = self.files.get(handle)?;
+                let written = self.write(&open, caller, (offset, data), flags, drop_setid).await;
+                open.note_write(written.is_err());
+                written
             }
             Fallocate { handle, offset, length, mode } => {
                 self.fallocate(&*self.files.get(handle)?, caller, offset, length, mode).await
@@ -210,15 +225,9 @@ impl FileSystem {
             Flush { handle, lock_owner } => self.close(&*self.files.get(handle)?, lock_owner).await,
             Release { handle } => self.release(handle).await,
 
-            TestLock(lock) => {
-                let open = self.files.get(lock.handle)?;
-                Ok(Answer::Lock(convert::conflict(
-                    open.file.test_lock(convert::lock(&lock)).await?,
-                )))
-            }
+            TestLock(lock) => self.test_lock(lock).await,
             SetLock { request: lock, wait } => {
-                let open = self.files.get(lock.handle)?;
-                done(self.locks.set(&open, lock, wait.then_some(request)).await)
+                self.set_lock(caller, lock, wait.then_some(request)).await
             }
             Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
         }

@@ -12,6 +12,8 @@ use crate::threads::TAKEN_IN_WITHIN;
 pub struct Size {
     at_least: u64,
     at_most: u64,
+    /// The last few sizes that the kernel was given, newest first. It believes one of them.
+    given: [u64; 3],
     /// Looks at the inode that are under way, and the greatest size told since the first began.
     looks: u32,
     told_meanwhile: u64,
@@ -39,6 +41,7 @@ impl Size {
         Size {
             at_least: inode.size,
             at_most: inode.size,
+            given: [inode.size; 3],
             looks: 0,
             told_meanwhile: 0,
             ends_told: 0,
@@ -54,6 +57,16 @@ impl Size {
 
     pub fn may_seem_shorter_than(&self, size: u64) -> bool {
         self.at_least < size
+    }
+
+    pub fn may_be_believed(&self, size: u64) -> bool {
+        self.given.contains(&size)
+    }
+
+    fn give(&mut self, size: u64) {
+        if size != self.given[0] {
+            self.given = [size, self.given[0], self.given[1]];
+        }
     }
 
     pub fn mark(&self) -> Mark {
@@ -88,6 +101,7 @@ impl Size {
 
     /// By attributes, a notice or a write of ours. None of these is sure to have done it yet.
     pub fn may_grow_to(&mut self, size: u64) {
+        self.give(size.max(self.given[0]));
         self.at_most = self.at_most.max(size);
         self.told_meanwhile = self.told_meanwhile.max(size);
     }
@@ -115,6 +129,7 @@ impl Size {
     }
 
     fn ends_at(&mut self, size: u64) {
+        self.give(size);
         self.at_least = self.at_least.min(size);
         self.ends_told += 1;
     }

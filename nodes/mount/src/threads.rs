@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::caller::{SystemCall, system_call};
+
 /// No thread that we have answered takes longer than this to run.
 pub const TAKEN_IN_WITHIN: Duration = Duration::from_millis(600);
 
@@ -31,24 +33,12 @@ pub enum Doing {
     Unknown,
 }
 
-/// The number and the first three arguments of the system call that the thread is in.
-async fn system_call(thread: u32) -> Option<(libc::c_long, [u64; 3])> {
-    let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
-    // We may have read its request before it has gone to sleep.
-    let (mut call, started) = (read(), Instant::now());
-    while call.starts_with("running") && started.elapsed() < TAKEN_IN_WITHIN {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        call = read();
-    }
-    let mut words = call.split(' ');
-    let number = words.next()?.parse().ok()?;
-    let mut argument = || u64::from_str_radix(words.next()?.get(2..)?, 16).ok();
-    Some((number, [(); 3].map(|()| argument().unwrap_or(0))))
-}
-
 /// False only if the thread is known to be in a system call that changes no file.
 pub async fn may_be_changing(thread: u32) -> bool {
-    let Some((number, [_, _, flags])) = system_call(thread).await else { return true };
+    let Some(SystemCall { number, arguments: [_, _, flags, ..] }) = system_call(thread).await
+    else {
+        return true;
+    };
     match number {
         libc::SYS_openat => flags & (libc::O_CREAT | libc::O_TRUNC | libc::O_ACCMODE) as u64 != 0,
         libc::SYS_statx
@@ -75,7 +65,9 @@ pub async fn may_be_changing(thread: u32) -> bool {
 
 /// True only if the thread is known to be changing attributes without naming a descriptor.
 pub async fn changes_attributes_by_path(thread: u32) -> bool {
-    let Some((number, [dir, path, _])) = system_call(thread).await else { return false };
+    let Some(SystemCall { number, arguments: [dir, path, ..] }) = system_call(thread).await else {
+        return false;
+    };
     match number {
         libc::SYS_fchmodat
         | libc::SYS_setxattr
@@ -97,8 +89,10 @@ pub async fn changes_attributes_by_path(thread: u32) -> bool {
 }
 
 pub async fn doing(thread: u32) -> Doing {
-    let Some((number, [_, _, flags])) = system_call(thread).await else { return Doing::Unknown };
-    let creates = flags & libc::O_CREAT as u64 != 0;
+    let Some(SystemCall { number, arguments }) = system_call(thread).await else {
+        return Doing::Unknown;
+    };
+    let creates = arguments[2] & libc::O_CREAT as u64 != 0;
     match number {
         libc::SYS_openat if creates => Doing::ChangingNames,
         libc::SYS_openat | libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat => {

@@ -52,6 +52,8 @@ pub(super) struct File {
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     pub hold: Option<Hold>,
+    /// Callers of [`Core::watch`](crate::Core::watch).
+    pub awaiting_hold: Vec<Ticket>,
     pub guard: OpenFileGuard,
     pub locks: Locks,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
@@ -85,6 +87,7 @@ impl File {
             jobs: VecDeque::new(),
             change: None,
             hold: None,
+            awaiting_hold: Vec::new(),
             guard: OpenFileGuard::new(now),
             locks: Locks::default(),
             last_lock: None,
@@ -255,6 +258,9 @@ impl File {
         {
             hold.renewed = hold.renewed.max(asked);
             hold.confirmed = hold.confirmed.max(asked);
+        }
+        if matches!(change, Change::Acquire { to_write: false }) {
+            self.hold_answered(session);
         }
         match change {
             Change::SetAttr(ticket, repairs) => {

@@ -277,7 +277,8 @@ impl File {
     ) {
         let granted = self.grant().map_or(0, |grant| grant.size);
         match answer.map(|answer| answer.outcome) {
-            Ok(Outcome::Flushed { offset: landed, .. }) => {
+            Ok(Outcome::Flushed { offset: landed, watched, .. }) => {
+                session.turn.effects.extend(watched.then_some(Effect::Watched(self.id)));
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
                     let base = if batch.append { landed } else { 0 };
                     if batch.visible.is_none() && !batch.append {

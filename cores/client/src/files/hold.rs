@@ -9,7 +9,7 @@ use super::file::{Change, File, Job};
 use super::locks::Locks;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Error, Stale};
+use crate::{Answer, Effect, Error, Stale, Ticket};
 
 /// Asking for a larger grant drains the pipeline of writes, so ask for plenty.
 const GRANT_HEADROOM: u64 = 64 * WINDOW;
@@ -80,6 +80,26 @@ impl File {
         let token = self.hold.as_ref().map(|hold| hold.token);
         let change = Change::Acquire { to_write: write_to.is_some() };
         self.send(session, change, Op::Acquire { id: self.id, token, write_to });
+    }
+
+    /// A kernel goes on using an open file's size without asking, so the file's writers must know
+    /// of us. Takes the `caller` if it is to wait for the hold. It never waits behind a write.
+    pub fn watch(&mut self, session: &mut Session, caller: &mut Option<Ticket>) {
+        let is_open = self.handles > 0 && !self.id.is_directory() && session.config.has_upper_cache;
+        if is_open && self.hold.is_none() && !self.guard.hopeless && self.is_quiet() {
+            self.acquire(session, None);
+        }
+        if matches!(self.change, Some(Change::Acquire { to_write: false })) {
+            self.awaiting_hold.extend(caller.take());
+        }
+    }
+
+    /// Writers may have come and gone while nothing told them of us.
+    pub fn hold_answered(&mut self, session: &mut Session) {
+        if self.awaiting_hold.is_empty() && self.hold.is_none() && session.config.has_upper_cache {
+            session.turn.effects.push(Effect::CatchUp(self.id, None));
+        }
+        self.awaiting_hold.drain(..).for_each(|it| session.turn.done(it, Ok(Answer::at(0))));
     }
 
     pub fn created(&mut self, session: &mut Session, token: Token, at: Tick, grant: Option<Grant>) {
@@ -212,6 +232,10 @@ impl File {
             }
         }
         self.renew_if_due(session);
+        if self.handles > 0 && self.hold.is_some() && session.config.has_upper_cache {
+            // Writers let us catch up only while the shard hears from us.
+            session.stay_in_touch_with_owner(self.id);
+        }
         if self.handles > 0 {
             self.guard_open_file(session);
         }

@@ -149,6 +149,11 @@ impl Core {
         self.files.files.get(&id).is_some_and(File::is_dirty)
     }
 
+    /// Whether this client may buffer writes to the file, so that no other can be making any.
+    pub fn is_sole_writer(&self, id: Id) -> bool {
+        self.files.files.get(&id).is_some_and(|file| file.may_buffer(&self.session))
+    }
+
     pub fn dirty_files(&self) -> Vec<Id> {
         self.files.files.iter().filter(|(_, file)| file.is_dirty()).map(|(id, _)| *id).collect()
     }
@@ -269,6 +274,11 @@ impl Files {
         }
     }
 
+    pub fn watch(&mut self, session: &mut Session, id: Id, mut caller: Option<Ticket>) {
+        self.update(session, id, |file, session| file.watch(session, &mut caller));
+        caller.into_iter().for_each(|ticket| session.turn.done(ticket, Ok(Answer::at(0))));
+    }
+
     pub fn recalled(&mut self, session: &mut Session, id: Id) {
         self.update(session, id, |file, session| file.recall(session));
     }
@@ -290,7 +300,9 @@ impl Files {
         if let Some(file) = self.files.get(&id).filter(|file| file.is_dirty()) {
             let inode = Arc::make_mut(&mut attr);
             let size = file.size_over(inode.size);
-            inode.stored = (inode.stored + (size - inode.size).min(file.cost() as u64)).min(size);
+            // Too much if it overwrites, but never too little: `tar -S` skips a file with none.
+            let buffered = file.buffered_layers().flat_map(|layer| layer.iter()).map(|it| it.len);
+            inode.stored = (inode.stored + buffered.sum::<u64>()).min(size);
             inode.size = size;
             file.lay_attributes_over(inode);
         }

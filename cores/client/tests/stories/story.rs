@@ -110,6 +110,7 @@ impl Story {
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
                 Effect::Discard { block, .. } => self.discards.push(block),
+                Effect::Watched(_) | Effect::CatchUp(..) => {}
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
                 Effect::Close(_)
                 | Effect::Unlocked { .. }
@@ -239,7 +240,8 @@ impl Story {
 
     pub fn commit(&mut self, flush: &Request, offset: u64, size: u64, data_version: u64) {
         assert!(matches!(flush.op, Op::Flush(_)), "{flush:?}");
-        let flushed = Outcome::Flushed { offset, size, mtime: Timestamp(9), data_version };
+        let flushed =
+            Outcome::Flushed { offset, size, mtime: Timestamp(9), data_version, watched: false };
         self.reply(A, flush, flushed, vec![frame_fact(size, data_version)]);
     }
 }

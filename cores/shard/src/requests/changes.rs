@@ -186,7 +186,9 @@ impl Handler<'_> {
                     draft.set_hold(id, session, hold.released(release));
                 }
                 let (size, mtime, data_version) = (inode.size, inode.mtime, inode.data_version);
-                (outcome, written) = (Outcome::Flushed { offset, size, mtime, data_version }, wear);
+                let watched = draft.own.holds_on(id).any(|(holder, _)| holder != session);
+                outcome = Outcome::Flushed { offset, size, mtime, data_version, watched };
+                written = wear;
             }
             Op::Lock { lock, .. } if lock.first > lock.last => return Err(Error::Invalid.into()),
             Op::Lock { id, token, lock } => {

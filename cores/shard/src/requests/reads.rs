@@ -47,6 +47,12 @@ impl Handler<'_> {
                 );
                 Outcome::Done
             }
+            Op::CatchUp { id } => {
+                let clients = &mut *self.clients;
+                let holders = (&mut clients.sessions, &clients.liveness);
+                clients.callbacks.catch_up(self.cx, holders, id, admitted)?;
+                Outcome::Done
+            }
             Op::AwaitRecall { dir } => {
                 self.clients.recall_directories(self.cx, &[Cap::Inode(dir)], session)?;
                 Outcome::Done

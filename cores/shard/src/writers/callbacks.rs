@@ -1,5 +1,5 @@
-//! What the shard asks of buffering writers: to flush for a reader, or to give the buffer up. Losing
-//! any of it in a move or a takeover costs only time.
+//! What the shard asks of holders: to flush for a reader, to give the buffer up, or to bring their
+//! kernels up to date with a writer. Losing any of it in a move or a takeover costs only time.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,10 @@ pub struct Callbacks {
     /// How many requests have arrived.
     arrivals: u64,
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
+    /// The highest nonce of a `CatchUp` that each holder has answered.
+    caught_up: BTreeMap<(Id, SessionId), u64>,
+    /// The nonce of each unanswered `CatchUp`, and when it was sent.
+    catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
 }
@@ -72,6 +76,51 @@ impl Callbacks {
         }
     }
 
+    /// `Ok` once each other holder has answered a `CatchUp` that was sent after this request
+    /// arrived, or is silent. A holder that talks and never answers is given one read lease.
+    pub fn catch_up(
+        &mut self,
+        cx: &mut Context,
+        (sessions, liveness): (&mut Sessions, &Liveness),
+        id: Id,
+        request: &Admitted,
+    ) -> Result<(), Wait> {
+        let has_waited_enough = cx.now() - request.since >= cx.timing().read_lease();
+        let holders: Vec<SessionId> = cx.state.own.holds_on(id).map(|(it, _)| it).collect();
+        let mut outcome = Ok(());
+        for holder in holders.into_iter().filter(|holder| *holder != request.session) {
+            let key = (id, holder);
+            if has_waited_enough || liveness.is_silent(cx, sessions, id, holder) {
+                self.catching_up.remove(&key);
+            } else if self.caught_up.get(&key) < Some(&request.arrived) {
+                outcome = Err(Wait::File(id));
+                let is_overdue =
+                    |&(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
+                if let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked())
+                    && self.catching_up.get(&key).is_none_or(is_overdue)
+                {
+                    self.catching_up.insert(key, (self.arrivals, cx.served()));
+                    client.send(ToClient::CatchUp { id, nonce: self.arrivals }, &mut cx.io);
+                }
+            }
+        }
+        outcome
+    }
+
+    pub fn caught_up(&mut self, cx: &mut Context, id: Id, holder: SessionId, nonce: u64) {
+        let Some(&(asked, _)) = self.catching_up.get(&(id, holder)) else { return };
+        let answered = self.caught_up.entry((id, holder)).or_default();
+        *answered = nonce.min(self.arrivals).max(*answered);
+        if asked <= nonce {
+            self.catching_up.remove(&(id, holder));
+        }
+        // Each try walks all holders, and there may be thousands, so only the last answer wakes.
+        let mut open = self.catching_up.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
+        if asked > nonce || open.next().is_none() {
+            cx.waiting.wake(Wait::File(id));
+        }
+    }
+
     /// `Ok` once no other session buffers. A silent writer is waited for until its hold expires.
     pub fn recall_buffer(
         &mut self,
@@ -105,6 +154,8 @@ impl Callbacks {
         let (holds, served) = (&cx.state.own, cx.served());
 
         self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
+        self.caught_up.retain(|key, _| holds.holds.contains_key(key));
+        self.catching_up.retain(|key, _| holds.holds.contains_key(key));
         self.recalls.retain(|_, sent| served.since(*sent) < cx.timing().callback_resend());
     }
 

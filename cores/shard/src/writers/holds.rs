@@ -45,9 +45,10 @@ impl Draft<'_> {
         Ok(grant)
     }
 
-    /// A lock of another owner that stands in the way of `wanted`.
+    /// Of the other owners' locks that stand in the way of `wanted`, the one that starts lowest.
     pub fn conflict(&self, id: Id, session: SessionId, wanted: &Lock) -> Option<Lock> {
-        let rival = locks_on(self.own, id).find(|held| are_in_conflict(held, &(session, *wanted)));
-        rival.map(|(_, lock)| lock)
+        let rivals =
+            locks_on(self.own, id).filter(|held| are_in_conflict(held, &(session, *wanted)));
+        rivals.map(|(_, lock)| lock).min_by_key(|lock| lock.first)
     }
 }

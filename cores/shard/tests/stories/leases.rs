@@ -102,6 +102,36 @@ fn a_reader_waits_for_a_buffering_writer_to_flush() {
 }
 
 #[test]
+fn a_writer_hears_that_its_file_is_watched_and_can_wait_for_the_watcher_to_catch_up() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    stage.call(READER, A, Op::Acquire { id, token: None, write_to: None });
+    let line = flush(id, token, vec![Extent::inline(0, "frame 1\n".into())]);
+    let flushed = stage.call(WRITER, A, Op::Flush(line)).outcome;
+    assert!(matches!(flushed, Ok(Outcome::Flushed { watched: true, .. })), "{flushed:?}");
+
+    // Nobody waits for a holder that is silent.
+    stage.send(READER, A, ToShard::Renew { nonce: 0 });
+    let first = stage.ask(WRITER, A, Op::CatchUp { id });
+    assert_eq!(stage.reply(WRITER, A, &first), None);
+    let question = |message: &ToClient| match message {
+        ToClient::CatchUp { nonce, .. } => Some(*nonce),
+        _ => None,
+    };
+    let nonce = stage.take(READER, A, question).unwrap();
+    let second = stage.ask(WRITER, A, Op::CatchUp { id });
+    assert_eq!(stage.reply(WRITER, A, &second), None);
+    stage.send(READER, A, ToShard::CaughtUp { id, nonce });
+    assert!(stage.reply(WRITER, A, &first).is_some());
+
+    // The answer is older than the second request, and the watcher never gives another.
+    assert_eq!(stage.reply(WRITER, A, &second), None);
+    let (_, waited) = stage.await_reply(WRITER, A, &second);
+    assert!(waited < LEASES.read + LEASES.read / 4, "{waited:?}");
+}
+
+#[test]
 fn a_silent_writer_loses_its_hold_after_the_write_lease_and_is_then_refused() {
     let mut stage = Stage::new();
     let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));

@@ -141,3 +141,43 @@ fn a_process_that_waits_on_a_frozen_cluster_can_be_killed() {
         here == there
     });
 }
+
+#[test]
+fn the_lowest_conflict_is_reported() {
+    let said = Farm::start().bash(
+        r#"python3 - <<END
+import fcntl, struct
+ours, theirs = open("$HERE/f", "w+"), open("$THERE/f", "w+")
+for start in (50, 10, 30): fcntl.lockf(ours, fcntl.LOCK_EX, 5, start)
+asked = struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0)
+print(struct.unpack("hhqqi", fcntl.fcntl(theirs, fcntl.F_GETLK, asked))[2])
+END"#,
+    );
+    assert_eq!(said, "10\n");
+}
+
+/// The parent keeps the file open, so the kernel sends no release.
+#[test]
+fn a_lock_through_a_read_only_descriptor_ends_with_its_process_unless_the_description_owns_it() {
+    let said = Farm::start().bash(
+        r#"python3 - <<END
+import fcntl, os, struct
+def attempt(name, command, mount, waits=False):
+    open("$HERE/" + name, "a").close()
+    shared, rival = os.open("$HERE/" + name, os.O_RDONLY), os.open(mount + "/" + name, os.O_RDWR)
+    if not os.fork():
+        fcntl.fcntl(shared, command, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0))
+        os._exit(0)
+    os.wait()
+    try: fcntl.lockf(rival, fcntl.LOCK_EX | (0 if waits else fcntl.LOCK_NB)); print("free")
+    except OSError: print("held")
+    os.close(rival)
+attempt("a", fcntl.F_SETLK, "$THERE")
+attempt("a", fcntl.F_SETLK, "$THERE")
+attempt("b", fcntl.F_SETLK, "$HERE")
+attempt("c", fcntl.F_SETLK, "$THERE", waits=True)
+attempt("d", fcntl.F_OFD_SETLK, "$THERE")
+END"#,
+    );
+    assert_eq!(said, "free\nfree\nfree\nfree\nheld\n");
+}

@@ -143,3 +143,44 @@ fn a_mount_that_is_killed_in_the_middle_of_an_invalidation_hangs_nobody() {
     farm.cluster.kill("mount-0");
     assert!(file.metadata().is_err());
 }
+
+/// `handles save FILE...` keeps their handles, and `handles open` prints where each one leads.
+const HANDLES: &str = r#"handles() { python3 - "$@" <<END
+import ctypes, os, pickle, sys
+libc = ctypes.CDLL(None, use_errno=True)
+def save(path):
+    handle = ctypes.create_string_buffer(bytes([128]), 136)
+    assert libc.name_to_handle_at(-100, path.encode(), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    return handle.raw
+if sys.argv[1] == "save": pickle.dump([save(path) for path in sys.argv[2:]], open("$LOCAL/saved", "wb"))
+else:
+    for handle in pickle.load(open("$LOCAL/saved", "rb")):
+        fd = libc.open_by_handle_at(os.open("$EXTRA", os.O_RDONLY), handle, os.O_RDONLY)
+        if fd < 0: print(os.strerror(ctypes.get_errno()))
+        elif os.path.isdir(fd): print(os.readlink(f"/proc/self/fd/{fd}").removeprefix("$EXTRA"))
+        else: print(os.read(fd, 99).decode(), end="")
+END
+}"#;
+
+fn handles_after(farm: &Farm, options: &str, forgetting: &str) {
+    farm.bash("mkdir -p a/b; echo kept > a/b/kept; touch a/b/removed");
+    let script = format!(
+        "{HANDLES}; handles save $EXTRA/work/a/b/{{kept,removed,.}}
+         rm a/b/removed; mv a moved; {forgetting}; handles open; umount $EXTRA"
+    );
+    assert_eq!(farm.with_fstab(options, &script), "kept\nStale file handle\n/work/moved/b\n");
+}
+
+#[test]
+fn file_handles_outlive_the_kernels_cache() {
+    // A remount makes the kernel drop the names that are not in use, and with them the inodes.
+    handles_after(&Farm::start(), "defaults", "mount -i -o remount $EXTRA");
+}
+
+#[test]
+fn with_a_table_on_disk_file_handles_outlive_the_mount() {
+    let farm = Farm::start();
+    let table = format!("file_handles={}/table", farm.cluster.dir().display());
+    let again = "umount $EXTRA; mount --fstab $LOCAL/fstab $EXTRA";
+    handles_after(&farm, &table, again);
+}

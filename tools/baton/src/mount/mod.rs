@@ -50,6 +50,10 @@ pub struct Args {
     /// The most file data that is kept in memory, besides the kernel's page cache
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     memory_cache: ByteSize,
+    /// Keep a table in this file, on a local disk, so that file handles outlive a remount: for
+    /// an NFS server that exports the mount
+    #[arg(long, value_name = "FILE")]
+    file_handles: Option<PathBuf>,
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
@@ -172,7 +176,13 @@ impl Args {
             let machine = rustix::system::uname();
             format!("{}:{}", machine.nodename().to_string_lossy(), mountpoint.display())
         });
+        let handle_table = self.file_handles.as_ref().map(|path| {
+            baton_mount::HandleTable::on_disk(path).map(std::sync::Arc::new).with_context(|| {
+                format!("give another --file-handles, since {} cannot be used", path.display())
+            })
+        });
         Ok(baton_mount::Options {
+            handle_table: handle_table.transpose()?,
             kernel: baton_mount::MountOptions {
                 read_only: self.read_only || !rights.write,
                 suid: self.suid,

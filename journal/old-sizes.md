@@ -1,0 +1,106 @@
+# The calls that Linux answers without asking us
+
+## The problem
+[We had made `read` exact](file-size.md), and took that for reading. But a review with io_uring, `copy_file_range`, `tar -S` and xfstests
+found a false end of file, a lost `pwrite`, a shuffled append, and a failed write that emptied another mount's synced file. Reading
+`fs/fuse/file.c` (6.12, and excerpts of later versions) showed two kinds of cause:
+
+- The kernel uses the size or the pages that it remembers, and sends no request at all.
+- It sends a request that looks like another, and means something else.
+
+All times below are from a debug build on Linux 7.3, on 32 cores at a load of about 80, so they are rough.
+
+## No request at all
+| Call | What the kernel does first |
+|---|---|
+| An io_uring or libaio read that bypasses the page cache | `fuse_direct_IO` returns 0 if `offset >= i_size` |
+| `copy_file_range` | `generic_copy_file_checks` cuts the length to `i_size`, and a length of 0 returns at once |
+| `splice`, `sendfile` | `filemap_splice_read` stops at `i_size`, and uses whatever pages there are |
+
+No timeout guards these. So the kernel's size must be right *before* the writer's call returns. A revocation cannot do that: it comes
+before the write, when nobody knows the size, and a file that is being written has no capability left to revoke.
+
+| Option | Verdict |
+|---|---|
+| Poll the size of open files | It only shortens the lag. Promise 2 allows none |
+| At a revocation, tell the kernel that the file is huge, so that it always asks | Needs no change of protocol, and we nearly built it. But the kernel pads a short page with zeros, and ignores the short read if anything has touched the inode. A false end of file would become false zeros. And every `stat` puts the true size back |
+| Answer `FUSE_POLL`, which io_uring sends before a read | From our memory of its code, and not tried: libaio and `copy_file_range` send none |
+| Every write waits for the mounts that have the file open | Exact. But one `tail -f` would cost the writer a commit and two round trips for each line |
+| *Chosen:* every sync waits for them | Exact for promise 2. An unsynced write follows within about two seconds |
+
+The shard must know who has the file open, through moves and takeovers. Holds already do that, so a mount now asks for one when an open
+file's capability is revoked, and when it opens a file that has none. The request goes *ahead* of the acknowledgement and is not waited
+for. Waiting would deadlock with a rename across shards, which hides the inode until that acknowledgement comes.
+
+The answer to a flush says whether anybody else holds the file. If so the writer sends `CatchUp`, the shard asks each holder, and each
+holder fetches the attributes, drops old pages and raises the size. This is a second request and not a delay in the flush's reply,
+because the shard never does half of a piece of work, and because a holder's fetch may need another flush from the same writer.
+
+The first version took an idle holder for a silent one, since a client with nothing cached stops renewing its lease. We found that by
+reading. Now a mount that holds an open file stays in touch.
+
+| Median of 500, in µs, in two rounds | Before | After |
+|---|---:|---:|
+| `write` and `fsync`, with the file open nowhere else | 1,893; 6,134 | 1,875; 4,098 |
+| The same, with it open on another mount | 1,856; 7,145 | 2,630; 4,841 |
+| `ftruncate`, which always sends `CatchUp` | 1,958; 4,825 | 1,910; 3,614 |
+
+So a watcher costs a sync about 0.75 ms there, and the rest is lost in the noise. Opening, reading and closing a quiet file 200 times
+sends 200 `OPEN` and 200 `RELEASE`, before and after.
+
+## Requests that hide what they mean
+**The rollback.** When an asynchronous write beyond `i_size` fails, `fuse_do_truncate` sets the size to `i_size`. Our first idea was to
+know it by its missing mtime, but `ftruncate` sends none either. The second was to ignore a truncate that follows a failed write. But
+programs do cut a file back after `ENOSPC`, and a write from a bad address fails before we hear of it. So we read the caller's system
+call in `/proc`, and for a worker of io_uring its stack. If we may not, a truncate after a failed write is refused.
+
+**`RWF_APPEND`** is not among the flags in a request, and the write lands at `i_size`, on top of other mounts' data. We look in `/proc`
+only if the offset is a size that the kernel may believe, and we are not the file's only writer with that very size.
+
+**Setgid.** The kernel leaves the clearing to us, and tells us nothing of the caller's other groups. We read them only for a file that has such a bit.
+
+## The pieces of an asynchronous write
+With `FUSE_ASYNC_DIO` the kernel sends all pieces of a write at once, four threads read them, and an append takes them in any order. Nothing
+marks the first piece, and if a middle one failed the later ones would still land. We turned the feature off, and that has a price:
+
+| `fio`, random reads of 64 KiB from the mount's memory, depth 16, thousands a second | With | Without |
+|---|---:|---:|
+| libaio | 139; 34 | 26; 33 |
+| io_uring | 156; 67 | 32; 35 |
+
+A thread now has one such call under way at a time, which will cost more when the reads go to the store. We did not build the alternative, which is to number
+the requests as they are read and to apply each file's appends in that order. It is the way back if a renderer turns out to need deep queues.
+
+## A write under a mapping
+The kernel drops the pages before a write that bypasses them, but nothing stops a mapping from fetching one again before we have applied
+the write. That page is dirtied, and when we drop it, it is written back with the old bytes. Holding back the fetch would deadlock, since
+dropping a page waits for its fetch. So a change stays on record until its pages are gone, and is laid over any write-back in between.
+Punching a hole and `copy_file_range` had the same race, and take the same path.
+
+## Locks of the dead
+`FOPEN_NOFLUSH` spares a read-only `close` its request, and that request is the only word of a process's `fcntl` locks ending. Asking for it
+always would be exact and simple. But it makes three requests of two for each file read, and `fuse_flush` takes the inode's lock, so every
+reader's `close` would join the calls that wait behind a write (below). So we ask for it once a file has been locked on this mount. A lock
+through an earlier descriptor is watched in `/proc`, and a client that is refused a lock sends `CatchUp`, which makes the holder look at once.
+
+## File handles
+The kernel opens a handle by its node id alone, which is 64 bits, and an [id](identity.md) is up to 31 bytes. An index in the store would cost
+every create a second write, for a feature that only a gateway uses. So the mount keeps a sparse table from inode number to id: in memory by default, and
+in a local file with `--file-handles`. Inode numbers are never used twice, so the generation stays zero. Two gateways do not share handles.
+
+## What cannot be done
+**Waiting behind a write.** `fuse_direct_write_iter` holds the inode's lock from before the request until after our answer. These take the same lock:
+`fuse_file_llseek` for the end, data or a hole, `fuse_fsync`, `fuse_flush`, `__fuse_copy_file_range`, and a read in `fuse_direct_io` if
+`filemap_range_has_writeback`, which is true of a page that is merely locked. With the other writer frozen, a direct read and a `SEEK_END` each took 17 s on
+Linux 7.3, and a cached read 10 ms. To let go of the lock we must answer, and every answer is wrong:
+
+- Success would promise bytes that no other mount can see, and that the silent writer may yet overwrite.
+- A count of zero or `EINTR` reaches the program. The kernel retries a write for no error, and `fuse_dev_do_write` refuses `ERESTARTSYS`.
+- `FOPEN_PARALLEL_DIRECT_WRITES` only makes the lock shared, which still excludes those calls, and it does not apply to an append.
+
+**A frozen mount.** The three checks in the first table consult no timeout, and only the mount can change `i_size`.
+
+**A store beside another mount's write.** A write-back carries whole pages, and the kernel does not record which bytes were stored. Only a copy of every page that
+we ever gave it could tell, and that would double the memory of the page cache.
+
+**Flags through io_uring and libaio.** `fuse_write_flags` passes on the descriptor's flags and those for syncing. The call's own are in memory that the kernel has already consumed.

@@ -1,0 +1,94 @@
+//! Has other mounts bring their kernels up to date with what this client has committed.
+//!
+//! Linux answers some calls from the size and the pages that it remembers, without asking the
+//! mount: `copy_file_range`, `splice`, `sendfile`, asynchronous reads, and mappings. So when a shard
+//! says that a file which we flushed is open elsewhere, we send it an [`Op::CatchUp`]. A sync waits
+//! for that, and otherwise it follows in the background. `journal/old-sizes.md` has the reasons.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use baton_protocol::{Id, Op};
+use futures::future::{select, try_join_all};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::driver::Driver;
+use crate::{Client, File, Result};
+
+/// The files that were lately flushed while open elsewhere. Each has a task that removes it.
+#[derive(Default)]
+pub(crate) struct Watched {
+    files: Mutex<FxHashMap<Id, Flushes>>,
+    flushes: AtomicU64,
+}
+
+/// Flushes are numbered across all files, so that a late answer cannot vouch for a newer entry.
+#[derive(Default)]
+struct Flushes {
+    committed: u64,
+    /// The other mounts have caught up as far as this one.
+    announced: u64,
+}
+
+impl Driver {
+    pub fn flushed_while_watched(self: &Arc<Self>, id: Id) {
+        let mut watched = self.watched.files.lock();
+        if !watched.contains_key(&id) {
+            self.host.spawn(Box::pin(self.clone().announce_in_the_background(id)));
+        }
+        watched.entry(id).or_default().committed = self.watched.flushes.fetch_add(1, Relaxed) + 1;
+    }
+
+    /// Catching up makes the writer flush again, so the pause keeps the two from chasing each other.
+    async fn announce_in_the_background(self: Arc<Self>, id: Id) {
+        loop {
+            self.host.sleep(self.host.leases().read / 4).await;
+            let has_failed = self.announce(id).await.is_err();
+            let mut watched = self.watched.files.lock();
+            if has_failed || watched.get(&id).is_none_or(|it| it.announced >= it.committed) {
+                watched.remove(&id);
+                return;
+            }
+        }
+    }
+
+    /// Returns once other mounts have caught up with all that we have committed to the file.
+    pub async fn announce(self: &Arc<Self>, id: Id) -> Result<()> {
+        let owed = |it: &Flushes| (it.announced < it.committed).then_some(it.committed);
+        let Some(committed) = self.watched.files.lock().get(&id).and_then(owed) else {
+            return Ok(());
+        };
+        self.ask(Op::CatchUp { id }).await?;
+        if let Some(flushes) = self.watched.files.lock().get_mut(&id) {
+            flushes.announced = flushes.announced.max(committed);
+        }
+        Ok(())
+    }
+
+    pub async fn announce_all(self: &Arc<Self>) -> Result<()> {
+        let mut files: Vec<Id> = self.watched.files.lock().keys().copied().collect();
+        files.sort_unstable();
+        try_join_all(files.into_iter().map(|id| self.announce(id))).await.map(drop)
+    }
+}
+
+impl Client {
+    /// Returns once every other mount that has the file open has run
+    /// [`UpperCache::catch_up`](crate::UpperCache::catch_up), or has been silent for a read lease.
+    pub async fn let_others_catch_up(&self, id: Id) -> Result<()> {
+        self.driver().ask(Op::CatchUp { id }).await.map(drop)
+    }
+}
+
+impl File {
+    /// Takes a hold, so that the file's writers will have this client catch up. It is needed only
+    /// for a file that is opened while no capability covers it.
+    pub async fn watch(&self) {
+        let driver = self.client.driver();
+        let ((), held) = driver.begin(|core, ticket| core.watch(ticket, self.id));
+        // A hold must be logged, and reading must go on even while the store takes no writes.
+        select(pin!(held), driver.host.sleep(driver.host.leases().read / 2)).await;
+    }
+}
