@@ -398,28 +398,7 @@ impl<'a> Cluster<'a> {
         names.iter().for_each(|name| self.kill(name));
     }
 
-    /// A server refuses to start while the store does not answer, and its systemd unit then tries
-    /// again. One that has said anything else since it was started is not excused.
-    pub fn retry_starts(&self) -> Result<()> {
-        for server in &self.servers {
-            let failed =
-                self.exit_status(&server.name).is_some_and(|status| status.code() == Some(1));
-            let refused = failed && {
-                let log = fs::read_to_string(self.dir.join(format!("log/{}.log", server.name)))?;
-                let said = log.rsplit(STARTED).next().unwrap_or_default().trim();
-                let about_the_store = ["cannot reach Ceph", "the store did not answer"];
-                said.lines().count() == 1
-                    && about_the_store.iter().any(|words| said.contains(words))
-            };
-            if refused && self.running.lock().expect("no panics").remove(&server.name).is_some() {
-                self.start_server(server)?;
-            }
-        }
-        Ok(())
-    }
-
     pub fn check_alive(&self) -> Result<()> {
-        self.retry_starts()?;
         for (name, child) in self.running.lock().expect("no panics").iter_mut() {
             if let Some(status) = child.try_wait()? {
                 anyhow::bail!("{name} died unasked ({status}); see log/{name}.log");

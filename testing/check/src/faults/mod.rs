@@ -152,11 +152,6 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
         let (chores, calm) = (rng.fork(), &calm);
         threads.spawn(move || move_jobs(cluster, calm, Rng::with_seed(!seed)));
         threads.spawn(move || do_chores(cluster, calm, chores));
-        threads.spawn(move || {
-            while !calm.load(Ordering::Relaxed) && cluster.retry_starts().is_ok() {
-                sleep(Duration::from_millis(100));
-            }
-        });
         let survived = cause_faults(cluster, faults, &mut rng, length);
         calm.store(true, Ordering::Relaxed);
         survived
