@@ -62,10 +62,6 @@ impl<'h> Expiries<'h> {
         let since = match change.call {
             // A library's caller is frozen with it, perhaps between its record and its call.
             Call::TruncatePath(_) if mount => change.begin,
-            // The library changes attributes by a file's id, and not through its handle.
-            Call::Truncate(_) | Call::Backdate(_) | Call::Chown(_) | Call::Chmod(_) if !mount => {
-                return None;
-            }
             _ => open?.end,
         };
         let later = self.0.get(&change.client())?.iter().filter(|expiry| since < expiry.earliest);

@@ -52,7 +52,9 @@ impl<R: Ord + Copy, T: Copy> Owed<R, T> {
     }
 
     pub(super) fn to(&self, read: &Op, case: &Case) -> Option<(R, T)> {
-        let owed = [self.synced.before(read.begin), self.due.before(case.horizon(read))];
+        // The history has moved the beginning of a read through a mapping back by its lag.
+        let begin = read.begin + read.call.lag();
+        let owed = [self.synced.before(begin), self.due.before(case.horizon(read))];
         owed.into_iter().flatten().max_by_key(|&(rank, _)| rank)
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! A change of names locks the directory of each name that it changes, and a path cannot be looked
 //! up through a locked directory. A rename between directories also takes one lock for the whole mount.
+//! A write locks its inode, and `copy_file_range` takes that lock to read the file.
 
 use std::collections::HashMap;
 
-use crate::history::{Call, File, FrameName, History, Key, LIFE, Op, SECOND, Through, Time, Trial};
+use crate::history::{
+    Call, File, FrameName, History, Key, LIFE, Means, Op, SECOND, Through, Time, Trial,
+};
 use crate::load::tree::{self, in_shot};
 
 /// What a call may touch. Where it chooses by chance, that is every choice.
@@ -95,26 +98,41 @@ pub struct Queues<'h> {
     history: &'h History,
     /// For each mount, those of its changes of names that were held up.
     held_up: HashMap<u32, Vec<(&'h Op, Footprint)>>,
+    /// For each mount and file, the changes of that file that were held up with its inode locked.
+    writing: HashMap<(u32, File), Vec<&'h Op>>,
 }
 
 impl<'h> Queues<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut held_up = HashMap::<u32, Vec<_>>::new();
-        for op in history.ops.iter().filter(|op| op.call.changes_names()) {
-            let slow = op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
-            if slow && history.clients[&op.client()].through == Through::Mount {
+        let mut writing = HashMap::<_, Vec<_>>::new();
+        let slow = |op: &&Op| op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
+        for op in history.ops.iter().filter(slow) {
+            if history.clients[&op.client()].through != Through::Mount {
+                continue;
+            } else if op.call.changes_names() {
                 held_up.entry(op.client()).or_default().push((op, Footprint::of(op, history)));
+            } else if let Call::Write(file, _) | Call::Append(file) | Call::Misfire(file) = op.call
+            {
+                writing.entry((op.client(), file)).or_default().push(op);
             }
         }
-        Queues { history, held_up }
+        Queues { history, held_up, writing }
     }
 
     /// When each began and ended that this call would have had to wait for.
     pub fn ahead_of(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
         let footprint = Footprint::of(op, self.history);
-        let ahead = self.held_up.get(&op.client()).into_iter().flatten();
-        ahead
-            .filter(move |(other, theirs)| other.begin < op.end && footprint.waits_for(theirs))
-            .map(|(other, _)| (other.begin, other.end))
+        let changes = self.held_up.get(&op.client()).into_iter().flatten();
+        let changes = changes.filter(move |(_, theirs)| footprint.waits_for(theirs));
+        let copies = self.history.means.get(&op.stamp) == Some(&Means::CopyFileRange);
+        let writes = match op.call {
+            Call::Read(file, _) | Call::Tail(file, _) if copies => {
+                self.writing.get(&(op.client(), file))
+            }
+            _ => None,
+        };
+        let ahead = changes.map(|(other, _)| other).chain(writes.into_iter().flatten());
+        ahead.filter(|other| other.begin < op.end).map(|other| (other.begin, other.end))
     }
 }

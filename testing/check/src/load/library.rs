@@ -22,7 +22,6 @@ pub struct Library {
 
 struct Open {
     runtime: runtime::Handle,
-    client: Client,
     file: File,
     synchronous: bool,
     lock_owner: u64,
@@ -90,7 +89,6 @@ impl FileSystem for Library {
         }?;
         Ok(Box::new(Open {
             runtime: self.runtime.handle().clone(),
-            client: self.client.clone(),
             file,
             synchronous,
             lock_owner: fastrand::u64(..),
@@ -176,7 +174,7 @@ impl FileSystem for Library {
 
 impl Open {
     fn change(&self, change: AttrChange) -> io::Result<()> {
-        wait(&self.runtime, self.client.setattr(self.file.id(), change)).map(drop)
+        wait(&self.runtime, self.file.setattr(change)).map(drop)
     }
 
     fn set_lock(&self, kind: LockKind, mode: LockMode, waiting: bool) -> io::Result<()> {

@@ -589,3 +589,25 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
         synced.under(Effect::Silent(BOB), 0, 900).is_lawful();
     }
 }
+
+#[test]
+fn a_mapping_never_lags_behind_a_synced_write() {
+    let (story, old, new) = overwritten();
+    let story = story.and(ANN, 110, Sync(CELLS), Done);
+    story.and(BOB, 120, Peek(CELLS, 0), Value(new)).is_lawful();
+    story.and(BOB, 120, Peek(CELLS, 0), Value(old)).breaks(Promise::Mapped);
+}
+
+#[test]
+fn of_all_reads_only_a_copy_may_wait_behind_a_write_of_its_own_mount() {
+    let reads = |file, means| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+        story.long(ANN, 100, 20_000, Write(CELLS, 1..2), Done);
+        let read = story.long(ANN, 200, 20_100, Read(file, 0), Absent);
+        story.lines.push(Line::By(read, means));
+        story.under(Effect::Killed(BOB), 50, 50)
+    };
+    reads(CELLS, Means::CopyFileRange).is_lawful();
+    reads(CELLS, Means::IoUring).breaks(Promise::NoHang);
+    reads(File::Cut(0), Means::CopyFileRange).breaks(Promise::NoHang);
+}
