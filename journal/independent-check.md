@@ -100,7 +100,7 @@ Ordinary system calls broke four of the five promises, and the check had passed 
 | A `syncfs` vouched for nothing once any sync had reported an error | The same |
 | Every published file had been synced first, so a rename never had a loss to hide | Drafts are published without a sync, in three ways |
 | A truncate that failed or never returned might take effect at any later time. One such call excused **every empty read of that file for the rest of the run** | It takes effect before it returns, or before its dead client's lease ends |
-| A full store excused `EIO`, and any error or wait of a read or an unlink | Only `ENOSPC`, and only for calls that need room |
+| A full store excused `EIO`, and any error of a read or an unlink | Only `ENOSPC`, and only for calls that need room |
 
 The concessions that remain are all in [testing.md](../docs/testing.md#what-the-judge-concedes) now.
 
@@ -116,6 +116,9 @@ truncate, map and idle need not know of the lock: the judge fences every descrip
 
 **Extremes are faults that excuse nothing.** They have rounds of their own, and are left out of the default deck, so that the old rounds deal the same faults from the same seeds. The new threads have new
 numbers and new files for the same reason. Stories of a million calls check their own answers and record only a step every 20 ms, which is enough to time each call.
+
+**There are two kinds of full.** I first demanded that reads and unlinks never wait for a full store. The old fault takes every free block from outside, and then no unlink can be made durable, nor
+can a writer be asked to flush for a reader. It stays as it was, and counts as an outage. In the new one a client fills the store, which leaves the reserve, and there reads and unlinks keep their bound.
 
 **A child process closes every file.** Starting the process that is to die with its lock would have flushed every descriptor of the load, and taken their errors. The thread that starts it has a table
 of descriptors of its own.

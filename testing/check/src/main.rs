@@ -33,7 +33,7 @@ enum Command {
         label: String,
         #[arg(long)]
         history: PathBuf,
-        /// takeover, detour, outage, store-full, harmless, or with :SEAT hindered, silent, cut-off,
+        /// takeover, detour, outage, store-full, reserve-only, harmless, or with :SEAT hindered, silent, cut-off,
         /// evicted, revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,

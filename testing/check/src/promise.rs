@@ -97,7 +97,8 @@ impl Promise {
             ),
             Promise::FullStore => (
                 "full store",
-                "A full store fails a change with ENOSPC. Reads and removals neither fail nor wait for it.",
+                "A full store fails a change with ENOSPC. Reads and removals never fail for it, and do not \
+                 wait while the room that is kept for deleting is left.",
             ),
             Promise::Contained => (
                 "contained",

@@ -63,11 +63,12 @@ impl Strike<'_> {
         })
     }
 
-    /// Fills the store, and expects the removal of a large file to let a client write again.
+    /// Has a client fill the store, and expects the removal of a large file to let a client write again.
     pub fn make_room(&self) -> Result<()> {
-        self.ask(&[0], Extreme::Ballast)?;
-        self.noted(Effect::StoreFull, "store", || {
-            self.cluster.store.fill(true)?;
+        self.noted(Effect::ReserveOnly, "store", || {
+            // batonfs keeps back 1 GiB at most, and a client is to fill the rest.
+            self.cluster.store.leave(1024 + 256)?;
+            self.ask(&[0], Extreme::Ballast)?;
             std::thread::sleep(self.past_takeover());
             let made = self.ask_within(PATIENCE / 2, &[0], Extreme::Jettison);
             self.cluster.store.fill(false).and(made)

@@ -168,6 +168,13 @@ impl Store {
         })
     }
 
+    /// Takes all of the directory store's room but this much. `fill(false)` gives it back.
+    pub fn leave(&self, mebibytes: u64) -> Result<()> {
+        self.run(&format!(
+            "fallocate -l $(($(df -m --output=avail ext4 | tail -n 1) - {mebibytes}))M ext4/ballast"
+        ))
+    }
+
     /// From this instant nothing more reaches the disk, not even the journal's open transaction.
     pub fn cut_power(&self) -> Result<()> {
         match self.kind {

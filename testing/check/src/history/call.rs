@@ -98,7 +98,7 @@ pub enum Trial {
     HugeOffsets,
     /// Makes, searches, rewrites, punches, truncates and removes files of this many extents.
     Fragments(u32),
-    /// Writes a large file, which a `Discard` is to remove when the store is full.
+    /// Writes one file until the store is full. A `Discard` is to remove it.
     Ballast,
     /// Makes a chain of thousands of directories.
     Descend,

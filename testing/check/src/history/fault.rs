@@ -21,6 +21,9 @@ pub enum Effect {
     Stall,
     /// An outage in which writes may fail.
     StoreFull,
+    /// Only the room that batonfs keeps for deleting is left. Writes may fail, and wait; reads and
+    /// removals may do neither.
+    ReserveOnly,
     /// The store has lost the object of the directory that `ReadRelic` reads. That call may fail.
     RelicLost,
     /// The client reaches some servers only.
@@ -49,6 +52,7 @@ impl FromStr for Effect {
             "detour" => Effect::Detour,
             "outage" => Effect::Outage,
             "store-full" => Effect::StoreFull,
+            "reserve-only" => Effect::ReserveOnly,
             "hindered" => Effect::Hindered(seat()?),
             "silent" => Effect::Silent(seat()?),
             "cut-off" => Effect::CutOff(seat()?),

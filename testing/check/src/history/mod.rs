@@ -135,7 +135,11 @@ pub struct Fault {
 
 impl Fault {
     pub fn is_outage(&self) -> bool {
-        matches!(self.effect, Effect::Outage | Effect::StoreFull)
+        matches!(self.effect, Effect::Outage) || self.is_full_store()
+    }
+
+    pub fn is_full_store(&self) -> bool {
+        matches!(self.effect, Effect::StoreFull | Effect::ReserveOnly)
     }
 }
 

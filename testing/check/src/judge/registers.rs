@@ -173,7 +173,7 @@ fn check_register<'h>(
             let mut witness_of_late = None;
             let (promise, why) = if seen.fate.due.min(seen.first_seen()) > newer.write.begin {
                 (Promise::Leased, "an unreachable client's write landed on top of a later one")
-            } else if newer.fate.due.min(newer.first_seen()) >= read.begin {
+            } else if newer.fate.due.min(newer.first_seen()) >= read.begin + read.call.lag() {
                 witness_of_late = newer.first_read;
                 (Promise::Leased, "a write took effect after its client had expired")
             } else if is_cut(&newer) {

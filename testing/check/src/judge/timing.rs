@@ -113,7 +113,7 @@ impl Wait {
         let (trouble, client) = (&case.trouble, op.client());
         let took = to.saturating_sub(from + 2 * case.history.clock_error);
         let stops = |fault: &Fault| match fault.effect {
-            Effect::StoreFull => case.history.needs_room(op),
+            Effect::ReserveOnly => case.history.needs_room(op),
             _ => fault.is_outage() || trouble.silences(fault, client),
         };
         let unreachable = trouble.time_under(from, to, stops);

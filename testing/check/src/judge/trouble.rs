@@ -88,13 +88,14 @@ impl<'h> Trouble<'h> {
     }
 
     pub fn store_was_full(&self, from: Time, to: Time) -> bool {
-        self.during(from, to).any(|fault| fault.effect == Effect::StoreFull)
+        self.during(from, to).any(Fault::is_full_store)
     }
 
     /// Whether the client may have been unable to hand its buffered writes to a reader.
     pub fn hindered(&self, client: u32, from: Time, to: Time) -> bool {
         let seat = self.history.clients[&client].seat;
-        let hindrances = [Effect::Hindered(seat), Effect::Evicted(seat), Effect::StoreFull];
+        let hindrances =
+            [Effect::Hindered(seat), Effect::Evicted(seat), Effect::StoreFull, Effect::ReserveOnly];
         self.during(from, to)
             .any(|fault| self.silences(fault, client) || hindrances.contains(&fault.effect))
     }

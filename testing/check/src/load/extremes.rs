@@ -21,7 +21,7 @@ pub enum Extreme {
     Hoard,
     /// Writes all of those files at once, each from a thread of its own.
     ClaimHoard,
-    /// Writes a large file.
+    /// Writes one file until the store is full.
     Ballast,
     /// Removes that file, and then tries until it can write and sync another.
     Jettison,

@@ -254,13 +254,13 @@ fn fragments(fs: &dyn FileSystem, path: &str, stamp: Stamp, pages: u64, step: St
 
 fn ballast(fs: &dyn FileSystem, path: &str, step: Step) -> Finding {
     let file = fs.open(path, Access::Create)?;
-    for mebibyte in 0..256 {
+    for mebibyte in 0..2048 {
         step();
         file.write(u64::from(mebibyte) << 20, &stamped(tree::BALLAST, mebibyte, 1 << 20))?;
         step();
         file.sync()?;
     }
-    Ok(None)
+    Ok(Some("a store with less room took 2 GiB".into()))
 }
 
 /// A file system may limit the depth of its tree, if it says so.

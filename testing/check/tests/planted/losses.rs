@@ -73,7 +73,7 @@ fn only_a_loss_of_its_own_lets_a_rename_fail() {
 #[test]
 fn a_full_store_says_so_and_holds_up_no_read_or_removal() {
     let full = |call, end, reply| {
-        let mut story = Story::new().under(Effect::StoreFull, 0, 20_000);
+        let mut story = Story::new().under(Effect::ReserveOnly, 0, 20_000);
         story.long(ANN, 100, end, call, reply);
         story
     };
