@@ -17,6 +17,8 @@ pub async fn sweep(sweeper: &Actor) {
     sweep_blocks(sweeper).await;
     let keys = Suspects::PREFIXES.into_iter().flat_map(|prefix| world().store.list(prefix));
     for suspects in Suspects::among(keys.map(|(key, _)| key)) {
+        let judge_key = suspects.judge();
+        let was_damaged = || world().store.was_damaged(&judge_key);
         let judge = match Store::execute(sweeper.pid, StoreOp::Get { key: suspects.judge() }).await
         {
             Ok(StoreReply::Found { body, .. }) => Some(body),
@@ -28,6 +30,7 @@ pub async fn sweep(sweeper: &Actor) {
             Ok(Leftovers::IfDead(home, keys)) => {
                 sweeper.client.find_garbage(home, Vec::new()).await.map_or(Vec::new(), |_| keys)
             }
+            Err(_) if was_damaged() => continue,
             Err(why) => panic!("the sweep met a damaged object: {why}"),
         };
         for key in leftovers {

@@ -24,11 +24,21 @@ impl Campaign {
         buffer_names: bool,
         progress: impl Fn(u64, &Campaign) + Sync,
     ) -> Campaign {
+        Campaign::of(seeds, threads, || workload::run(buffer_names), progress)
+    }
+
+    /// As [`Campaign::run`], for any workload.
+    pub fn of<F: Future<Output = ()> + 'static>(
+        seeds: Range<u64>,
+        threads: usize,
+        workload: impl Fn() -> F + Sync,
+        progress: impl Fn(u64, &Campaign) + Sync,
+    ) -> Campaign {
         let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Campaign::default()));
         let next = || seeds.lock().expect("no panic escapes a run").next();
         let work = || {
             while let Some(seed) = next() {
-                let ending = simulate(seed, false, workload::run(buffer_names));
+                let ending = simulate(seed, false, workload());
                 let mut campaign = campaign.lock().expect("no panic escapes a run");
                 campaign.seeds += 1;
                 campaign.simulated += ending.took;

@@ -28,20 +28,27 @@ struct Arguments {
     /// Let clients buffer creates and attributes.
     #[arg(long)]
     buffer_names: bool,
+    /// Let the store lose and corrupt objects, under a workload and a checker made for that.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest"])]
+    damage: bool,
+}
+
+async fn workload(buffer_names: bool, damage: bool) {
+    if damage { workload::damage::run().await } else { workload::run(buffer_names).await }
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.trace {
-        Some(seed) => trace(seed, arguments.buffer_names),
+        Some(seed) => trace(seed, &arguments),
         None if arguments.digest => digest(&arguments),
         None => campaign(&arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn trace(seed: u64, buffer_names: bool) -> bool {
-    let ending = simulate(seed, true, workload::run(buffer_names));
+fn trace(seed: u64, &Arguments { buffer_names, damage, .. }: &Arguments) -> bool {
+    let ending = simulate(seed, true, workload(buffer_names, damage));
     let verdict = ending.result.as_ref().err().map_or("passed", String::as_str);
     // Whoever closed the pipe has seen enough.
     drop(writeln!(std::io::stdout(), "{}\nseed {seed}: {verdict}", ending.trace.join("\n")));
@@ -58,14 +65,14 @@ fn digest(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> 
     true
 }
 
-fn campaign(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> bool {
+fn campaign(&Arguments { seeds, from, threads, buffer_names, damage, .. }: &Arguments) -> bool {
     // Each failure is printed below, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
-    let campaign = Campaign::run(
+    let campaign = Campaign::of(
         from..from + seeds,
         threads.unwrap_or_else(cores),
-        buffer_names,
+        || workload(buffer_names, damage),
         |seed, so_far| {
             if let Some(why) = so_far.failures.get(&seed) {
                 println!("seed {seed}: {why}");
@@ -82,7 +89,13 @@ fn campaign(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -
         began.elapsed()
     );
     if let Some(seed) = campaign.failures.keys().next() {
-        let flag = if buffer_names { " --buffer-names" } else { "" };
+        let flag = if buffer_names {
+            " --buffer-names"
+        } else if damage {
+            " --damage"
+        } else {
+            ""
+        };
         println!("To see why, run again with{flag} --trace {seed}");
     }
     failed == 0

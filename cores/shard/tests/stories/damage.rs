@@ -69,6 +69,7 @@ fn a_removed_directory_is_not_damage_wherever_it_dies_or_is_moved_to() {
         stage.losing = Some("offer");
         stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
         stage.pass(LEASES.write * 2);
+        assert_eq!(stage.keys("dir/"), 1);
         assert_eq!(stage.inode(dies_at, take.id), Err(Error::Stale));
 
         stage.losing = None;

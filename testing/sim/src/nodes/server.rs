@@ -55,7 +55,9 @@ impl Server {
 fn unsealed<T: DeserializeOwned>(key: &str, result: StoreResult) -> Result<Option<T>, NoAnswer> {
     match result.map_err(|_| NoAnswer)? {
         StoreReply::Found { body, .. } => {
-            Ok(Some(codec::unseal(key, &body).expect("nothing rots here")))
+            let value = codec::unseal(key, &body);
+            assert!(value.is_ok() || world().store.was_damaged(key), "{key} has rotted");
+            value.map(Some).map_err(|_| NoAnswer)
         }
         _ => Ok(None),
     }
@@ -178,8 +180,11 @@ impl Driver {
         let ((driving, task), me) = (abortable(driving), self.me.clone());
         self.shards.insert(shard, (running, task));
         self.me.pid.detach(async move {
-            if driving.await.is_ok() {
-                me.tell(Input::Stopped { shard, damaged: false });
+            if let Ok(stop) = driving.await {
+                me.tell(Input::Stopped {
+                    shard,
+                    damaged: matches!(stop, baton_shard::Stop::Damaged { .. }),
+                });
             }
         });
     }

@@ -184,6 +184,9 @@ impl Running {
                 world().trace.count(match stop {
                     Stop::Deposed => "shard: deposed",
                     Stop::Resigned => "shard: resigned",
+                    Stop::Damaged { ref key, .. } if world().store.was_damaged(key) => {
+                        "damage: shards stopped"
+                    }
                     Stop::Damaged { .. } => panic!("s{shard} stopped: {stop}"),
                 });
                 return Some(stop);
@@ -214,6 +217,9 @@ impl Running {
             Event::Transacted { committed: true } => "transaction: committed",
             Event::Transacted { committed: false } => "transaction: aborted",
             Event::StoreFailed { .. } => "shard: store failures",
+            Event::Damaged { key, .. } if world().store.was_damaged(key) => "damage: reported",
+            // Whether the head of a removed directory should be there is known only to its parent.
+            Event::Damaged { why, .. } if why.contains("its parent") => "damage: suspected",
             Event::Damaged { key, why } => panic!("s{} finds {key} damaged: {why}", self.id),
         });
         cluster.events.borrow_mut().push((now(), self.id, event));

@@ -1,6 +1,7 @@
 //! One seed's run: a random cluster, one of two workloads on it, and then an audit.
 
 mod chase;
+pub mod damage;
 mod farm;
 
 use std::time::Duration;

@@ -45,6 +45,8 @@ pub struct Store {
     /// the store has recovered.
     pub refusals: RefCell<Vec<(usize, Duration)>>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
+    /// Each key that was ever damaged, with the true object until it is put back, replaced or deleted.
+    damaged: RefCell<BTreeMap<String, Option<(Bytes, Version)>>>,
     writes: Cell<u64>,
 }
 
@@ -58,6 +60,7 @@ impl Default for Store {
             etags: Cell::default(),
             refusals: RefCell::default(),
             objects: RefCell::default(),
+            damaged: RefCell::default(),
             writes: Cell::default(),
         }
     }
@@ -179,6 +182,9 @@ impl Store {
                 Ok(StoreReply::Deleted)
             }
         };
+        if let (StoreOp::Put { key, .. } | StoreOp::Delete { key }, Ok(_)) = (op, &result) {
+            self.damaged.borrow_mut().get_mut(key).map(Option::take);
+        }
         trace!(
             Machine::Store,
             "{by:?} {} = {}",
@@ -216,6 +222,40 @@ impl Store {
         let serial = self.writes.replace(self.writes.get() + 1);
         let number = if self.etags.get() { xxhash_rust::xxh3::xxh3_64(body) } else { serial };
         Version(format!("{number:x}"))
+    }
+
+    /// Loses the object, cuts it short or flips a bit of it. Returns false if it is damaged already.
+    pub fn damage(&self, key: &str) -> bool {
+        let (dice, mut objects) = (&world().dice, self.objects.borrow_mut());
+        let mut damaged = self.damaged.borrow_mut();
+        let saved = damaged.entry(key.into()).or_default();
+        if saved.is_some() {
+            return false;
+        }
+        let mut body = saved.insert(objects.remove(key).expect("it was listed")).0.to_vec();
+        let (at, how) = (dice.below(body.len() as u64) as usize, dice.below(4));
+        trace!(Machine::Store, "DAMAGE {key} in way {how}");
+        match how {
+            0 => body.truncate(at),
+            1 => body[at] ^= 1 << dice.below(8),
+            _ => return true,
+        }
+        let version = self.next_version(&body);
+        objects.insert(key.into(), (body.into(), version));
+        true
+    }
+
+    pub fn put_back(&self, key: &str) {
+        if let Some((body, _)) = self.damaged.borrow_mut().get_mut(key).and_then(Option::take) {
+            trace!(Machine::Store, "PUT BACK {key}");
+            let version = self.next_version(&body);
+            self.objects.borrow_mut().insert(key.into(), (body, version));
+        }
+    }
+
+    /// Whoever calls any other object damaged is wrong.
+    pub fn was_damaged(&self, key: &str) -> bool {
+        self.damaged.borrow().contains_key(key)
     }
 
     /// Each key with its object's size.

@@ -54,3 +54,17 @@ fn random_runs_with_buffered_names_keep_every_promise() {
         );
     }
 }
+
+#[test]
+fn random_runs_with_damaged_objects_give_right_answers_or_errors_and_lose_nothing() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let campaign = Campaign::of(0..150, threads, workload::damage::run, |_, _| {});
+    if let Some((seed, why)) = campaign.failures.first_key_value() {
+        panic!(
+            "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --damage --trace {seed}"
+        );
+    }
+    for path in ["damage: errors", "damage: reported", "damage: shards stopped"] {
+        assert!(campaign.counts.contains_key(path), "never reached: {path}");
+    }
+}
