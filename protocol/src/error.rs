@@ -54,4 +54,6 @@ pub enum Error {
     MoveRefused,
     #[error("the store is full")]
     NoSpace,
+    #[error("the request has killed a server, and is not tried again; the servers' logs name it")]
+    Quarantined,
 }

@@ -46,6 +46,28 @@ pub const fn is_off(_: Defence) -> bool {
     false
 }
 
+/// With `BATON_TEST_POISON=HOW:WORDS`, work whose description, ended by a full stop, contains the
+/// words will `panic`, `abort` or `spin` for ever.
+/// Only a build with debug assertions has this.
+#[cfg(debug_assertions)]
+pub fn die_if_poisoned(work: impl std::fmt::Display) {
+    use std::sync::LazyLock;
+    static POISON: LazyLock<Option<String>> =
+        LazyLock::new(|| std::env::var("BATON_TEST_POISON").ok());
+    let poison = POISON.as_deref().and_then(|poison| poison.split_once(':'));
+    match poison.filter(|(_, words)| format!("{work}.").contains(words)) {
+        None => {}
+        Some(("abort", _)) => std::process::abort(),
+        Some(("spin", _)) => loop {
+            std::hint::spin_loop();
+        },
+        Some(_) => panic!("{work} is poisoned"),
+    }
+}
+
+#[cfg(not(debug_assertions))]
+pub fn die_if_poisoned(_: impl std::fmt::Display) {}
+
 // A release build that had the switch would not compile.
 #[cfg(not(debug_assertions))]
 const _: () = assert!(!is_off(Defence::Fence));

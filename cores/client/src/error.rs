@@ -55,6 +55,7 @@ impl Error {
                 | Refusal::PastGrant
                 | Refusal::Corrupt
                 | Refusal::Overdue
+                | Refusal::Quarantined
                 | Refusal::Forgotten => libc::EIO,
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,

@@ -18,10 +18,11 @@ use crate::maintenance::{
 };
 use crate::migration::{Exporter, Importer};
 use crate::peer::Message;
+use crate::quarantine::{CurrentTask, Task};
 use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
 use crate::routing::Routing;
-use crate::storage::{Cache, Collector, Loaded, Turn, WriteBack};
+use crate::storage::{Cache, Collector, IN_DOUBT, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
 use crate::writers::Evictions;
@@ -89,6 +90,16 @@ impl Shard {
     /// The shards that exist, to be told what this one owns and to be moved to.
     pub fn set_peers(&mut self, peers: Vec<ShardId>) {
         self.routing.set_peers(peers);
+    }
+
+    /// Lets another thread see what the shard is working on.
+    pub fn current_task(&self) -> CurrentTask {
+        self.cx.quarantine.current()
+    }
+
+    /// The tasks that have killed servers, which the shard will refuse untried.
+    pub fn set_quarantine(&mut self, fatal: Vec<Task>) {
+        self.cx.quarantine.set_fatal(fatal);
     }
 
     pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
@@ -266,7 +277,9 @@ impl Shard {
                 self.write_back_some();
             }
             Purpose::Fetch(window, block) => {
-                self.compaction.fetched(&mut self.cx, window, block, answer)
+                self.cx.quarantine.show(MaintenanceJob::Compact(window).task());
+                self.compaction.fetched(&mut self.cx, window, block, answer);
+                self.cx.quarantine.end();
             }
             Purpose::Rewrite(window) => self.compaction.rewritten(&mut self.cx, window),
             Purpose::Collect(file, block) => self.collector.deleted(&mut self.cx, file, block),
@@ -370,6 +383,7 @@ impl Shard {
                 ),
                 Work::Maintenance(job) => self.do_job(*job),
             };
+            self.cx.quarantine.end();
             match tried {
                 Ok(()) => {}
                 Err(Wait::Page(page)) if !self.cache.load(page, &mut self.cx.io) => {
@@ -401,6 +415,12 @@ impl Shard {
         let done = match job {
             _ if !cx.owns(job.subject()) => Ok(()),
             _ if !cx.is_serving() => Err(Wait::Log.into()),
+            _ if cx.quarantine.begin(job.task()).is_err() => {
+                if let MaintenanceJob::ExplainAbsence(home) = job {
+                    cache.explain(home, Err(IN_DOUBT), &cx.state.own.dirty, &mut cx.io);
+                }
+                Ok(())
+            }
             MaintenanceJob::WriteBack(home) if !may_write_back(write_back, exporter, home) => {
                 Ok(())
             }

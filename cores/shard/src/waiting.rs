@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::format::PageId;
 use crate::ids::{ClientId, Window};
 use crate::interface::LinkId;
+use crate::quarantine::{Action, Task};
 use crate::state::{Call, ServiceTime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +99,16 @@ pub enum MaintenanceJob {
 }
 
 impl MaintenanceJob {
+    pub fn task(&self) -> Task {
+        let action = match self {
+            MaintenanceJob::WriteBack(_) => Action::WriteBack,
+            MaintenanceJob::Compact(_) => Action::Compact,
+            MaintenanceJob::Reap(_) => Action::Reap,
+            _ => Action::Maintain,
+        };
+        Task::background(action, self.subject())
+    }
+
     /// The id whose owner does the job.
     pub fn subject(&self) -> Id {
         match *self {

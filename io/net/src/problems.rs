@@ -39,6 +39,8 @@ pub enum Kind {
     StoreNearlyFull,
     /// The subject is a client that lost writes which it had not synced.
     LostWrites,
+    /// The subject is a request or a background job that has killed a server.
+    Quarantined,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,13 +53,14 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 6] = [
+    pub const ALL: [Kind; 7] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
         Kind::StoreUnavailable,
         Kind::StoreNearlyFull,
         Kind::LostWrites,
+        Kind::Quarantined,
     ];
 
     /// As in JSON, and in the label of a metric.
@@ -69,12 +72,13 @@ impl Kind {
             Kind::StoreUnavailable => "store_unavailable",
             Kind::StoreNearlyFull => "store_nearly_full",
             Kind::LostWrites => "lost_writes",
+            Kind::Quarantined => "quarantined",
         }
     }
 
     pub fn severity(self) -> Severity {
         match self {
-            Kind::StoreNearlyFull | Kind::LostWrites => Severity::Warning,
+            Kind::StoreNearlyFull | Kind::LostWrites | Kind::Quarantined => Severity::Warning,
             _ => Severity::Error,
         }
     }
@@ -90,6 +94,9 @@ impl Kind {
                  and is writable"
             }
             Kind::StoreUnavailable => "Mend the store or the network, and leave batonfs running",
+            Kind::Quarantined => {
+                "Report the dead server's log as a bug. Once that is mended, run `baton quarantine --clear`"
+            }
             Kind::LostWrites => "Its programs were given errors. Run their tasks again",
         }
     }

@@ -17,6 +17,7 @@ mod host;
 mod objects;
 mod ownership;
 mod patrol;
+mod quarantine;
 mod room;
 mod roster;
 mod store;
@@ -35,9 +36,11 @@ use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::{ShardId, Tick};
 pub use baton_shard::Limits;
 use baton_store::Store;
+pub use host::record_last_task;
 pub use ownership::adopt;
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
+pub use quarantine::Strikes;
 pub use roster::Roster;
 pub use store::wait_for_store;
 pub use superblock::{Superblock, format};
@@ -77,6 +80,9 @@ struct Node {
     limits: Limits,
     started: Tick,
     store: Arc<dyn Store>,
+    /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
+    spare_store: Arc<dyn Store>,
+    main: tokio::runtime::Handle,
     /// Bytes that the store can still take for metadata, short of its reserve.
     room: AtomicU64,
     block_proxies: Semaphore,
@@ -106,6 +112,8 @@ impl Server {
             Arc::new(store::Reporting { store, problems: problems.clone() });
         let Superblock { id, leases } =
             wait_for_store(|| Superblock::read(&*store, &url), say).await?;
+        let spare_store =
+            wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
         })?;
@@ -130,6 +138,8 @@ impl Server {
             limits,
             started: clock::tick(),
             store,
+            spare_store,
+            main: tokio::runtime::Handle::current(),
             room: AtomicU64::new(u64::MAX),
             block_proxies: Semaphore::new(block_proxy::PROXIED_MAX),
             dialer,

@@ -21,6 +21,7 @@ mod mount;
 mod mounts;
 mod output;
 mod pin;
+mod quarantine;
 mod relocate;
 mod server;
 mod status;
@@ -64,6 +65,7 @@ enum Command {
     Warm(warm::Args),
     Fsck(fsck::Args),
     Adopt(adopt::Args),
+    Quarantine(quarantine::Args),
     Completions(completions::Args),
 }
 
@@ -93,6 +95,7 @@ impl Command {
             Command::Warm(args) => warm::run(args).await,
             Command::Fsck(args) => fsck::run(args).await,
             Command::Adopt(args) => adopt::run(args).await,
+            Command::Quarantine(args) => quarantine::run(args).await,
             Command::Completions(args) => completions::run(args),
         }
     }

@@ -4,6 +4,7 @@ use baton_net::security::Credential;
 use baton_server::credentials::Security;
 use baton_server::{Limits, Options, Server};
 use bytesize::ByteSize;
+use signal_hook::consts::SIGABRT;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::metrics::{Endpoint, Watching};
@@ -45,6 +46,12 @@ enum Tls {
     Off,
 }
 
+fn last_words() {
+    baton_server::record_last_task();
+    // Having a handler must not let the process survive the signal.
+    let _ = signal_hook::low_level::emulate_default_handler(SIGABRT);
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     // A server with a dead thread would still answer heartbeats, and nobody would take over.
     let report = std::panic::take_hook();
@@ -52,6 +59,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
+    // A panic, a failed allocation and a stack overflow all end in this signal, on the guilty thread.
+    // SAFETY: the handler only reads a thread-local without a destructor, uses atomics, and sleeps.
+    #[allow(unsafe_code)]
+    unsafe { signal_hook::low_level::register(SIGABRT, last_words) }?;
 
     let Args { url, name, listen, advertise, cache, tls, credential, watching } = args;
     let endpoint = Endpoint::bind(&watching).await?;

@@ -13,9 +13,11 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Now, Op, Tick, Timestamp};
 
 use crate::budget::Budget;
+use crate::format::Key;
 use crate::interface::{Config, Event, Limits};
 use crate::io::{Answer, Io, LogIo};
 use crate::log::{Log, Recovered, Recovery};
+use crate::quarantine::Quarantine;
 use crate::state::{Edit, Lsn, ServiceTime, State};
 use crate::timing::Timing;
 use crate::waiting::{Wait, Waiting};
@@ -46,6 +48,7 @@ pub struct Context {
     pub log: ReadOnly<Log>,
     pub io: Io,
     pub waiting: Waiting,
+    pub quarantine: Quarantine,
     pub budget: Budget,
     configured: Limits,
     store_is_full: bool,
@@ -69,6 +72,7 @@ impl Context {
             log: ReadOnly(Log::default()),
             io: Io::default(),
             waiting: Waiting::default(),
+            quarantine: Quarantine::default(),
             store_is_full: false,
             stranded_bytes: 0,
             now: Now::default(),
@@ -136,9 +140,11 @@ impl Context {
         self.state.own.dirty.bytes().saturating_sub(self.stranded_bytes)
     }
 
-    /// So many dirty bytes wait for pages that are damaged.
+    /// So many dirty bytes wait for damaged pages. Those whose write-back is in quarantine are added.
     pub fn set_stranded_bytes(&mut self, bytes: usize) {
-        self.stranded_bytes = bytes;
+        let dirty_in = |home| self.state.own.dirty.bytes_of(home, Key::default()..Key::END);
+        self.stranded_bytes =
+            bytes + self.quarantine.unwritable_homes().map(dirty_in).sum::<usize>();
     }
 
     /// `Ok` if the log can take a change now.

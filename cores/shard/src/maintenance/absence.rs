@@ -6,7 +6,7 @@ use baton_protocol::Id;
 use crate::context::Context;
 use crate::format::{Key, PageId};
 use crate::namespace::Draft;
-use crate::storage::{Cache, owned_birthplace};
+use crate::storage::{Cache, IN_DOUBT, owned_birthplace};
 use crate::waiting::{Halt, Wait};
 
 /// Decides what it means that the head of `home` was found missing or blank.
@@ -20,7 +20,7 @@ pub fn explain_absence(cx: &mut Context, cache: &mut Cache, home: Id) -> Result<
         Some(birthplace) => match Draft::of(cx, cache).get::<()>(birthplace, Key::child(home)) {
             Ok(None) => Ok(()),
             Ok(Some(())) => Err("it is missing"),
-            Err(Halt::Refuse(_)) => Err("it is missing, and its parent is damaged"),
+            Err(Halt::Refuse(_)) => Err(IN_DOUBT),
             Err(wait) => return Err(wait),
         },
     };

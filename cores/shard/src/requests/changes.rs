@@ -7,6 +7,7 @@ use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
 use super::{Handler, Response};
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
+use crate::quarantine::{Action, Task};
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
 use crate::storage::BULK_EXTENTS;
 use crate::waiting::{Admitted, Halt, Wait};
@@ -93,6 +94,8 @@ impl Handler<'_> {
 
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
+        // The refusal is logged like any other, so that every copy of the request gets it.
+        self.cx.quarantine.begin(Task::for_call(Action::Change, op.target(), admitted.call()))?;
         let new_token = Token(admitted.request.seq.0);
         if self.cx.store_is_full() && op.properties().takes_room {
             return Err(Error::NoSpace.into());
@@ -222,6 +225,7 @@ impl Handler<'_> {
             }
         }
         draft.check_writable()?;
+        self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
         Ok((draft.change, outcome, written))
     }
 

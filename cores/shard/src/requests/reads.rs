@@ -10,6 +10,7 @@ use baton_protocol::{
 use super::{Handler, Response};
 use crate::caps::Facts;
 use crate::commit::Clients;
+use crate::quarantine::{Action, Task};
 use crate::sessions::ClientSession;
 use crate::state::{Lsn, Ownership};
 use crate::storage::check_dead;
@@ -23,6 +24,7 @@ const SETTLING_NANOS: i64 = 1_000_000_000;
 impl Handler<'_> {
     pub(super) fn read(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
+        self.cx.quarantine.begin(Task::for_call(Action::Read, op.target(), admitted.call()))?;
         let outcome = match *op {
             Op::Locate { id } => Outcome::Owner {
                 shard: self.cx.config.id,

@@ -43,7 +43,7 @@ pub fn forget_dead(cx: &mut Context, home: Id) -> Turn {
 }
 
 /// A move parts `dir` from its birthplace. If `dir` is dead, it must take evidence of that along.
-/// Returns false while its head has yet to be read.
+/// Returns false while that is not known.
 pub fn may_part_from_birthplace(cx: &mut Context, cache: &mut Cache, dir: Id) -> bool {
     let dirty = &cx.state.own.dirty;
     let is_alive = dirty.get(dir, Key::Directory).is_some_and(|entry| entry.value.is_some());
@@ -52,6 +52,8 @@ pub fn may_part_from_birthplace(cx: &mut Context, cache: &mut Cache, dir: Id) ->
     }
     match cache.head(dir) {
         Ok((head, _)) if head.is_blank() => declare_dead(cx, dir),
+        // Away from its birthplace, the doubt could never be resolved.
+        Err(Halt::Refuse(_)) if cache.damaged().is_in_doubt(dir) => return false,
         Ok(_) | Err(Halt::Refuse(_)) => {}
         Err(Halt::Wait(_)) => {
             cache.load(PageId::head(dir), &mut cx.io);

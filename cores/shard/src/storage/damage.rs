@@ -16,6 +16,9 @@ const RECHECK: Duration = Duration::from_secs(4);
 /// Beyond this many records, those that no dirty key waits for are forgotten.
 const RECORDS_MAX: usize = 1 << 14;
 
+/// What is wrong with a missing head of which nobody can say, for now, whether it should be there.
+pub const IN_DOUBT: &str = "it is missing, and its parent cannot say whether it should be";
+
 struct Record {
     why: String,
     believed_until: Tick,
@@ -66,6 +69,10 @@ impl DamagedPages {
     /// Whether the page was found damaged so recently that reading it again is pointless.
     pub fn is_believed(&self, page: PageId, now: Tick) -> bool {
         self.records.get(&page).is_some_and(|record| now < record.believed_until)
+    }
+
+    pub fn is_in_doubt(&self, home: Id) -> bool {
+        self.records.get(&PageId::head(home)).is_some_and(|record| record.why == IN_DOUBT)
     }
 
     pub fn is_any_in(&self, home: Id) -> bool {

@@ -11,6 +11,7 @@ use crate::commit::Clients;
 use crate::context::Context;
 use crate::namespace::{Change, Draft};
 use crate::peer::{Phase, TxnCommand, TxnMessage};
+use crate::quarantine::{Action, Task};
 use crate::state::{Call, Completion, Edit, Intent, Progress, Step};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait, Work};
@@ -74,7 +75,7 @@ impl Participant {
                 Phase::Commit | Phase::Abort => match self.finish(cx, cache, clients, id, &command)
                 {
                     Ok(()) => TxnMessage::Finished { call, part },
-                    // Only a damaged page can refuse now, and the verdict stands until it is mended.
+                    // Only damage or the quarantine can refuse now, and the verdict stands until that ends.
                     Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
                     Err(Halt::Wait(wait)) => return Err(wait),
                 },
@@ -107,6 +108,7 @@ impl Participant {
         command: &TxnCommand,
     ) -> Result<(), Halt> {
         let (call, part, answered_below) = (command.call, command.part, command.answered.floor());
+        cx.quarantine.begin(Task::for_call(Action::Finish, id, call))?;
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
         draft.heeds_intents = false;
@@ -158,6 +160,7 @@ fn prepare(
     command: &TxnCommand,
     steps: &[Step],
 ) -> Result<(), Halt> {
+    cx.quarantine.begin(Task::for_call(Action::Prepare, id, command.call))?;
     let TxnCommand { coordinator, call, part, .. } = *command;
     if cx.state.own.intents.contains_key(&(id, call)) {
         return Ok(());
@@ -171,6 +174,7 @@ fn prepare(
         (tried, _) => tried?,
     }
     draft.check_writable()?;
+    cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let mut ends = draft.change.ends;
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
     // A recall can take a write lease, and the earlier parts' intents would stay all that time.

@@ -18,7 +18,7 @@ use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Op, Seq, ShardId, Tick};
-use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Stop};
+use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Stop, Task};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -29,7 +29,7 @@ use tokio::time::{Instant, Sleep};
 use super::link::{Inbox, Waiting, flush_all};
 use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
-use super::{Command, peer};
+use super::{Command, peer, watchdog};
 use crate::failover::News;
 use crate::{Node, history, objects};
 
@@ -43,12 +43,16 @@ const REPORT: Duration = Duration::from_millis(100);
 const DAMAGE_SHOWN: Duration = Duration::from_secs(2);
 /// The same for damage that stopped the shard, which is tried again in less time than this.
 const STOPPED_FOR: Duration = Duration::from_secs(15);
+/// How long a start may wait to learn what it must refuse. A store that is slow must not stop takeovers.
+const QUARANTINE_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Driver {
     node: Arc<Node>,
     id: ShardId,
     nonce: u64,
     shard: Shard,
+    /// The tasks that have killed servers.
+    fatal: watch::Receiver<Vec<Task>>,
     effects: Vec<Effect>,
     links: FxHashMap<LinkId, Link>,
     links_made: u64,
@@ -84,11 +88,13 @@ impl Driver {
         commands: mpsc::Sender<Command>,
         reading: watch::Sender<Reading>,
     ) -> Driver {
+        let (id, nonce, shard) = (config.id, config.nonce, Shard::new(config));
         Driver {
+            fatal: watchdog::start(node.clone(), id, shard.current_task()),
             node,
-            id: config.id,
-            nonce: config.nonce,
-            shard: Shard::new(config),
+            id,
+            nonce,
+            shard,
             effects: Vec::new(),
             links: FxHashMap::default(),
             links_made: 0,
@@ -108,6 +114,8 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        let _ = tokio::time::timeout(QUARANTINE_WAIT, self.fatal.changed()).await;
+        self.fatal.mark_changed();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let stop = loop {
             // Turns are bounded here. Tokio's own budget would make ready links look idle.
@@ -139,6 +147,9 @@ impl Driver {
         mut timer: Pin<&mut Sleep>,
     ) -> Poll<ControlFlow<Stop>> {
         let began = clock::tick();
+        if self.fatal.has_changed().is_ok_and(|has_changed| has_changed) {
+            self.shard.set_quarantine(self.fatal.borrow_and_update().clone());
+        }
         self.shard.set_room(self.node.room.load(Relaxed));
         self.take_store_results(cx);
         let more = self.take_commands(cx, commands) | self.visit_links(cx, began + TURN);

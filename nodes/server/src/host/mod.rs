@@ -5,6 +5,7 @@ mod link;
 mod meter;
 mod peer;
 mod pending_moves;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use baton_shard::{ClientStatus, Config, Input};
 pub use meter::Reading;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
+pub use watchdog::record_last_task;
 
 use crate::Node;
 

@@ -1,0 +1,125 @@
+//! Keeps work that has killed one server from killing the next.
+//!
+//! The shard shows what it is working on in a [`CurrentTask`], where its driver can see it even if
+//! the work never returns. The driver keeps the tasks that have proved fatal in the store, and gives
+//! them to each later start of the shard, which refuses them untried.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use baton_protocol::{Error, Id, Seq, SessionId, sabotage};
+use serde::{Deserialize, Serialize};
+
+use crate::state::Call;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Read,
+    Change,
+    /// A participant's vote in a transaction.
+    Prepare,
+    /// A participant's commit or abort. The verdict cannot be refused, so it waits.
+    Finish,
+    WriteBack,
+    Compact,
+    Reap,
+    /// Any other background job.
+    Maintain,
+}
+
+/// Names one piece of work, in the same way on every server that tries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    pub action: Action,
+    pub target: Id,
+    /// The request that it is done for. A background job has none.
+    pub call: Option<(SessionId, Seq)>,
+}
+
+impl Task {
+    pub(crate) fn for_call(action: Action, target: Id, call: Call) -> Task {
+        Task { action, target, call: Some((call.session, call.seq)) }
+    }
+
+    pub(crate) fn background(action: Action, target: Id) -> Task {
+        Task { action, target, call: None }
+    }
+}
+
+impl fmt::Display for Task {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} of {}", self.action, self.target)?;
+        self.call.map_or(Ok(()), |(session, seq)| write!(f, " for request {seq} of {session}"))
+    }
+}
+
+/// What a shard is working on at this instant, for another thread to look at.
+#[derive(Clone, Default)]
+pub struct CurrentTask(Arc<Mutex<(u64, Option<Task>)>>);
+
+impl CurrentTask {
+    /// The task, with a number that differs for each attempt at any task.
+    pub fn get(&self) -> Option<(u64, Task)> {
+        let (attempt, task) = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        Some((attempt, task?))
+    }
+
+    fn set(&self, task: Option<Task>) {
+        let mut current = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *current = (current.0 + 1, task);
+    }
+}
+
+#[derive(Default)]
+pub struct Quarantine {
+    current: CurrentTask,
+    fatal: Vec<Task>,
+}
+
+impl Quarantine {
+    pub fn current(&self) -> CurrentTask {
+        self.current.clone()
+    }
+
+    pub fn set_fatal(&mut self, fatal: Vec<Task>) {
+        self.fatal = fatal;
+    }
+
+    /// A program that tries again sends a new request. So once two requests have been fatal with
+    /// the same action on the same file, all such requests are refused.
+    fn refuses(&self, task: Task) -> bool {
+        let mut alike =
+            self.fatal.iter().filter(|it| (it.action, it.target) == (task.action, task.target));
+        alike.clone().any(|it| *it == task) || alike.nth(1).is_some()
+    }
+
+    /// The directories whose dirty keys may not be written back.
+    pub fn unwritable_homes(&self) -> impl Iterator<Item = Id> {
+        self.fatal.iter().filter(|task| task.action == Action::WriteBack).map(|task| task.target)
+    }
+
+    /// Refuses a change to these directories if it could never be written back.
+    pub fn check_writable(&self, mut homes: impl Iterator<Item = Id>) -> Result<(), Error> {
+        let is_unwritable = |home| self.refuses(Task::background(Action::WriteBack, home));
+        if homes.any(is_unwritable) { Err(Error::Quarantined) } else { Ok(()) }
+    }
+
+    /// `Ok` if the task may be tried. It is then shown until [`Quarantine::end`].
+    pub fn begin(&self, task: Task) -> Result<(), Error> {
+        if self.refuses(task) {
+            return Err(Error::Quarantined);
+        }
+        self.show(task);
+        Ok(())
+    }
+
+    /// For the later stages of a task that has been let begin.
+    pub fn show(&self, task: Task) {
+        self.current.set(Some(task));
+        sabotage::die_if_poisoned(task);
+    }
+
+    pub fn end(&self) {
+        self.current.set(None);
+    }
+}

@@ -1,0 +1,136 @@
+//! Leaves a trace in the store of the work that kills a server, so that its successor can refuse it.
+//!
+//! A death alone says nothing: a server that is killed from outside is also in the middle of
+//! something. So a task gets a **strike** only for what it is seen to do.
+//!
+//! - If the shard's thread panics or aborts in it, or is stuck in it, one strike is enough.
+//! - A task that runs for far longer than any should gets a strike while it still runs, which is
+//!   withdrawn when it ends. If the process is killed first, perhaps for want of memory, the strike
+//!   stays. It takes two of those.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::time::Duration;
+
+use baton_net::problems::Kind;
+use baton_protocol::ShardId;
+use baton_shard::{CurrentTask, Task};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::Node;
+use crate::quarantine::{Strike, Strikes};
+
+/// Time is counted in glances, which stand still while the whole process is paused.
+const GLANCE: Duration = Duration::from_millis(50);
+const SLOW_GLANCES: u32 = 10;
+/// Well before a stuck shard ends the process.
+const STUCK_GLANCES: u32 = 200;
+/// How often the strikes are read again, in case an operator has cleared them.
+const REVIEW: Duration = Duration::from_secs(2);
+/// How long a dying thread keeps its process alive for the strike to be written.
+const LAST_WORDS: Duration = Duration::from_secs(3);
+
+const ALIVE: u8 = 0;
+const DYING: u8 = 1;
+const RECORDED: u8 = 2;
+
+thread_local! {
+    /// It has no destructor, so that a signal handler may read it.
+    static FATE: Cell<Option<&'static AtomicU8>> = const { Cell::new(None) };
+}
+
+/// To be called by a thread that is about to abort the process, also from a signal handler. If it
+/// is a shard's thread, this returns once the task that it was working on has been recorded.
+pub fn record_last_task() {
+    let Some(fate) = FATE.take() else { return };
+    fate.store(DYING, SeqCst);
+    for _ in 0..LAST_WORDS.as_millis() {
+        if fate.load(SeqCst) == RECORDED {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Watches the shard that runs on this thread, from the server's main runtime. Gives the tasks that
+/// the shard must refuse, and ends when the receiver is dropped.
+pub fn start(node: Arc<Node>, shard: ShardId, current: CurrentTask) -> watch::Receiver<Vec<Task>> {
+    let fate = &*Box::leak(Box::new(AtomicU8::new(ALIVE)));
+    FATE.set(Some(fate));
+    let (publish, fatal) = watch::channel(Vec::new());
+    let main = node.main.clone();
+    main.spawn(review(node.clone(), shard, publish.clone()));
+    main.spawn(
+        async move { watch_over(&node, shard, (current, fate), || publish.is_closed()).await },
+    );
+    fatal
+}
+
+async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task>>) {
+    while !publish.is_closed() {
+        match Strikes::read(&*node.spare_store, shard).await {
+            Ok(strikes) => {
+                for task in strikes.fatal() {
+                    let detail = "it has killed a server, and is refused";
+                    node.problems.raise_for(
+                        3 * REVIEW,
+                        Kind::Quarantined,
+                        &task.to_string(),
+                        detail,
+                    );
+                }
+                publish.send_replace(strikes.fatal());
+            }
+            Err(error) => tracing::debug!(%shard, %error, "cannot read the quarantine"),
+        }
+        sleep(REVIEW).await;
+    }
+}
+
+async fn watch_over(
+    node: &Node,
+    shard: ShardId,
+    (current, fate): (CurrentTask, &AtomicU8),
+    has_stopped: impl Fn() -> bool,
+) {
+    let (mut last_seen, mut glances, mut recorded) = (None, 0, None);
+    // The strikes of this watchdog that the store may have, since a write that fails may have landed.
+    let (mut number, mut written) = (0, Vec::new());
+    while !written.is_empty() || !has_stopped() {
+        sleep(GLANCE).await;
+        let is_dying = fate.load(SeqCst) == DYING;
+        let seen = current.get();
+        if std::mem::replace(&mut last_seen, seen) != seen {
+            (glances, number) = (0, fastrand::u64(..));
+        }
+        glances += 1;
+        let due = seen.filter(|_| is_dying || glances > SLOW_GLANCES).map(|(_, task)| Strike {
+            number,
+            task,
+            is_certain: is_dying || glances > STUCK_GLANCES,
+        });
+        if due != recorded || (due.is_none() && !written.is_empty()) {
+            written.extend(due.map(|strike| strike.number).filter(|it| !written.contains(it)));
+            if let Err(error) = Strikes::replace(&*node.spare_store, shard, &written, due).await {
+                tracing::warn!(%shard, %error, "cannot write the quarantine");
+                continue;
+            }
+            (recorded, written) = (due, Vec::from_iter(due.map(|strike| strike.number)));
+            match due {
+                Some(Strike { task, is_certain: true, .. }) => {
+                    tracing::error!(%shard, %task, "this task is fatal, and will be refused");
+                }
+                Some(Strike { task, .. }) => {
+                    tracing::warn!(%shard, %task, "this task is holding up the shard");
+                }
+                None => {}
+            }
+        }
+        if is_dying {
+            fate.store(RECORDED, SeqCst);
+            return;
+        }
+    }
+}

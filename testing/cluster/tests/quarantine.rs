@@ -1,0 +1,114 @@
+//! Work that kills its server is refused by the next. The poison exists only in builds for testing.
+#![cfg(debug_assertions)]
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use baton_testing::{Cluster, eventually, syncfs};
+
+const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
+const EIO: Option<i32> = Some(5);
+
+/// `/poisoned` is the first directory that is made, so its id is `i05`.
+fn cluster(poison: &str) -> Cluster {
+    let builder = Cluster::builder().mounts(1).env("BATON_TEST_POISON", poison);
+    let cluster = builder.leases(Duration::from_secs(1), Duration::from_secs(10)).start();
+    cluster.baton(&["balancer", "off"]);
+    ["poisoned", "sound"]
+        .iter()
+        .for_each(|dir| fs::create_dir(cluster.mount(0).join(dir)).unwrap());
+    cluster
+}
+
+fn alive(cluster: &Cluster) -> usize {
+    let output = cluster.command(&["status", "--json"]).output().unwrap();
+    let status: baton_net::admin::Status = serde_json::from_slice(&output.stdout).unwrap();
+    status.servers.iter().filter(|server| server.up).count()
+}
+
+fn has_logged(cluster: &Cluster, words: &str) -> bool {
+    SERVERS.iter().any(|server| cluster.log(server).contains(words))
+}
+
+fn chmod(cluster: &Cluster, dir: &str) -> Option<i32> {
+    let changed = fs::set_permissions(cluster.mount(0).join(dir), Permissions::from_mode(0o700));
+    changed.err().and_then(|error| error.raw_os_error())
+}
+
+#[test]
+fn a_request_that_aborts_kills_one_server_and_a_program_that_insists_only_one_more() {
+    let cluster = cluster("abort:Change of i05 ");
+    assert_eq!((chmod(&cluster, "poisoned"), alive(&cluster)), (EIO, 2));
+    assert!(has_logged(&cluster, "quarantined: Change of i05 for request"));
+    assert_eq!(chmod(&cluster, "sound"), None);
+
+    cluster.up();
+    (0..4).for_each(|_| assert_eq!(chmod(&cluster, "poisoned"), EIO));
+    assert_eq!(alive(&cluster), 2);
+}
+
+#[test]
+fn a_request_whose_servers_die_without_a_trace_kills_two() {
+    let cluster = cluster("spin:Change of i05 ");
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| chmod(&cluster, "poisoned"));
+        // This test plays the kernel, which kills a process that takes too much memory.
+        let mut spared = SERVERS.to_vec();
+        eventually("the call returns", || {
+            let is_hog = |server: &mut &str| cluster.log(server).contains("holding up the shard");
+            spared.extract_if(.., is_hog).for_each(|server| cluster.kill(server));
+            call.is_finished() || spared.is_empty()
+        });
+        assert_eq!(spared.len(), 1);
+        assert_eq!(call.join().unwrap(), EIO);
+    });
+    assert_eq!(chmod(&cluster, "sound"), None);
+}
+
+#[test]
+fn a_step_of_a_transaction_that_panics_kills_one_server_and_fails_the_rename() {
+    let cluster = cluster("panic:Prepare of i05 ");
+    let root = cluster.mount(0);
+    cluster.move_to("/poisoned", "server-1");
+    fs::write(root.join("sound/frame"), "pixels").unwrap();
+    let renamed = fs::rename(root.join("sound/frame"), root.join("poisoned/frame"));
+    assert_eq!((renamed.unwrap_err().raw_os_error(), alive(&cluster)), (EIO, 2));
+    assert_eq!(fs::read(root.join("sound/frame")).unwrap(), b"pixels");
+}
+
+#[test]
+fn a_background_job_that_panics_kills_one_server_until_an_operator_releases_it() {
+    let cluster = cluster("panic:WriteBack of i05.");
+    let (root, store) = (cluster.mount(0), cluster.dir().join("store"));
+    fs::write(root.join("poisoned/frame"), "pixels").unwrap();
+    syncfs(&root).unwrap();
+    eventually("it is refused", || has_logged(&cluster, "quarantined: WriteBack of i05"));
+    // What cannot be written back is kept, and no more is taken.
+    assert_eq!((chmod(&cluster, "poisoned"), chmod(&cluster, "sound")), (EIO, None));
+    assert_eq!(fs::read(root.join("poisoned/frame")).unwrap(), b"pixels");
+    eventually("its neighbour is written back", || store.join("dir/i09+").exists());
+    assert_eq!(alive(&cluster), 2);
+
+    let listed = cluster.baton(&["quarantine", store.to_str().unwrap(), "--clear"]);
+    assert!(listed.contains("shard 0: WriteBack of i05"), "{listed}");
+    eventually("it is tried again", || alive(&cluster) == 1);
+}
+
+#[test]
+fn no_request_is_blamed_for_servers_that_are_killed_from_outside() {
+    let cluster = cluster("");
+    let store = cluster.dir().join("store");
+    std::thread::scope(|scope| {
+        let killer = scope.spawn(|| {
+            for _ in 0..3 {
+                (0..2).for_each(|_| cluster.kill(&cluster.server_of("/sound")));
+                cluster.up();
+            }
+        });
+        while !killer.is_finished() {
+            assert_eq!(chmod(&cluster, "sound"), None);
+        }
+    });
+    assert_eq!(cluster.baton(&["quarantine", store.to_str().unwrap()]), "0 in quarantine.\n");
+}
