@@ -6,7 +6,7 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "ids", "timing", "format", "state", "peer", "interface",
+        "ids", "timing", "format", "state", "peer", "quarantine", "interface",
         "io", "waiting", "budget", "log", "context", "testkit",
         "storage", "namespace", "routing", "sessions", "caps", "writers", "commit",
         "txn", "migration", "maintenance", "requests", "resignation",
