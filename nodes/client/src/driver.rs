@@ -317,6 +317,12 @@ impl Driver {
         self.with(|core| core.uploaded(file, block, result.map(drop)));
     }
 
+    /// Tells the operators of a block that the store has lost or corrupted.
+    pub fn report_damage(&self, key: &str, why: impl ToString) {
+        let (subject, detail) = (key.into(), why.to_string());
+        self.host.report(Report { kind: problems::Kind::Damaged, subject, detail });
+    }
+
     /// Blocks are immutable and their names are ours alone, so trying again is always safe.
     pub async fn store(&self, op: StoreOp) -> Result<StoreReply> {
         let mut patience = self.host.leases().write * STORE_PATIENCE_LEASES;

@@ -79,7 +79,9 @@ impl File {
                 // Compaction or another writer has replaced it since we got the layout.
                 Err(Fault::Missing(block)) if missing.replace(block) != Some(block) => {}
                 Err(Fault::Missing(block)) => {
-                    return Err(Error::Store(format!("{} is missing", block.key(self.id))));
+                    let key = block.key(self.id);
+                    self.client.driver().report_damage(&key, "it is missing");
+                    return Err(Error::Store(format!("{key} is missing")));
                 }
             }
         }

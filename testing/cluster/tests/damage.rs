@@ -77,6 +77,12 @@ fn a_lost_directory_object_fails_its_files_alone_loses_no_block_and_can_be_put_b
     assert_eq!(fs::read(there.join("shot/plate")).unwrap(), [&[7; 1_000_000][..], b"!"].concat());
     assert_eq!(fs::read(there.join("shot/matte")).unwrap(), [7; 1_000_000]);
     cluster.baton(&["fsck", "--deep"]);
+
+    // A lost block is known only to the mount that needs it, which tells the servers.
+    let is_block = |file: &PathBuf| fs::read(file).is_ok_and(|it| it.starts_with(&[8; 100]));
+    fs::remove_file(files_under(&store.join("data")).into_iter().find(is_block).unwrap()).unwrap();
+    assert_eq!(fs::read(there.join("elsewhere")).unwrap_err().raw_os_error(), EIO);
+    eventually("status shows it", || damaged(&cluster).iter().any(|key| key.starts_with("data/")));
 }
 
 #[test]

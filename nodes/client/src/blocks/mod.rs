@@ -241,7 +241,9 @@ impl Fetcher {
                     return Err(Fault::Missing(block));
                 };
                 let damaged = |why| Fault::Failed(Error::Damaged { key: key.clone(), why });
-                let stripes = check(body.clone()).map_err(damaged)?;
+                let checked =
+                    check(body.clone()).inspect_err(|why| driver.report_damage(&key, why));
+                let stripes = checked.map_err(damaged)?;
                 self.cache.disk.iter().for_each(|disk| disk.write(&key, offset, body.clone()));
                 stripes
             }

@@ -120,7 +120,7 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
     // Only its shard can tell that a directory's head is lost, and the walk has made it look.
     for ClusterProblem { problem, .. } in dialer.status().await?.problems {
         let is_known = problems.iter().any(|known| known.subject == problem.subject);
-        if problem.kind == Kind::Damaged && !is_known {
+        if problem.kind == Kind::Damaged && problem.subject.starts_with("dir/") && !is_known {
             problems.push(Problem::about(Fault::DamagedObject, problem.subject, problem.detail));
         }
     }
