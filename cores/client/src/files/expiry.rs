@@ -15,6 +15,11 @@ impl Files {
     pub fn expire(&mut self, session: &mut Session) {
         // No file may move on before all have let go, or it could send something of the old life.
         for file in self.files.values_mut() {
+            if std::mem::take(&mut file.has_lost_claim) || file.claim().is_some() {
+                for writer in &file.writers {
+                    self.handles.get_mut(writer).expect("it is open").fails_reads = true;
+                }
+            }
             self.dirty -= file.cost();
             file.abandon(session);
             self.dirty += file.cost();
@@ -41,7 +46,8 @@ impl File {
 
     /// The shard has ended the hold.
     pub fn hold_ended(&mut self, session: &mut Session) {
-        session.has_expired |= self.claim().is_some();
+        self.has_lost_claim = self.claim().is_some();
+        session.has_expired |= self.has_lost_claim;
         if self.has_buffered() {
             self.drop_batches(session, 0, Error::Lost);
         }

@@ -69,6 +69,8 @@ pub(super) struct File {
     pub loss: Option<Error>,
     /// The hold dates from before the client expired. It is released before anything else is done.
     pub is_abandoned: bool,
+    /// It is this file's hold whose end is making the client expire.
+    pub has_lost_claim: bool,
 }
 
 /// What became of the job at the head of the queue.
@@ -98,6 +100,7 @@ impl File {
             after_async_creates: Vec::new(),
             loss: None,
             is_abandoned: false,
+            has_lost_claim: false,
         }
     }
 

@@ -76,6 +76,7 @@ struct Opening {
     id: Option<Id>,
     access: Access,
     generation: Generation,
+    fails_reads: bool,
     fail_next_write: Option<Error>,
     fail_next_sync: Option<Error>,
 }
@@ -97,10 +98,11 @@ impl Core {
         self.files.close(&mut self.session, handle);
     }
 
-    /// Fails if the handle was opened for writing before the client expired. Others read on.
+    /// Fails if the file was being written through the handle when the client expired, since a read
+    /// might not show what was written. Other old handles read on.
     pub fn check_open(&mut self, handle: Handle) -> Result<(), Error> {
         match self.files.handles.get(&handle) {
-            Some(Opening { access: Access::Read, .. }) => Ok(()),
+            Some(Opening { fails_reads: false, .. }) => Ok(()),
             _ => self.check_generation(handle),
         }
     }
@@ -189,8 +191,14 @@ impl Files {
 
     pub fn reserve_handle(&mut self, generation: Generation, access: Access) -> Handle {
         self.last_handle += 1;
-        let opening =
-            Opening { id: None, access, generation, fail_next_write: None, fail_next_sync: None };
+        let opening = Opening {
+            id: None,
+            access,
+            generation,
+            fails_reads: false,
+            fail_next_write: None,
+            fail_next_sync: None,
+        };
         self.handles.insert(Handle(self.last_handle), opening);
         Handle(self.last_handle)
     }

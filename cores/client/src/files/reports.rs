@@ -16,7 +16,9 @@ impl Core {
 
     /// What `fsync` reports, once the file's writes are committed or lost.
     pub fn report_loss(&mut self, handle: Handle) -> Result<(), Error> {
-        self.check_open(handle)?;
+        if self.files.handles.get(&handle).is_some_and(|it| it.access == Access::Write) {
+            self.check_generation(handle)?;
+        }
         let opening = self.files.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
         if opening.access == Access::Write {
             opening.fail_next_write = None;

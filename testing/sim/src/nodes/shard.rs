@@ -1,11 +1,12 @@
 //! Drives one start of one real shard core.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::ShardId;
+use baton_protocol::message::ToShard;
 use baton_protocol::store::StoreOp;
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
@@ -27,6 +28,8 @@ pub struct Running {
     pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
     /// Every client has heard of its successor.
     pub(super) is_shunned: Cell<bool>,
+    /// The links that have brought a deadline.
+    pub(super) dated_links: RefCell<BTreeSet<LinkId>>,
     core: RefCell<Shard>,
     /// How many more steps go by before its invariants are checked again.
     unchecked_steps: Cell<u64>,
@@ -61,6 +64,7 @@ impl Running {
             inbox,
             links: RefCell::default(),
             is_shunned: Cell::new(false),
+            dated_links: RefCell::default(),
             core: core.into(),
             unchecked_steps: Cell::new(0),
         });
@@ -85,6 +89,9 @@ impl Running {
             self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
+                if let Input::Client { link, message: ToShard::Deadline(_) } = input {
+                    self.dated_links.borrow_mut().insert(link);
+                }
                 self.step(input, &mut effects);
             }
             let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);

@@ -109,7 +109,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
     let settings = &farm.cluster.settings;
     let is_risky = settings.strands_clients() || kinds.iter().any(|it| it.0.can_cost_a_buffer());
-    farm.cluster.history.borrow_mut().names_at_risk = settings.buffer_names && is_risky;
+    farm.cluster.history.borrow_mut().names_at_risk |= settings.buffer_names && is_risky;
     let overheard = Rc::new(RefCell::new(Vec::new()));
     let (farm, cluster) = (farm.clone(), farm.cluster.clone());
     let nemesis = Rc::new(Nemesis {
