@@ -59,10 +59,18 @@ pub struct View {
 }
 
 impl View {
-    /// Lays newer extents over the view, oldest first.
+    /// Lays newer extents over the view, oldest first. The view is cut short if they are too many.
     pub(crate) fn overlay<'a>(&mut self, layers: impl Iterator<Item = &'a Extents>) {
+        let layers: Vec<_> = layers.collect();
+        let share = VIEW_EXTENTS_MAX.div_ceil(layers.len().max(1));
+        for layer in &layers {
+            if let Some(first_left_out) = layer.within(self.range.clone()).nth(share) {
+                self.range.end = first_left_out.offset;
+            }
+        }
         let mut merged = Extents::default();
-        self.extents.drain(..).for_each(|extent| merged.write(extent));
+        let committed = self.extents.drain(..).filter_map(|it| it.clipped(self.range.clone()));
+        committed.for_each(|extent| merged.write(extent));
         for layer in layers {
             layer.within(self.range.clone()).for_each(|extent| merged.write(extent));
         }
@@ -74,8 +82,8 @@ impl View {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct KnownLayout {
     extents: Extents,
-    /// Disjoint, and never adjacent.
-    covered: Vec<Range<u64>>,
+    /// The end of each range that is known, by its start. They are disjoint, and never adjacent.
+    covered: BTreeMap<u64, u64>,
 }
 
 impl KnownLayout {
@@ -86,14 +94,13 @@ impl KnownLayout {
         }
         self.extents.clear(covers.clone());
         self.apply(&layout.extents);
-        self.covered.retain(|other| {
-            let apart = other.end < covers.start || covers.end < other.start;
-            if !apart {
-                covers = covers.start.min(other.start)..covers.end.max(other.end);
-            }
-            apart
-        });
-        self.covered.push(covers);
+        while let Some((&start, &end)) = self.covered.range(..=covers.end).next_back()
+            && end >= covers.start
+        {
+            self.covered.remove(&start);
+            covers = covers.start.min(start)..covers.end.max(end);
+        }
+        self.covered.insert(covers.start, covers.end);
     }
 
     /// There is nothing past the end of a file, so that much is known without asking.
@@ -112,8 +119,11 @@ impl KnownLayout {
         let mut range = range.start..range.end.min(size).max(range.start);
         let mut extents = Vec::new();
         if !range.is_empty() && range.start < inode.size {
-            let covers = self.covered.iter().find(|covers| covers.contains(&range.start))?;
-            range.end = range.end.min(covers.end);
+            let (_, known_to) = self.covered.range(..=range.start).next_back()?;
+            range.end = range.end.min(*known_to);
+            if range.is_empty() {
+                return None;
+            }
             extents.extend(self.extents.within(range.clone()).take(VIEW_EXTENTS_MAX));
             if let Some(last) = extents.get(VIEW_EXTENTS_MAX - 1) {
                 range.end = last.end();
@@ -123,7 +133,7 @@ impl KnownLayout {
     }
 
     pub fn weight(&self) -> usize {
-        weight(self.extents.iter())
+        weight(self.extents.iter()) + self.covered.len() / 8
     }
 }
 
@@ -152,6 +162,17 @@ mod tests {
         extents.write(Extent { offset: 3, len: 3, source: Source::Hole });
         let left: Vec<_> = extents.within(1..100).collect();
         assert_eq!(left, [text(1, "b"), text(2, "X"), text(6, "gh")]);
+    }
+
+    #[test]
+    fn a_view_over_very_many_buffered_pieces_is_cut_short_and_misses_none() {
+        let mut buffer = Extents::default();
+        (0..3 * VIEW_EXTENTS_MAX as u64).for_each(|number| buffer.write(text(2 * number, "x")));
+        let extents = vec![text(1 << 20, "far")];
+        let mut view = View { range: 0..1 << 30, extents, size: 1 << 30, data_version: 0 };
+        view.overlay([&buffer].into_iter());
+        assert_eq!(view.range, 0..2 * VIEW_EXTENTS_MAX as u64);
+        assert_eq!(view.extents.len(), VIEW_EXTENTS_MAX);
     }
 
     #[test]

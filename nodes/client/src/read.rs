@@ -89,8 +89,9 @@ impl File {
 
     /// `SEEK_DATA`.
     pub async fn seek_data(&self, mut offset: u64) -> Result<u64> {
+        let mut spans = seek_spans();
         loop {
-            let view = self.view(offset..u64::MAX, false).await?;
+            let view = self.view(spans(offset), false).await?;
             match view.extents.first() {
                 Some(extent) => return Ok(extent.offset),
                 None if view.range.is_empty() => return Err(Error::NoData),
@@ -101,9 +102,9 @@ impl File {
 
     /// `SEEK_HOLE`. The end of the file counts as one.
     pub async fn seek_hole(&self, start: u64) -> Result<u64> {
-        let mut offset = start;
+        let (mut offset, mut spans) = (start, seek_spans());
         loop {
-            let view = self.view(offset..u64::MAX, false).await?;
+            let view = self.view(spans(offset), false).await?;
             if view.size <= start {
                 return Err(Error::NoData);
             }
@@ -204,6 +205,16 @@ impl File {
         {
             self.claim(&view);
         }
+    }
+}
+
+/// The range that each step of a seek looks at, from where the step starts. Most seeks end nearby,
+/// and a view costs as much as the extents in it, so the ranges start short and grow quickly.
+fn seek_spans() -> impl FnMut(u64) -> Range<u64> {
+    let mut span = 1u64;
+    move |offset| {
+        span = span.saturating_mul(64);
+        offset..offset.saturating_add(span)
     }
 }
 

@@ -72,6 +72,19 @@ fn a_night_through_mounts() {
     bench(&cluster, &format!("single --files 100 --mib 9 --mounts {mounts}"), &["read_mb_per_s"]);
 }
 
+/// The sizes are several times a shard's budget. The second file lies in a single window.
+#[test]
+fn a_file_of_many_extents_stays_right_while_it_is_rewritten_punched_truncated_and_removed() {
+    let cluster = servers_only();
+    std::thread::scope(|scope| {
+        for flags in ["--name sparse --depth 22", "--name dense --stride 2"] {
+            let (cluster, line) = (&cluster, format!("extents --extents 100000 {flags}"));
+            scope.spawn(move || bench(cluster, &line, &["bystander_fsyncs", "remove_freeing_s"]));
+        }
+    });
+    cluster.baton(&["fsck"]);
+}
+
 #[test]
 fn shares_started_apart_add_up_to_one_run_and_a_missing_share_is_refused() {
     let (cluster, run) =

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fs::mounts::FreezableMount;
 use crate::run::Settings;
-use crate::{fanout, night, rate, single, syncing};
+use crate::{extents, fanout, night, rate, single, syncing};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -27,6 +27,10 @@ pub enum Command {
     /// One thread on one mount: stat, create, untar, fsync and sequential speed
     #[command(after_help = "Example:\n  baton bench single --mounts run/mnt/0,run/mnt/1")]
     Single(single::Flags),
+    /// Search, rewrite, punch, truncate and remove a file of very many extents, while another
+    /// client syncs beside it
+    #[command(after_help = "Example:\n  baton bench extents --cluster run --extents 10000000")]
+    Extents(extents::Flags),
     /// Join the results of a run's shares into one report
     #[command(after_help = "Example:\n  baton bench merge share-*.result --plot night.svg")]
     Merge {

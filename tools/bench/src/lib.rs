@@ -7,6 +7,7 @@
 
 mod args;
 mod content;
+mod extents;
 mod fanout;
 pub mod fs;
 mod launch;
@@ -49,6 +50,7 @@ pub async fn run(args: Args, cluster: Option<Cluster>) -> Result<()> {
     let Args { command, common } = args;
     let report = match command {
         Command::Single(flags) => single::run(&flags, &common)?,
+        Command::Extents(flags) => extents::run(&flags, &common, cluster).await?,
         Command::Merge { results, clock_error_ms } => {
             let shares = results.iter().map(|path| Outcome::load(path)).collect::<Result<_>>()?;
             Outcome::join(shares)?.report(Duration::from_millis(clock_error_ms))

@@ -1,5 +1,6 @@
 //! The shard core, told as conversations. The simulator covers what these cannot foresee.
 
+mod budget;
 mod damage;
 mod flow;
 mod handoff;

@@ -28,6 +28,9 @@ pub struct Stage {
     /// Messages of this kind between shards are lost.
     pub losing: Option<&'static str>,
     pub paused: Vec<usize>,
+    /// The store answers only when time passes, so that background work takes a while.
+    pub is_store_slow: bool,
+    slow_answers: Vec<(usize, Input)>,
     /// These clients acknowledge bulk replies only when the story does it for them.
     pub behind: Vec<Client>,
     /// The first message of each kind that one shard has sent to another.
@@ -86,6 +89,7 @@ impl Stage {
         for _ in 0..time.as_millis() / 10 {
             self.now.tick = self.now.tick + Duration::from_millis(10);
             self.now.wall.0 += 10_000_000;
+            self.queue.extend(self.slow_answers.drain(..));
             self.run_until_idle();
         }
     }
@@ -136,7 +140,11 @@ impl Stage {
                 if is_append && std::mem::take(&mut self.lose_next_append_reply) {
                     result = Err(StoreError::Unavailable("timed out".into()));
                 }
-                self.queue.push_back((at, Input::Stored { ticket, result }));
+                let answer = (at, Input::Stored { ticket, result });
+                match self.is_store_slow {
+                    true => self.slow_answers.push(answer),
+                    false => self.queue.push_back(answer),
+                }
             }
             Effect::Report(event) => self.events.push(event),
             Effect::Stop(why) => self.stops.push((at, why)),
