@@ -23,7 +23,7 @@ pub enum Key {
     Name(NameHash),
     /// A file's inode at `end` 0, and after it each of its extents under the offset where it ends.
     /// The first extent that overlaps an offset is then simply the next key. The extents of
-    /// a higher [`Layer`] follow those of the base layer.
+    /// any other [`Layer`] follow those of the base layer.
     File {
         serial: u64,
         end: u64,
@@ -31,16 +31,20 @@ pub enum Key {
 }
 
 /// One of a file's sets of extents. Only a file with a backlog has any but the base layer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layer(u8);
 
 impl Layer {
     pub const BASE: Layer = Layer(0);
-    /// The highest layer whose keys fit in 64 bits.
-    pub const TOP: Layer = Layer((u64::MAX / FILE_SIZE_MAX - 1) as u8);
 
-    pub fn next(self) -> Option<Layer> {
-        (self < Layer::TOP).then(|| Layer(self.0 + 1))
+    /// The other layers whose keys fit in 64 bits.
+    pub fn for_cuts() -> impl Iterator<Item = Layer> {
+        (1..(u64::MAX / FILE_SIZE_MAX) as u8).map(Layer)
+    }
+
+    /// Stands for the layer in a set of layers.
+    pub fn bit(self) -> u16 {
+        1 << self.0
     }
 }
 

@@ -147,7 +147,9 @@ impl<'a> Draft<'a> {
     /// Takes one step through the file's backlog.
     pub fn fold(&mut self, file: Id) -> Result<(), Halt> {
         let mut editor = self.edit_extents(file);
-        if editor.backlog.checks.is_empty() {
+        // Cuts go first, since a change may be waiting for a layer. But they add checks.
+        let Backlog { cuts, .. } = &editor.backlog;
+        if !cuts.is_empty() && editor.backlog.entries() - cuts.len() < editor.entries_max() / 2 {
             editor.fold_cuts()?;
         } else {
             editor.check_blocks()?;
@@ -199,7 +201,7 @@ impl ExtentEditor<'_, '_> {
         }
         if reached < range.end {
             let range = reached..range.end;
-            let layer = self.layers.above(&range).ok_or(Wait::File(self.file))?;
+            let layer = self.layers.unused(&range).ok_or(Wait::File(self.file))?;
             let cut = Cut { range, layer };
             self.layers.add(&cut);
             self.backlog.cuts.push_back(cut);
@@ -241,13 +243,16 @@ impl ExtentEditor<'_, '_> {
         self.collect(written)?;
         let backlogs = &self.draft.own.backlogs;
         let before = backlogs.get(&self.file).map_or(0, Backlog::entries);
-        let is_full = before >= BACKLOG_MIN.max(self.draft.budget.limit() / BACKLOG_SHARE)
-            || before == 0 && backlogs.len() >= BACKLOGS_MAX;
+        let is_full = before >= self.entries_max() || before == 0 && backlogs.len() >= BACKLOGS_MAX;
         if is_full && self.backlog.entries() > before {
             return Err(Wait::File(self.file).into());
         }
         self.log_backlog();
         Ok(())
+    }
+
+    fn entries_max(&self) -> usize {
+        BACKLOG_MIN.max(self.draft.budget.limit() / BACKLOG_SHARE)
     }
 
     fn log_backlog(self) {
@@ -335,7 +340,7 @@ impl ExtentEditor<'_, '_> {
             if is_any_used || unfinished.is_some() {
                 written.entry(window).or_default().frayed = true;
             }
-            self.backlog.checks.extend(unfinished);
+            unfinished.into_iter().for_each(|check| self.backlog.defer(check));
         }
         Ok(())
     }
