@@ -6,7 +6,12 @@ mod absence;
 mod compaction;
 mod expiry;
 
-use baton_protocol::Id;
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use baton_protocol::{Id, SessionId};
+use rustc_hash::FxHashSet;
 
 pub use self::absence::explain_absence;
 pub use self::compaction::Compaction;
@@ -22,6 +27,8 @@ use crate::waiting::{MaintenanceJob, Work};
 
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
+/// However small the budget, one round looks at this many holds and orphans.
+const SWEEP_MIN: usize = 256;
 
 #[derive(Default)]
 pub struct Maintenance {
@@ -29,6 +36,9 @@ pub struct Maintenance {
     looked: ServiceTime,
     /// Where the round of dirty directories goes on.
     next_dirty: Option<Id>,
+    /// Where the rounds of holds and of orphans go on.
+    next_hold: Option<(Id, SessionId)>,
+    next_orphan: Option<Id>,
 }
 
 impl Maintenance {
@@ -69,11 +79,12 @@ impl Maintenance {
         clients: &mut Clients,
         compaction: &mut Compaction,
     ) {
-        clients.liveness.renew_crowded_out(cx, &clients.sessions);
-        let holds =
-            cx.state.own.holds.keys().filter(|(id, of)| clients.liveness.has_expired(cx, *id, *of));
+        let most = SWEEP_MIN.max(cx.config.limits.keys_per_turn / 2);
+        let holds = next_keys(&cx.state.own.holds, &mut self.next_hold, most);
+        clients.liveness.renew_crowded_out(cx, &clients.sessions, &holds);
+        let holds = holds.into_iter().filter(|(id, of)| clients.liveness.has_expired(cx, *id, *of));
         let expired: Vec<_> =
-            holds.map(|(id, session)| MaintenanceJob::Expire(*id, *session)).collect();
+            holds.map(|(id, session)| MaintenanceJob::Expire(id, session)).collect();
         cx.waiting.start_jobs(expired.into_iter());
 
         // Time in which somebody could not have taken a hold does not count against an orphan.
@@ -83,9 +94,9 @@ impl Maintenance {
             let orphaned = cx.clocks_mut().orphans.values_mut();
             orphaned.for_each(|at| *at = at.rebased(since, served));
         }
-        let orphans = cx.state.own.orphans.keys().filter(|id| may_reap(cx, **id));
-        let unwanted: Vec<_> =
-            orphans.take(4 * ROUND).map(|id| MaintenanceJob::Reap(*id)).collect();
+        let orphans = next_keys(&cx.state.own.orphans, &mut self.next_orphan, most);
+        let orphans = orphans.into_iter().filter(|id| may_reap(cx, *id));
+        let unwanted: Vec<_> = orphans.take(4 * ROUND).map(MaintenanceJob::Reap).collect();
         cx.waiting.start_jobs(unwanted.into_iter());
 
         let backlogs = cx.state.own.backlogs.keys().map(|file| MaintenanceJob::Fold(*file));
@@ -98,15 +109,24 @@ impl Maintenance {
         cx.waiting.start_jobs(worn.into_iter());
 
         let (served, own) = (cx.served(), cx.clocks_mut());
+        let holders =
+            LazyCell::new(|| own.holds.keys().map(|(_, of)| *of).collect::<FxHashSet<_>>());
         own.sessions.retain(|id, session| {
-            if served.since(session.heard) >= SESSION_MEMORY
-                && own.holds.keys().any(|(_, of)| of == id)
-            {
+            if served.since(session.heard) >= SESSION_MEMORY && holders.contains(id) {
                 session.heard = served;
             }
             served.since(session.heard) < SESSION_MEMORY
         });
     }
+}
+
+/// The next `most` keys of a round through the map, which starts again once it has reached the end.
+fn next_keys<K: Copy + Ord, V>(map: &BTreeMap<K, V>, next: &mut Option<K>, most: usize) -> Vec<K> {
+    let start = next.map_or(Bound::Unbounded, Bound::Included);
+    let mut rest = map.range((start, Bound::Unbounded)).map(|(key, _)| *key);
+    let keys = rest.by_ref().take(most).collect();
+    *next = rest.next();
+    keys
 }
 
 /// A directory is written by one job at a time, and not while its keys are being sent ahead of a move.

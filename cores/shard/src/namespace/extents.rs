@@ -23,9 +23,6 @@ const BACKLOG_SHARE: usize = 64;
 const BACKLOG_MIN: usize = 32;
 /// A change that would give one more file of the shard a backlog waits in the same way.
 const BACKLOGS_MAX: usize = 1024;
-/// However small the budget, one step of folding takes this many pieces out of the cuts. A search for
-/// the blocks that it freed follows each step, and would otherwise be repeated for every extent.
-const FOLD_ROUNDS_MIN: usize = 16;
 /// Thousands of files may be reaped at once, so the first step for each is a small one.
 const FIRST_REAPING: usize = 64;
 
@@ -293,14 +290,9 @@ impl ExtentEditor<'_, '_> {
 
     fn fold_cuts(&mut self) -> Result<(), Halt> {
         let mut inode = self.draft.inode(self.file)?;
-        for round in 0.. {
-            if round < FOLD_ROUNDS_MIN {
-                self.draft.budget.refund(RANGE_ALLOWANCE);
-            }
-            let has_budget = !self.draft.budget.is_half_spent();
-            let Some(Cut { range, layer }) = self.backlog.cuts.pop_front_if(|_| has_budget) else {
-                break;
-            };
+        while !self.draft.budget.is_half_spent()
+            && let Some(Cut { range, layer }) = self.backlog.cuts.pop_front()
+        {
             let (removed, cleared) = self.remove(Layer::BASE, range.clone())?;
             self.backlog.surplus -= removed as i64;
             let (newer, reached) = self.take(layer, range.start..cleared)?;

@@ -74,11 +74,17 @@ impl Liveness {
 
     /// A client whose link is full of requests that the shard keeps waiting has no room to renew its
     /// other holds. That is the shard's doing, so whatever the client says counts for all of them.
-    pub fn renew_crowded_out(&mut self, cx: &mut Context, sessions: &Sessions) {
+    pub fn renew_crowded_out(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        holds: &[(Id, SessionId)],
+    ) {
         let (served, age) = (cx.served(), cx.timing().crowded_renewal());
-        for ((_, session), hold) in &mut cx.clocks_mut().holds {
-            if served.since(hold.heard) > age
-                && let Some(client) = sessions.of(*session).filter(|it| it.is_crowded())
+        for key @ (_, session) in holds {
+            if let Some(client) = sessions.of(*session).filter(|it| it.is_crowded())
+                && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
+                && served.since(hold.heard) > age
             {
                 hold.renew(client.heard());
             }

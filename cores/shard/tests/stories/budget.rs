@@ -251,6 +251,21 @@ fn a_directory_full_of_tombstones_is_listed_and_removed_over_several_turns() {
 }
 
 #[test]
+fn more_holds_and_orphans_than_one_round_looks_at_all_end_in_a_few_rounds() {
+    let mut stage = Stage::with(small());
+    for number in 0..700 {
+        let called = number.to_string();
+        let entry = created(stage.call_once(A, create(Id::ROOT, &called, Kind::File, true)));
+        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&called), entry };
+        stage.call_once(A, unlink).outcome.unwrap();
+    }
+    assert_eq!(stage.status(A).holds, 700);
+    stage.pass(LEASES.write + 3 * LEASES.read);
+    let reaped = stage.events.iter().filter(|event| matches!(event, Event::Reaped { .. })).count();
+    assert_eq!((stage.status(A).holds, reaped), (0, 700));
+}
+
+#[test]
 fn a_change_that_spans_several_records_counts_only_if_all_of_them_are_there() {
     let mut file = Modelled::with(small());
     file.shred();
