@@ -13,6 +13,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
+| [Bounded work](bounded-work.md) | A budget for every turn, a limit for every record, and truncating ten million extents at once |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 

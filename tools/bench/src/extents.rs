@@ -1,5 +1,5 @@
 //! A file of very many extents is searched, rewritten, punched, truncated and removed. All the
-//! while another client appends to a file in the same directory, and times each `fsync`.
+//! while another client writes to a file in the same directory, and times each `fsync`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
