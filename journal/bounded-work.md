@@ -66,3 +66,5 @@ The simulator found all of these as late calls, the worst of 90 s, and none as a
   backlog. Now it takes any layer that is unused in its range, and waits only until one is free.
 - Every step of a fold searched its window again for the block that it had touched. Now the searches of one window are joined, and cuts go
   first. A minimum size for a step also hid both faults, and we removed it once their causes were known.
+- Each step of a fold logs the file's whole backlog, and the pacing counted edits and not bytes. A reply then waited behind a group of many
+  parts, which were appended one at a time. Now bulk work also waits while a full record is queued, and the parts overlap.

@@ -144,6 +144,7 @@ impl Log {
     pub fn push(&mut self, edit: Edit) -> Lsn {
         self.open_bytes += match &edit {
             Edit::Put { value: Some(value), .. } => 32 + value.len(),
+            Edit::Backlog { backlog: Some(backlog), .. } => 64 + 16 * backlog.entries(),
             _ => 64,
         };
         self.open.push(edit);
@@ -174,6 +175,11 @@ impl Log {
         self.open_bytes >= config.limits.dirty_bytes / 4
     }
 
+    /// Whether the edits that wait for an append would already fill a record.
+    pub fn has_a_full_record(&self, config: &Config) -> bool {
+        self.open_bytes >= config.limits.record_bytes
+    }
+
     pub fn stalled_for(&self, now: Tick) -> Duration {
         self.in_flight.front().map_or(Duration::ZERO, |append| now - append.started)
     }
@@ -186,6 +192,8 @@ impl Log {
         match self.in_flight.back() {
             None => Some(if is_idle { self.heartbeat_due } else { Tick(0) }),
             Some(_) if is_idle || self.in_flight.len() as u64 == PIPELINE => None,
+            // The parts of a long group gain nothing by waiting for one another.
+            Some(_) if self.unfinished.is_some() => Some(Tick(0)),
             Some(_) if self.latest.0 - self.durable.0 > OVERLAP_EDITS => None,
             // A timer is a millisecond late, which a lone client would pay after each `close`.
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),

@@ -10,8 +10,12 @@ use baton_protocol::{
 };
 
 use super::draft::Draft;
+use super::extents::RANGE_ALLOWANCE;
 use super::window::{Written, window_range};
 use crate::waiting::Halt;
+
+/// Each layout costs its reader a round trip, so it has room for this many however small the budget.
+const LAYOUT_EXTENTS_MIN: usize = 32;
 
 /// The bytes that an extent adds to a message.
 pub fn weight(extent: &Extent) -> u64 {
@@ -26,11 +30,25 @@ impl Draft<'_> {
         range: Range<u64>,
         budget: u64,
     ) -> Result<Layout, Halt> {
+        self.layout_of_at_least(LAYOUT_EXTENTS_MIN, (file, inode), range, budget)
+    }
+
+    /// The turn's budget does not cut the layout short before it has `least` extents.
+    fn layout_of_at_least(
+        &self,
+        least: usize,
+        (file, inode): (Id, &Inode),
+        range: Range<u64>,
+        budget: u64,
+    ) -> Result<Layout, Halt> {
         let mut layout = Layout { covers: range.start..u64::MAX, extents: Vec::new() };
         let mut spent = 0;
         if inode.stored > 0 && range.start < inode.size {
             let (file, mut next) = ((file, &self.layers(file)), None);
             let reached = self.visit_extents(file, range.start..inode.size, |extent| {
+                if layout.extents.len() < least {
+                    self.budget.refund(RANGE_ALLOWANCE);
+                }
                 spent += weight(&extent);
                 let has_room = spent <= budget || layout.extents.is_empty();
                 if extent.offset > range.start && (extent.offset >= range.end || !has_room) {
@@ -51,7 +69,7 @@ impl Draft<'_> {
         if file.1.kind != Kind::File || file.1.stored > 0 && self.budget.is_spent() {
             return Ok(None);
         }
-        let layout = self.layout(file, 0..u64::MAX, budget)?;
+        let layout = self.layout_of_at_least(0, file, 0..u64::MAX, budget)?;
         let fits = layout.covers.end == u64::MAX && layout_weight(&layout) <= budget;
         Ok(fits.then_some(layout))
     }

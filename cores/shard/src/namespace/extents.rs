@@ -16,7 +16,7 @@ use crate::waiting::{Halt, Wait};
 /// Removing an extent costs about as much as reading this many.
 const REMOVAL_COST: usize = 3;
 /// What each range of a request may spend beyond the budget, so that plain overwrites need no cuts.
-const RANGE_ALLOWANCE: usize = 16;
+pub(super) const RANGE_ALLOWANCE: usize = 16;
 /// A change that would add to a backlog waits while that has this part of a budget in entries.
 const BACKLOG_SHARE: usize = 64;
 /// However small the budget, a file can have this many entries before a change must wait.

@@ -64,7 +64,8 @@ impl WriteBack {
         if own_bytes >= limit / 16 && self.in_flight() < MaintenanceJob::WriteBack(home).limit() {
             cx.waiting.start_jobs([MaintenanceJob::WriteBack(home)].into_iter());
         }
-        let is_log_behind = cx.log.latest.0 - cx.log.durable.0 > BULK_EDITS_UNLOGGED;
+        let is_log_behind = cx.log.latest.0 - cx.log.durable.0 > BULK_EDITS_UNLOGGED
+            || cx.log.has_a_full_record(&cx.config);
         let waited = cx.served().since(self.bulk_admitted);
         if (is_crowded || is_log_behind) && waited < cx.timing().bulk_wait() {
             return Err(Wait::Log);
