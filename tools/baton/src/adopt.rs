@@ -1,3 +1,5 @@
+use crate::output::Output;
+
 /// Let restored or relocated metadata take over a data store. Blocks that it does not know of will be deleted
 #[derive(clap::Args)]
 #[command(
@@ -9,15 +11,18 @@ pub struct Args {
     /// Confirm that whatever was written after this metadata was copied may be lost for good
     #[arg(long)]
     discard_newer: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
-pub async fn run(Args { url, discard_newer }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { url, discard_newer, output }: Args) -> anyhow::Result<()> {
     anyhow::ensure!(
         discard_newer,
         "the servers of {url} will delete all blocks that were written after its metadata was \
          copied, and any other copy will be refused; if you mean that, add --discard-newer"
     );
     baton_server::adopt(&url).await?;
-    println!("Adopted. Next: start the servers with {url}, and run `baton fsck --deep`");
+    let next = format!("Adopted. Next: start the servers with {url}, and run `baton fsck --deep`");
+    output.print(&serde_json::json!({ "adopted": url }), || next);
     Ok(())
 }

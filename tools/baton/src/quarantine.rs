@@ -1,5 +1,7 @@
 use baton_server::{Roster, Strikes};
 
+use crate::output::Output;
+
 /// List the requests and background jobs that are refused because they have killed a server
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton quarantine rados://batonfs --clear")]
@@ -9,20 +11,22 @@ pub struct Args {
     /// Let them be tried again, as after an upgrade that mends the cause
     #[arg(long)]
     clear: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
-pub async fn run(Args { url, clear }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { url, clear, output }: Args) -> anyhow::Result<()> {
     let store = &*baton_store::open(&url).await?;
-    let mut count = 0;
+    let mut tasks = Vec::new();
     for shard in Roster::read(store).await?.servers.iter().map(|server| server.shard) {
-        for task in Strikes::read(store, shard).await?.fatal() {
-            println!("shard {shard}: {task}");
-            count += 1;
-        }
+        let fatal = Strikes::read(store, shard).await?.fatal();
+        tasks.extend(fatal.iter().map(|task| format!("shard {shard}: {task}")));
         if clear {
             Strikes::clear(store, shard).await?;
         }
     }
-    println!("{count} {}.", if clear { "released" } else { "in quarantine" });
+    let total = format!("{} {}.", tasks.len(), if clear { "released" } else { "in quarantine" });
+    let report = serde_json::json!({ "tasks": tasks, "released": clear });
+    output.print(&report, || [&tasks[..], &[total]].concat().join("\n"));
     Ok(())
 }
