@@ -1,44 +1,86 @@
-//! Immutable blocks of file data. Each stripe has its own checksum, so that a tile can be read
-//! and checked without the rest. The checksum covers the key and the position as well, so the
-//! right bytes in the wrong place fail too.
+//! Immutable blocks of file data, and how a reader checks a part of one.
+//!
+//! An extent holds the BLAKE3 hash of its block's payload. BLAKE3 hashes a tree, and a stripe of
+//! 64 KiB is one of its subtrees. In the stored object each stripe is followed by its proof: the
+//! hashes of the sibling subtrees on the way from the stripe to the root. So one ranged read
+//! fetches a tile together with all that is needed to check it, and neither the store nor any
+//! cache or machine on the way has to be trusted.
 
+use std::fmt;
 use std::ops::Range;
 
+use blake3::hazmat::{
+    ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
+};
 use bytes::{BufMut, Bytes, BytesMut};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use serde::{Deserialize, Serialize};
 
+use crate::WINDOW;
 use crate::codec::Damaged;
 
 pub const STRIPE: u64 = 64 << 10;
-const SUM: u64 = 8;
+/// The length of the object that holds the largest block.
+pub const OBJECT_MAX: u64 = WINDOW + WINDOW / STRIPE * proof_len(WINDOW as u32);
 
-fn checksum(key: &str, stripe: u64, payload: &[u8]) -> [u8; SUM as usize] {
-    xxh3_64_with_seed(payload, xxh3_64(key.as_bytes()) ^ stripe).to_le_bytes()
+/// Stands in a proof at a level where a subtree has no sibling, so that all proofs are equally long.
+const NO_SIBLING: ChainingValue = [0; blake3::OUT_LEN];
+
+/// The plain BLAKE3 hash of a block's payload.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockHash(pub [u8; blake3::OUT_LEN]);
+
+impl fmt::Debug for BlockHash {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
 }
 
-/// The object to store under `key`.
-pub fn encode(key: &str, payload: &[u8]) -> Bytes {
-    encode_pieces(key, &[payload])
-}
-
-/// Like [`encode`], for a payload that is not in one piece.
-pub fn encode_pieces(key: &str, pieces: &[impl AsRef<[u8]>]) -> Bytes {
-    let len: u64 = pieces.iter().map(|piece| piece.as_ref().len() as u64).sum();
-    let mut object = BytesMut::with_capacity((len + len.div_ceil(STRIPE) * SUM) as usize);
+/// Returns the object to store, and the hash for the extents that use it. The payload is the
+/// pieces, one after another.
+pub fn encode(pieces: &[impl AsRef<[u8]>]) -> (Bytes, BlockHash) {
+    let len = pieces.iter().map(|piece| piece.as_ref().len() as u32).sum();
+    let all = stripes(0..u64::from(len));
+    let mut object = BytesMut::with_capacity(object_range(all.clone(), len).end as usize);
     let mut done = 0;
     for mut rest in pieces.iter().map(AsRef::as_ref) {
         while !rest.is_empty() {
-            let (number, filled) = (done / STRIPE, done % STRIPE);
-            let (part, after) = rest.split_at(rest.len().min((STRIPE - filled) as usize));
+            let (part, after) = rest.split_at(rest.len().min((STRIPE - done % STRIPE) as usize));
             object.put_slice(part);
             (done, rest) = (done + part.len() as u64, after);
-            if done % STRIPE == 0 || done == len {
-                let sum = checksum(key, number, &object[(number * (STRIPE + SUM)) as usize..]);
-                object.put_slice(&sum);
+            if done % STRIPE == 0 || done == u64::from(len) {
+                object.put_bytes(0, proof_len(len) as usize);
             }
         }
     }
-    object.freeze()
+    if all.end <= 1 {
+        let hash = BlockHash(blake3::hash(&object).into());
+        return (object.freeze(), hash);
+    }
+
+    // Where each stripe's payload lies in the object. Its proof follows it.
+    let payloads: Vec<Range<usize>> = all
+        .map(|number| object_range(number..number + 1, len))
+        .map(|range| range.start as usize..(range.end - proof_len(len)) as usize)
+        .collect();
+    let mut level: Vec<ChainingValue> = (payloads.iter().zip(0..))
+        .map(|(payload, number)| hash_stripe(number, &object[payload.clone()]))
+        .collect();
+    for height in 0.. {
+        for (number, payload) in payloads.iter().enumerate() {
+            let sibling = level.get((number >> height) ^ 1).unwrap_or(&NO_SIBLING);
+            object[payload.end + height * sibling.len()..][..sibling.len()]
+                .copy_from_slice(sibling);
+        }
+        if level.len() == 2 {
+            break;
+        }
+        let parent = |children: &[ChainingValue]| match children {
+            [left, right] => merge_subtrees_non_root(left, right, Mode::Hash),
+            only => only[0],
+        };
+        level = level.chunks(2).map(parent).collect();
+    }
+    (object.freeze(), BlockHash(merge_subtrees_root(&level[0], &level[1], Mode::Hash).into()))
 }
 
 /// The stripes that hold a range of the payload.
@@ -46,47 +88,111 @@ pub fn stripes(payload: Range<u64>) -> Range<u64> {
     payload.start / STRIPE..payload.end.div_ceil(STRIPE)
 }
 
-/// The bytes of the object that hold those stripes.
+/// The bytes of the object that hold those stripes and their proofs.
 pub fn object_range(stripes: Range<u64>, block_len: u32) -> Range<u64> {
-    let payload_end = (stripes.end * STRIPE).min(block_len.into());
-    stripes.start * (STRIPE + SUM)..payload_end + stripes.end * SUM
+    let (payload_end, proof) = ((stripes.end * STRIPE).min(block_len.into()), proof_len(block_len));
+    stripes.start * (STRIPE + proof)..payload_end + stripes.end * proof
 }
 
 /// Checks what was read from [`object_range`], and returns each stripe's payload without copying.
 pub fn decode(
-    key: &str,
+    hash: BlockHash,
     stripes: Range<u64>,
     block_len: u32,
     mut read: Bytes,
 ) -> Result<Vec<Bytes>, Damaged> {
+    let proof_len = proof_len(block_len) as usize;
     stripes
         .map(|number| {
             let len = u64::from(block_len).saturating_sub(number * STRIPE).min(STRIPE) as usize;
-            if read.len() < len + SUM as usize {
+            if len == 0 || read.len() < len + proof_len {
                 return Err(Damaged::Truncated);
             }
-            let (payload, sum) = (read.split_to(len), read.split_to(SUM as usize));
-            (sum[..] == checksum(key, number, &payload)).then_some(payload).ok_or(Damaged::Checksum)
+            let (payload, proof) = (read.split_to(len), read.split_to(proof_len));
+            let is_genuine = root_by_proof(number, block_len, &payload, &proof) == Some(hash);
+            is_genuine.then_some(payload).ok_or(Damaged::Hash)
         })
         .collect()
+}
+
+/// One hash for each level of the tree above the stripes. A block of one stripe needs no proof.
+const fn proof_len(block_len: u32) -> u64 {
+    let height = (block_len as u64).div_ceil(STRIPE).next_power_of_two().ilog2();
+    height as u64 * blake3::OUT_LEN as u64
+}
+
+fn hash_stripe(number: u64, payload: &[u8]) -> ChainingValue {
+    blake3::Hasher::new().set_input_offset(number * STRIPE).update(payload).finalize_non_root()
+}
+
+/// The hash that the block has if this stripe and its proof are genuine.
+fn root_by_proof(number: u64, block_len: u32, payload: &[u8], proof: &[u8]) -> Option<BlockHash> {
+    let Some((top, below)) = proof.as_chunks().0.split_last() else {
+        return Some(BlockHash(blake3::hash(payload).into()));
+    };
+    let (mut ours, mut place) = (hash_stripe(number, payload), number);
+    let mut last_place = (u64::from(block_len) - 1) / STRIPE;
+    for sibling in below {
+        if place % 2 == 1 {
+            ours = merge_subtrees_non_root(sibling, &ours, Mode::Hash);
+        } else if place < last_place {
+            ours = merge_subtrees_non_root(&ours, sibling, Mode::Hash);
+        } else if *sibling != NO_SIBLING {
+            return None;
+        }
+        (place, last_place) = (place / 2, last_place / 2);
+    }
+    let (left, right) = if place == 0 { (&ours, top) } else { (top, &ours) };
+    Some(BlockHash(merge_subtrees_root(left, right, Mode::Hash).into()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_tile_is_read_and_checked_by_itself() {
-        let payload: Vec<u8> = (0..200_000u32).map(|n| (n % 251) as u8).collect();
-        let object = encode("data/a", &payload);
-        assert_eq!(encode_pieces("data/a", &payload.chunks(999).collect::<Vec<_>>()), object);
-        let wanted = stripes(140_000..200_000);
-        let range = object_range(wanted.clone(), 200_000);
-        let read = object.slice(range.start as usize..range.end as usize);
+    fn payload(len: u64) -> Vec<u8> {
+        (0..len).map(|n| (n % 251) as u8).collect()
+    }
 
-        let tile = decode("data/a", wanted.clone(), 200_000, read.clone()).unwrap();
-        assert_eq!(tile.concat(), payload[2 * STRIPE as usize..]);
-        assert_eq!(decode("data/b", wanted.clone(), 200_000, read.clone()), Err(Damaged::Checksum));
-        assert_eq!(decode("data/a", wanted, 200_000, read.slice(..9)), Err(Damaged::Truncated));
+    fn read(object: &Bytes, stripe: u64, len: u32) -> Bytes {
+        let range = object_range(stripe..stripe + 1, len);
+        object.slice(range.start as usize..range.end as usize)
+    }
+
+    #[test]
+    fn every_stripe_of_a_block_of_any_length_is_checked_by_itself_against_the_plain_hash() {
+        let lengths = (1..=18).chain([33, 63, 64]).flat_map(|n| [n * STRIPE, n * STRIPE - 65_535]);
+        for len in lengths {
+            let payload = payload(len);
+            let (object, hash) = encode(&payload.chunks(999).collect::<Vec<_>>());
+            assert_eq!(hash.0, *blake3::hash(&payload).as_bytes(), "{len}");
+            assert_eq!(object.len() as u64 == OBJECT_MAX, len == WINDOW);
+            for (stripe, number) in payload.chunks(STRIPE as usize).zip(0..) {
+                let read = read(&object, number, len as u32);
+                assert!(decode(hash, number..number + 1, len as u32, read).unwrap() == [stripe]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_forged_misplaced_altered_or_short_stripe_is_refused() {
+        const LEN: u32 = 300_000;
+        let mut payload = payload(LEN.into());
+        let (object, hash) = encode(&[&payload]);
+        let check = |stripe: u64, read| decode(hash, stripe..stripe + 1, LEN, read);
+
+        payload[70_000] ^= 1;
+        let (forged, _) = encode(&[&payload]);
+        assert_eq!(check(1, read(&forged, 1, LEN)), Err(Damaged::Hash));
+        assert_eq!(check(1, read(&object, 2, LEN)), Err(Damaged::Hash));
+        assert_eq!(check(1, read(&object, 1, LEN).slice(..9)), Err(Damaged::Truncated));
+
+        // The last stripe has no sibling at two of the three levels.
+        let last = read(&object, 4, LEN);
+        for at in last.len() - 100..last.len() {
+            let mut altered = last.to_vec();
+            altered[at] ^= 1;
+            assert_eq!(check(4, altered.into()), Err(Damaged::Hash), "{at}");
+        }
     }
 }

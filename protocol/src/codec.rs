@@ -20,6 +20,8 @@ pub enum Damaged {
     Truncated,
     #[error("its checksum does not match")]
     Checksum,
+    #[error("its hash does not match, so it has rotted or been forged")]
+    Hash,
     #[error("it cannot be decoded")]
     Malformed,
     #[error("it is in store format {0}, and this program reads format {STORE_VERSION}")]

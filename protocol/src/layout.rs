@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, SessionId, Token};
+use crate::{BlockHash, Id, SessionId, Token};
 
 /// All the extents that use one block lie in one aligned window of one file, so a shard can tell
 /// that a block is garbage by looking at that window alone.
@@ -39,8 +39,9 @@ impl BlockId {
 pub enum Source {
     /// As many bytes as the extent is long.
     Inline(Bytes),
-    /// From offset `at` of a block that holds `block_len` bytes of payload.
-    Block { block: BlockId, at: u32, block_len: u32 },
+    /// From offset `at` of a block that holds `block_len` bytes of payload. Every reader checks
+    /// what it gets against `hash`.
+    Block { block: BlockId, at: u32, block_len: u32, hash: BlockHash },
     /// Punches a hole. It appears in flushes, never in layouts, and may span windows.
     Hole,
 }
@@ -75,8 +76,8 @@ impl Extent {
         let skip = offset - self.offset;
         let source = match &self.source {
             Source::Inline(bytes) => Source::Inline(bytes.slice(skip as usize..(skip + len) as _)),
-            &Source::Block { block, at, block_len } => {
-                Source::Block { block, at: at + skip as u32, block_len }
+            &Source::Block { block, at, block_len, hash } => {
+                Source::Block { block, at: at + skip as u32, block_len, hash }
             }
             Source::Hole => Source::Hole,
         };
@@ -90,7 +91,8 @@ impl Extent {
             && match &self.source {
                 Source::Inline(bytes) => bytes.len() as u64 == self.len,
                 Source::Block { at, block_len, .. } => {
-                    u64::from(*at) + self.len <= u64::from(*block_len).min(WINDOW)
+                    u64::from(*at) + self.len <= u64::from(*block_len)
+                        && u64::from(*block_len) <= WINDOW
                         && self.offset / WINDOW == (self.end() - 1) / WINDOW
                 }
                 Source::Hole => true,

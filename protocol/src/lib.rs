@@ -20,6 +20,7 @@ pub mod store;
 mod time;
 mod watermark;
 
+pub use block::BlockHash;
 pub use error::Error;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use inode::{

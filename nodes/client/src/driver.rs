@@ -306,7 +306,7 @@ impl Driver {
 
     async fn upload(self: Arc<Self>, file: Id, block: BlockId, pieces: Vec<Bytes>) {
         let key = block.key(file);
-        let body = block::encode_pieces(&key, &pieces);
+        let (body, hash) = block::encode(&pieces);
         drop(pieces);
         let result = self.store(StoreOp::Put { key, body, when: Condition::Always }).await;
         if let Err(error) = &result {
@@ -314,7 +314,7 @@ impl Driver {
                 (self.options.name.clone(), format!("an upload failed: {error}"));
             self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
         }
-        self.with(|core| core.uploaded(file, block, result.map(drop)));
+        self.with(|core| core.uploaded(file, block, result.map(|_| hash)));
     }
 
     /// Tells the operators of a block that the store has lost or corrupted.

@@ -6,7 +6,7 @@ use baton_client_core::View;
 use baton_protocol::{BlockId, Op, Source, WINDOW, block};
 use bytes::Bytes;
 
-use crate::blocks::{Fault, Stripe};
+use crate::blocks::{Block, Fault, Stripe};
 use crate::{Error, File, Result};
 
 static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
@@ -172,11 +172,14 @@ impl File {
             match extent.source {
                 Source::Inline(ref bytes) => pieces.push(Piece::Bytes(bytes.clone())),
                 Source::Hole => pieces.push(Piece::Zeros(extent.len)),
-                Source::Block { block, at, block_len } => {
+                Source::Block { block, at, block_len: len, hash } => {
                     let wanted = u64::from(at)..u64::from(at) + extent.len;
                     let numbers = block::stripes(wanted.clone());
-                    let stripes =
-                        driver.blocks.claim(driver, (self.id, block, block_len), numbers.clone());
+                    let stripes = driver.blocks.claim(
+                        driver,
+                        Block { id: block, file: self.id, len, hash },
+                        numbers.clone(),
+                    );
                     pieces.extend(numbers.zip(stripes).map(|(number, stripe)| {
                         let start = number * block::STRIPE;
                         let end = (wanted.end - start).min(block::STRIPE);

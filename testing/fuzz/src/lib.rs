@@ -53,8 +53,9 @@ pub fn wire(bytes: &[u8]) {
 
     BlockId::from_key(&String::from_utf8_lossy(bytes));
     _ = unseal_bytes("log/0/1", bytes);
-    let (len, read) = (bytes.len().saturating_sub(8) as u32, Bytes::copy_from_slice(bytes));
-    _ = block::decode("data/a", 0..1, len, read);
+    // As the second and last stripe of a block, which has a proof of one hash.
+    let len = (block::STRIPE as usize + bytes.len()).saturating_sub(32) as u32;
+    _ = block::decode(Default::default(), 1..2, len, Bytes::copy_from_slice(bytes));
 }
 
 fn messages() -> Vec<Vec<u8>> {

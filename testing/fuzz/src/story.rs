@@ -65,7 +65,7 @@ impl Teller {
             Extent {
                 offset: 100,
                 len: 900,
-                source: Source::Block { block, at: 0, block_len: 900 },
+                source: Source::Block { block, at: 0, block_len: 900, hash: Default::default() },
             },
             Extent { offset: 200, len: 50, source: Source::Hole },
         ];

@@ -2,7 +2,7 @@
 //! blocks are uploaded while the writer goes on. Batches commit in order, each whole or not at all.
 
 use baton_protocol::{
-    AttrChange, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick, Timestamp, WINDOW,
+    AttrChange, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick, Timestamp, WINDOW,
 };
 use bytes::Bytes;
 
@@ -131,7 +131,9 @@ impl Buffer {
             let mut at = 0;
             for run in runs {
                 let (offset, end) = (run[0].offset, run[run.len() - 1].end());
-                let source = Source::Block { block, at, block_len: len as u32 };
+                // The upload computes the hash, and `Batch::uploaded` fills it in.
+                let hash = BlockHash::default();
+                let source = Source::Block { block, at, block_len: len as u32, hash };
                 batch.extents.push(Extent { offset, len: end - offset, source });
                 at += (end - offset) as u32;
             }
@@ -152,6 +154,17 @@ impl Batch {
             uploading: Vec::new(),
             waiters: Vec::new(),
             cost: BATCH_COST,
+        }
+    }
+
+    pub fn uploaded(&mut self, uploaded: BlockId, its_hash: BlockHash) {
+        self.uploading.retain(|other| *other != uploaded);
+        for extent in &mut self.extents {
+            if let Source::Block { block, hash, .. } = &mut extent.source
+                && *block == uploaded
+            {
+                *hash = its_hash;
+            }
         }
     }
 

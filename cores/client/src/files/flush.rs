@@ -2,8 +2,8 @@
 
 use baton_protocol::message::ToShard;
 use baton_protocol::{
-    BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
-    Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
+    BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
+    FLUSH_INLINE_MAX, Flush, Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
 };
 
 use super::buffer::{Batch, Buffer, Marks, Waiter};
@@ -212,12 +212,17 @@ impl File {
         self.batches.iter().any(|batch| batch.uploading.contains(&block))
     }
 
-    pub fn uploaded(&mut self, session: &mut Session, block: BlockId, result: Result<(), Error>) {
+    pub fn uploaded(
+        &mut self,
+        session: &mut Session,
+        block: BlockId,
+        result: Result<BlockHash, Error>,
+    ) {
         let Some(at) = self.batches.iter().position(|it| it.uploading.contains(&block)) else {
             return;
         };
         match result {
-            Ok(()) => self.batches[at].uploading.retain(|other| *other != block),
+            Ok(hash) => self.batches[at].uploaded(block, hash),
             Err(error) => self.discard_batches(session, at, error),
         }
     }

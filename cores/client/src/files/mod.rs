@@ -19,8 +19,8 @@ use std::sync::Arc;
 use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    AttrChange, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id, Lock,
-    LockMode, Op, Seq, Tick, Timestamp, Token, WINDOW,
+    AttrChange, BlockHash, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id,
+    Lock, LockMode, Op, Seq, Tick, Timestamp, Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -173,7 +173,7 @@ impl Core {
     }
 
     /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). Retrying is the driver's job.
-    pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<(), Error>) {
+    pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {
         // Its batch was given up before any flush could name it.
         if result.is_ok() && !self.files.files.get(&id).is_some_and(|it| it.is_uploading(block)) {
             self.session.turn.effects.push(Effect::Discard { file: id, block });

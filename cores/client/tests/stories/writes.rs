@@ -48,7 +48,7 @@ fn a_closed_image_rests_for_a_moment_unless_somebody_wants_it() {
             None => story.wait(65),
         }
         let block = story.uploads[0];
-        story.act(|core| core.uploaded(frame().id, block, Ok(())));
+        story.act(|core| core.uploaded(frame().id, block, Ok(Default::default())));
         assert_eq!(flush(&story.request(A)).then, Some(Release::Hold));
     }
 }
@@ -131,9 +131,9 @@ fn blocks_upload_side_by_side_and_commit_in_order() {
         story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
     }
     let [first, second] = story.uploads[..] else { panic!("{:?}", story.uploads) };
-    story.act(|core| core.uploaded(frame().id, second, Ok(())));
+    story.act(|core| core.uploaded(frame().id, second, Ok(Default::default())));
     assert_eq!(story.requests(), []);
-    story.act(|core| core.uploaded(frame().id, first, Ok(())));
+    story.act(|core| core.uploaded(frame().id, first, Ok(Default::default())));
     let blocks: Vec<_> = flush(&story.request(A)).extents.iter().map(Extent::block).collect();
     assert_eq!(blocks, [Some(first), Some(second)]);
 }
@@ -149,7 +149,7 @@ fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_and_no_others
     let [sent, refused, early, late] = story.uploads[..] else { panic!("{:?}", story.uploads) };
     let full = Err(baton_client_core::Error::StoreFull);
     for (block, result) in [(sent, Ok(())), (early, Ok(())), (refused, full), (late, Ok(()))] {
-        story.act(|core| core.uploaded(frame().id, block, result));
+        story.act(|core| core.uploaded(frame().id, block, result.map(|()| Default::default())));
     }
     assert_eq!(story.discards, [early, late]);
 

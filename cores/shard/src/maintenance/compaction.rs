@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::store::Condition;
-use baton_protocol::{BlockId, Extent, Id, Region, SessionId, Source, Token, WINDOW, block};
+use baton_protocol::{
+    BlockHash, BlockId, Extent, Id, Region, SessionId, Source, Token, WINDOW, block,
+};
 use bytes::Bytes;
 
 use crate::commit::Clients;
@@ -34,6 +36,8 @@ struct Job {
     /// The payloads of the old blocks, as they arrive.
     fetched: BTreeMap<BlockId, Option<Bytes>>,
     block: BlockId,
+    /// Of the new block, once the old ones have all arrived.
+    hash: BlockHash,
     stage: Stage,
 }
 
@@ -176,20 +180,25 @@ impl Compaction {
         for source in fetched.keys() {
             cx.io.get(Purpose::Fetch(window, *source), source.key(window.file));
         }
-        self.jobs.insert(window, Job { old, fetched, block, stage: Stage::Copying });
+        let hash = BlockHash::default();
+        self.jobs.insert(window, Job { old, fetched, block, hash, stage: Stage::Copying });
         self.rewrite_once_fetched(cx, window);
     }
 
     pub fn fetched(&mut self, cx: &mut Context, window: Window, source: BlockId, answer: Answer) {
         let Some(job) = self.jobs.get_mut(&window) else { return };
         let key = source.key(window.file);
-        let len = job.old.iter().find_map(|extent| match extent.source {
-            Source::Block { block, block_len, .. } if block == source => Some(block_len),
+        let expected = job.old.iter().find_map(|extent| match extent.source {
+            Source::Block { block, block_len, hash, .. } if block == source => {
+                Some((block_len, hash))
+            }
             _ => None,
         });
         // A block that is missing was overwritten since, and collected.
-        if let (Answer::Found(object, _), Some(len), Stage::Copying) = (answer, len, &job.stage) {
-            match block::decode(&key, block::stripes(0..len.into()), len, object) {
+        if let (Answer::Found(object, _), Some((len, hash)), Stage::Copying) =
+            (answer, expected, &job.stage)
+        {
+            match block::decode(hash, block::stripes(0..len.into()), len, object) {
                 Ok(stripes) => {
                     job.fetched.insert(source, Some(stripes.concat().into()));
                     return self.rewrite_once_fetched(cx, window);
@@ -202,7 +211,7 @@ impl Compaction {
     }
 
     fn rewrite_once_fetched(&mut self, cx: &mut Context, window: Window) {
-        let job = &self.jobs[&window];
+        let job = self.jobs.get_mut(&window).expect("the caller has the job");
         if job.fetched.values().any(Option::is_none) {
             return;
         }
@@ -217,7 +226,8 @@ impl Compaction {
             return self.end_rewriting(cx, window, Stage::Failed);
         };
         let key = job.block.key(window.file);
-        let body = block::encode(&key, &pieces.concat());
+        let (body, hash) = block::encode(&pieces);
+        job.hash = hash;
         cx.io.put(Purpose::Rewrite(window), key, body, Condition::Always);
     }
 
@@ -241,7 +251,7 @@ impl Job {
         for extent in &self.old {
             let found = current.binary_search_by_key(&extent.offset, |it| it.offset);
             if found.is_ok_and(|place| current[place] == *extent) {
-                let source = Source::Block { block: self.block, at, block_len };
+                let source = Source::Block { block: self.block, at, block_len, hash: self.hash };
                 old.push(extent.clone());
                 new.push(Extent { source, ..*extent });
             }

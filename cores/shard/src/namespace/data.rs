@@ -19,7 +19,11 @@ const LAYOUT_EXTENTS_MIN: usize = 32;
 
 /// The bytes that an extent adds to a message.
 pub fn weight(extent: &Extent) -> u64 {
-    32 + if matches!(extent.source, Source::Inline(_)) { extent.len } else { 0 }
+    32 + match extent.source {
+        Source::Inline(_) => extent.len,
+        Source::Block { hash, .. } => hash.0.len() as u64,
+        Source::Hole => 0,
+    }
 }
 
 impl Draft<'_> {

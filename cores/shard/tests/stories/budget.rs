@@ -83,7 +83,12 @@ impl Modelled {
                     self.model[start as usize..end as usize].fill(block.number);
                     let empty = (Default::default(), store::Version(String::new()));
                     self.stage.store.insert(block.key(self.entry.id), empty);
-                    let source = Source::Block { block, at: start as u32, block_len: SIZE as u32 };
+                    let source = Source::Block {
+                        block,
+                        at: start as u32,
+                        block_len: SIZE as u32,
+                        hash: Default::default(),
+                    };
                     extents.push(Extent { offset: START + start, len: end - start, source });
                 }
             }

@@ -122,8 +122,8 @@ fn many_small_appends_become_one_block_which_goes_with_the_file() {
     assert!(stage.events.contains(&Event::Compacted { file: entry.id, extents: 100 }));
 
     let (key, (object, _)) = stage.store.iter().find(|(key, _)| key.starts_with("data/i")).unwrap();
-    let bytes = block::decode(key, 0..2, 100_000, object.clone()).unwrap().concat();
-    assert!(bytes.iter().enumerate().all(|(at, byte)| usize::from(*byte) == at / 1000));
+    let bytes: Vec<u8> = (0..100_000).map(|at| (at / 1000) as u8).collect();
+    assert!(*object == block::encode(&[bytes]).0, "{key} holds other bytes");
 
     stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("log"), entry });
     stage.pass(LEASES.write);

@@ -1,8 +1,8 @@
 //! Blocks on a local disk: one sparse file each, laid out like the object in the store.
 //!
-//! There is no index to keep true and nothing is synced. Every stripe carries a checksum that
-//! covers its block's key and its position, and is checked on each read, so a stripe that was never
-//! fetched, a write torn by a crash and a rotten sector are all just misses.
+//! There is no index to keep true and nothing is synced. Every stripe is checked against its
+//! block's hash on each read, so a stripe that was never fetched, a write torn by a crash, a rotten
+//! sector and a forgery are all just misses.
 
 use std::fs::{self, File};
 use std::io;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::message::Listing;
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, Source, block};
+use baton_protocol::{BlockHash, BlockId, Id, Source, block};
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
@@ -25,7 +25,7 @@ use crate::Error;
 use crate::driver::Driver;
 
 /// What the bookkeeping of one stripe costs in memory, roughly.
-const STRIPE_COST: usize = 160;
+const STRIPE_COST: usize = 256;
 /// A block up to this size is fetched whole, whatever is read of it: one request for all of it
 /// takes about as long as two for a tile each.
 const SMALL_BLOCK: u32 = 1 << 20;
@@ -45,10 +45,19 @@ pub struct BlockCache {
 }
 
 /// A block, and the first of a run of its stripes.
-type Key = (BlockId, u64);
-/// The file, the block, and the length of its payload.
-type Block = (Id, BlockId, u32);
+type Key = (Block, u64);
 type Fetch = Shared<oneshot::Receiver<Result<Arc<[Bytes]>, Fault>>>;
+
+/// A block as an extent describes it. All of this is the cache's key, so that what was checked for
+/// one extent is never used for an extent that expects other bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Block {
+    pub id: BlockId,
+    pub file: Id,
+    /// Of its payload.
+    pub len: u32,
+    pub hash: BlockHash,
+}
 
 /// Stripes that were fetched together share one buffer, so they are kept and evicted together.
 struct Memory {
@@ -109,10 +118,10 @@ impl BlockCache {
     pub(crate) fn claim(
         &self,
         driver: &Arc<Driver>,
-        of: Block,
+        block: Block,
         numbers: Range<u64>,
     ) -> Vec<Stripe> {
-        let (_, block, len) = of;
+        let len = block.len;
         let wanted = match len <= SMALL_BLOCK && len as usize <= self.capacity / 4 {
             true => block::stripes(0..len.into()),
             false => numbers.clone(),
@@ -127,7 +136,8 @@ impl BlockCache {
                 let coming = (run.end - run.start, Run::Coming(fetch.clone()));
                 memory.runs.insert((block, run.start), coming);
                 let stripe = Stripe::Coming(fetch, (number - run.start) as usize);
-                fetches.push((Fetcher { cache: self.clone(), of, run, fetched: None }, sender));
+                fetches
+                    .push((Fetcher { cache: self.clone(), of: block, run, fetched: None }, sender));
                 stripe
             });
             claimed.push(stripe);
@@ -146,20 +156,21 @@ impl BlockCache {
         for (id, inode, layout) in &listing.files {
             let extents = layout.iter().filter(|_| inode.size <= SMALL_BLOCK.into());
             for extent in extents.flat_map(|layout| &layout.extents) {
-                if let Source::Block { block, block_len: len @ ..=SMALL_BLOCK, .. } = extent.source
+                if let Source::Block { block, block_len: len @ ..=SMALL_BLOCK, hash, .. } =
+                    extent.source
                 {
-                    blocks.push((*id, block, len));
+                    blocks.push(Block { id: block, file: *id, len, hash });
                 }
             }
         }
-        let bytes: usize = blocks.iter().map(|(_, _, len)| *len as usize).sum();
+        let bytes: usize = blocks.iter().map(|block| block.len as usize).sum();
         let free = self.capacity.saturating_sub(self.memory.lock().bytes);
         if bytes > GUESS_MAX.min(free / GUESS_SHARE) {
             return;
         }
         let fetcher = driver.clone();
         let fetch = move |of: Block| {
-            let stripes = fetcher.blocks.claim(&fetcher, of, block::stripes(0..of.2.into()));
+            let stripes = fetcher.blocks.claim(&fetcher, of, block::stripes(0..of.len.into()));
             join_all(stripes.into_iter().map(Stripe::bytes)).map(drop)
         };
         driver
@@ -169,7 +180,7 @@ impl BlockCache {
 }
 
 impl Memory {
-    fn find(&mut self, block: BlockId, number: u64) -> Option<Stripe> {
+    fn find(&mut self, block: Block, number: u64) -> Option<Stripe> {
         let (key, (len, run)) = self.runs.range((block, 0)..=(block, number)).next_back()?;
         let index = Some(number - key.1).filter(|index| index < len)? as usize;
         self.costs.promote(key);
@@ -180,7 +191,7 @@ impl Memory {
     }
 
     /// The stripes around `number`, as far as they are `wanted` and neither here nor coming.
-    fn gap_around(&self, block: BlockId, number: u64, wanted: Range<u64>) -> Range<u64> {
+    fn gap_around(&self, block: Block, number: u64, wanted: Range<u64>) -> Range<u64> {
         let before = self.runs.range((block, 0)..(block, number)).next_back();
         let after = self.runs.range((block, number)..=(block, u64::MAX)).next();
         let start = before.map_or(0, |((_, first), (len, _))| first + len);
@@ -212,7 +223,7 @@ struct Fetcher {
 
 impl Drop for Fetcher {
     fn drop(&mut self) {
-        let (mut memory, key) = (self.cache.memory.lock(), (self.of.1, self.run.start));
+        let (mut memory, key) = (self.cache.memory.lock(), (self.of, self.run.start));
         match self.fetched.take() {
             Some(stripes) => memory.keep(key, stripes, self.cache.capacity),
             None => drop(memory.runs.remove(&key)),
@@ -222,10 +233,10 @@ impl Drop for Fetcher {
 
 impl Fetcher {
     async fn fetch(mut self, driver: Arc<Driver>) -> Result<Arc<[Bytes]>, Fault> {
-        let (file, block, block_len) = self.of;
+        let Block { id: block, file, len: block_len, hash } = self.of;
         let key = block.key(file);
         let range = block::object_range(self.run.clone(), block_len);
-        let check = |read| block::decode(&key, self.run.clone(), block_len, read);
+        let check = |read| block::decode(hash, self.run.clone(), block_len, read);
 
         let on_disk = match &self.cache.disk {
             Some(disk) => disk.read(&key, range.clone()).await.and_then(|read| check(read).ok()),

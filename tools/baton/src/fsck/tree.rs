@@ -1,13 +1,12 @@
 //! Walks the tree, and holds each name against its inode, and each extent against its block.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError};
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{
-    BlockId, Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block,
-};
+use baton_protocol::{Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block};
 use baton_store::Store;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
@@ -148,11 +147,10 @@ impl Tree<'_> {
 
     async fn check_blocks(&self, named: &Named, extents: &[Extent]) -> Result<()> {
         let blocks = extents.iter().filter_map(|extent| match extent.source {
-            Source::Block { block, block_len, .. } => Some((block, block_len)),
+            Source::Block { block, block_len, hash, .. } => Some((block, block_len, hash)),
             _ => None,
         });
-        let blocks: std::collections::BTreeMap<BlockId, u32> = blocks.collect();
-        for (block, block_len) in blocks {
+        for (block, block_len, hash) in blocks.collect::<BTreeSet<_>>() {
             let key = block.key(named.entry.id);
             let mut stripes = block::stripes(0..block_len.into());
             if !self.deep {
@@ -163,7 +161,7 @@ impl Tree<'_> {
             let (offset, len) = (range.start, range.end - range.start);
             match self.store.execute(StoreOp::GetRange { key: key.clone(), offset, len }).await? {
                 StoreReply::Found { body, .. } => {
-                    if let Err(why) = block::decode(&key, stripes, block_len, body) {
+                    if let Err(why) = block::decode(hash, stripes, block_len, body) {
                         self.report(Fault::DamagedBlock, named, format!("{key}: {why}"));
                     }
                 }
