@@ -80,6 +80,9 @@ pub struct Client {
     pub started: Time,
     #[serde(default)]
     pub buffers_names: bool,
+    /// It is a mount without a loop device, to which Linux passes no `syncfs`.
+    #[serde(default)]
+    pub no_loop: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

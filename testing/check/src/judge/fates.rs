@@ -5,7 +5,7 @@
 //! sync that succeeds vouches for all that its client had written to the files that it covers,
 //! through whatever handle, and whatever errors were reported in between.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::expiries::{Expiries, Expiry};
 use super::trouble::Trouble;
@@ -74,13 +74,16 @@ pub struct Fates<'h> {
     fates: HashMap<Stamp, Fate<'h>>,
     /// By client, and by file unless they are of all.
     syncs: HashMap<(u32, Option<File>), Syncs<'h>>,
+    /// The clients that Linux passes no `syncfs` to.
+    no_loop: HashSet<u32>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
 }
 
 impl<'h> Fates<'h> {
     pub fn new(history: &'h History, trouble: &Trouble) -> Self {
-        let mut fates = Fates::default();
+        let no_loop = history.clients.values().filter(|c| c.no_loop).map(|c| c.number).collect();
+        let mut fates = Fates { no_loop, ..Fates::default() };
         for op in history.ops.iter().filter(|op| matches!(op.call, Call::Sync(_) | Call::SyncAll)) {
             let syncs = fates.syncs.entry((op.client(), op.call.writes())).or_default();
             syncs.returned.extend(op.reply.is_some().then_some(op));
@@ -113,9 +116,13 @@ impl<'h> Fates<'h> {
     /// Of the syncs that cover a change, the first to return and the first to succeed. Even one that
     /// fails waits until all that it covers is committed or lost.
     pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
+        // Without a loop device, `syncfs` starts to write dirty pages back, and waits for none.
+        let unheard =
+            matches!(change.call, Call::Store(_)) && self.no_loop.contains(&change.client());
+        let widest = change.call.writes().filter(|_| unheard);
         let first = |which: for<'s> fn(&'s Syncs<'h>) -> &'s [&'h Op]| {
             let covering =
-                [None, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
+                [widest, change.call.writes()].map(|of| self.syncs.get(&(change.client(), of)));
             let next = covering.into_iter().flatten().map(which).filter_map(|syncs| {
                 syncs.get(syncs.partition_point(|sync| sync.begin <= change.end))
             });

@@ -231,6 +231,7 @@ pub fn record(options: &Options) -> Result<()> {
         through,
         started: now(),
         buffers_names,
+        no_loop: through == Through::Mount && options.flavour == Flavour::NoLoop,
     }));
     let recorder = &Recorder {
         fs: &*fs,

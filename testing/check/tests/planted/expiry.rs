@@ -122,3 +122,14 @@ fn a_truncate_that_failed_or_whose_client_died_excuses_no_empty_read_for_ever() 
     emptied_after(&killed, 9000).is_lawful();
     emptied_after(&killed, 25_000).breaks(Promise::Coherent);
 }
+
+#[test]
+fn syncfs_vouches_for_a_dirty_page_unless_the_mount_has_no_loop_device() {
+    let unseen = |who, sync| {
+        let story = Story::new().and(who, 10, Store(JOB), Done).and(who, 20, sync, Done);
+        story.and(CAT, 100, Read(JOB, 0), Absent)
+    };
+    unseen(ANN, SyncAll).breaks(Promise::Fresh);
+    unseen(BOB, SyncAll).is_lawful();
+    unseen(BOB, Sync(JOB)).breaks(Promise::Fresh);
+}
