@@ -138,9 +138,14 @@ impl FileSystem {
         thread: u32,
     ) -> Result<Answer> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
+        // A writable handle from before an expiry can no longer read. But a page belongs to every
+        // mapping of the file, and a failure to fill it would kill the process with `SIGBUS`.
+        let is_expired = fills_pages && open.is_writable() && open.file.check_generation().is_err();
+        let reopened = is_expired.then(|| self.client.open(open.file.id(), Access::Read));
+        let file = reopened.as_ref().unwrap_or(&open.file);
         loop {
             let began_at = self.caches.pages(open.node, |pages| pages.size.newest_version());
-            let pieces = open.file.read_pieces(offset, size as usize).await?;
+            let pieces = file.read_pieces(offset, size as usize).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             // A short read would take back a greater size that some reader has since been told.
             let is_overtaken = |pages: &mut Pages| {
