@@ -126,4 +126,11 @@ of descriptors of its own.
 **The control caught my own bug, expensively.** On tmpfs a write at offset 2^62 does not fail, and one from a null pointer lengthens the file. The readers then read zeros until the machine's memory ran out.
 A read to the end of a file now stops at 1 GiB, and fails the check.
 
+**Does it catch them?** One round of three faults on the binary from before the fixes (`--faults expire-mount,full-store,isolate-client`, 630,179 calls) broke nine promises, where the old check had found nothing in
+a like round of 1,461,942 calls. It showed expired truncates and writes that took effect, files published and linked without their data, syncs that hid a loss, synced appends cut off, false ends of file, a
+shuffled append, writes undone by a mapping, `st_blocks` too small, and locks that outlived their process. A lost directory object read as a missing file.
+
+**What it found after the fixes.** A mount without a loop device made its writes durable, but `splice` and `sendfile` still ended before them. And `syncfs` on such a mount does not cover stores into a mapping, which
+Linux leaves no way to mend; the judge concedes that now.
+
 **A killed server kept its port** because the harness waited for the wrapper that sets the server's clocks. It now reaps the whole process group.
