@@ -37,7 +37,9 @@ holder fetches the attributes, drops old pages and raises the size. This is a se
 because the shard never does half of a piece of work, and because a holder's fetch may need another flush from the same writer.
 
 The first version took an idle holder for a silent one, since a client with nothing cached stops renewing its lease. We found that by
-reading. Now a mount that holds an open file stays in touch.
+reading. Now a mount that holds an open file stays in touch. The independent check then found two more gaps. A mount without a loop device
+makes each write durable and is never asked to sync, so each of its writes must send `CatchUp`. And a mount's own append can land further on
+than its kernel thinks, so it catches up with that too.
 
 | Median of 500, in µs, in two rounds | Before | After |
 |---|---:|---:|

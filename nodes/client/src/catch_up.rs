@@ -83,6 +83,13 @@ impl Client {
 }
 
 impl File {
+    /// If every write is durable when it returns, no sync need follow to make other mounts catch
+    /// up. So each write ends with this.
+    pub async fn announce_if_written_through(&self) -> Result<()> {
+        let driver = self.client.driver();
+        if driver.options.write_through { driver.announce(self.id).await } else { Ok(()) }
+    }
+
     /// Takes a hold, so that the file's writers will have this client catch up. It is needed only
     /// for a file that is opened while no capability covers it.
     pub async fn watch(&self) {

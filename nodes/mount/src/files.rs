@@ -199,12 +199,18 @@ impl FileSystem {
         if holds_pages {
             self.bypasses(open).write_back(offset, data, write).await?;
         } else {
-            self.bypass_pages(open, appends, write(data)).await?;
+            let landed = self.bypass_pages(open, appends, write(data)).await?;
+            // The kernel will believe that the file ends where it meant the append to end.
+            if landed.end > end && self.caches.pages(open.node, |pages| pages.handles > 0) {
+                self.catch_up(open.file.id()).await;
+            }
         }
         drop(changing);
         // The kernel follows up with an `fsync` only when it has used its pages.
         if flags & libc::O_DSYNC != 0 && !holds_pages {
             open.file.sync().await?;
+        } else if !holds_pages {
+            open.file.announce_if_written_through().await?;
         }
         Ok(Answer::Count(len))
     }
@@ -246,7 +252,7 @@ impl FileSystem {
         open: &OpenFile,
         appends: bool,
         change: impl Future<Output = Result<Bypass>>,
-    ) -> Result<()> {
+    ) -> Result<std::ops::Range<u64>> {
         let drop_pages = async |changed| {
             let in_use =
                 |pages: &mut Pages| pages.may_be_mapped() || pages.size.end_is_being_read();
@@ -285,6 +291,7 @@ impl FileSystem {
             self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
             open.file.allocate(offset + length).await?;
         }
+        open.file.announce_if_written_through().await?;
         Ok(Answer::Done)
     }
 
@@ -316,6 +323,7 @@ impl FileSystem {
         if to.flags & libc::O_DSYNC != 0 {
             to.file.sync().await?;
         }
+        to.file.announce_if_written_through().await?;
         Ok(Answer::Count(len))
     }
 

@@ -48,11 +48,12 @@ pub struct Bypasses(RwLock<Vec<Bypass>>);
 
 impl Bypasses {
     /// Makes a change, and has its pages dropped. No write-back runs while the change is made.
+    /// Returns where the change landed.
     pub async fn make(
         &self,
         change: impl Future<Output = Result<Bypass>>,
         drop_pages: impl AsyncFnOnce(Range<u64>),
-    ) -> Result<()> {
+    ) -> Result<Range<u64>> {
         let mut on_record = self.0.write().await;
         let bypass = change.await?;
         on_record.push(bypass.clone());
@@ -61,7 +62,7 @@ impl Bypasses {
         let mut on_record = self.0.write().await;
         let at = on_record.iter().position(|other| other.range == bypass.range);
         on_record.remove(at.expect("only its maker takes a change off the record"));
-        Ok(())
+        Ok(bypass.range)
     }
 
     pub async fn write_back<T>(

@@ -139,6 +139,36 @@ fn every_way_to_read_sees_what_another_mount_has_synced() {
 }
 
 #[test]
+fn every_way_to_read_sees_each_append_of_mounts_that_write_through() {
+    let farm = Farm::with_mount_options("no_loop");
+    for (way, read) in readers(&farm) {
+        let [here, there] = farm.both(&way);
+        let (mut theirs, mut ours) = (appending(&here), appending(&there));
+        let file = File::open(&there).unwrap();
+        for round in 0..4 {
+            theirs.write_all(b"their").unwrap();
+            assert_eq!(read(&file, round * 10), b"their", "{way}");
+            ours.write_all(b"ours.").unwrap();
+        }
+    }
+}
+
+#[test]
+fn every_way_to_read_sees_an_append_that_landed_further_on_than_the_kernel_thinks() {
+    let farm = Farm::start();
+    for (way, read) in readers(&farm) {
+        let [here, there] = farm.both(&way);
+        let (mut theirs, mut ours) = (appending(&here), appending(&there));
+        let file = File::open(&there).unwrap();
+        for round in 0..4 {
+            theirs.write_all(b"their").unwrap();
+            ours.write_all(b"ours.").unwrap();
+            assert_eq!(read(&file, round * 10), b"theirours.", "{way}");
+        }
+    }
+}
+
+#[test]
 fn every_way_to_read_sees_an_unsynced_write_in_the_end() {
     let farm = Farm::start();
     let readers = readers(&farm);
