@@ -1,6 +1,7 @@
 //! The kernel edge: a thin layer over `/dev/fuse`, written from `<linux/fuse.h>`.
 //!
-//! It knows nothing of batonfs and has no runtime. [`Session::mount`] attaches a file system,
+//! It takes only [`NodeId`] from batonfs, and has no runtime.
+//! [`Session::mount`] attaches a file system,
 //! threads call [`Session::serve`] to receive typed [`Request`]s, and each [`Reply`] may be sent
 //! later from any thread. [`Kernel`] tells the kernel to forget what it has cached.
 //!
@@ -16,6 +17,7 @@ mod sys;
 mod wire;
 
 pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
+pub use baton_kernel_cache::NodeId;
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
@@ -23,14 +25,6 @@ pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAt
 pub use rustix::io::Errno;
 pub use session::Session;
 pub use sys::memory_file;
-
-/// The number by which the kernel names an inode. Not its `st_ino`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct NodeId(pub u64);
-
-impl NodeId {
-    pub const ROOT: NodeId = NodeId(1);
-}
 
 /// The number by which the kernel names an open file or directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{self as fuse, Listing, NodeId, Opened, Reply};
+use baton_kernel_cache::{Ledger, RequestContext};
 use baton_protocol::{Entry, Kind, Name, Tick};
 use bytes::Bytes;
 
 use crate::convert;
 use crate::files::OpenFile;
-use crate::ledger::{Ledger, RequestContext};
 use crate::names::OpenDirectory;
 use crate::serve::FileSystem;
 
@@ -121,7 +121,7 @@ impl FileSystem {
             Answer::StandIn(Found { name, entry, attr }) => {
                 let mut ledger = caches.ledger();
                 let node = ledger.stand_in(entry.value, &attr.value);
-                ledger.places.found(node, (context.node, name));
+                ledger.places().found(node, (context.node, name));
                 drop(ledger);
                 let (attr, name_timeout, attr_timeout) =
                     (convert::attr(&attr.value), Duration::ZERO, Duration::ZERO);
@@ -204,7 +204,7 @@ impl Found {
         let Found { name, entry, attr } = self;
         let node = ledger.remember(entry.value, &attr.value);
         if entry.value.kind == Kind::Directory {
-            ledger.places.found(node, (context.node, name.clone()));
+            ledger.places().found(node, (context.node, name.clone()));
         }
         let name_timeout =
             ledger.promise_name(context, (name, Some(entry.value.kind)), entry.valid_for, now);
@@ -224,7 +224,7 @@ impl Listed {
             let found = found.filter(|found| {
                 let pages = ledger.pages(found.node());
                 !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
-                    && !ledger.places.has_moved(found.node(), context.node)
+                    && !ledger.places().has_moved(found.node(), context.node)
             });
             let known = found.map(|found| found.enter(ledger, context, now));
             let mode = convert::type_bits(entry.kind);

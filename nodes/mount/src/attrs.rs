@@ -2,6 +2,7 @@
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, SetAttr, SetTime, Space};
+use baton_kernel_cache::RequestContext;
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
 
@@ -9,7 +10,6 @@ use crate::acl::{self, Acl};
 use crate::answer::Answer;
 use crate::caller::{self, Credentials, Truncater};
 use crate::convert::{self, Result};
-use crate::ledger::RequestContext;
 use crate::serve::{FileSystem, done};
 
 /// What `df -i` shows. Nothing limits or counts the files.

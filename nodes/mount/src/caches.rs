@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use baton_client::{Client, Generation, Stale, UpperCache};
 use baton_fuse::{ALL_PAGES, InodeProbe, Kernel, NodeId, Notice};
+use baton_kernel_cache::{Ledger, MARGIN, NAME_IS_GONE_IN, Pages, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, OptionFuture, join_all};
@@ -17,10 +18,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::dentries::NAME_IS_GONE_IN;
 use crate::expiry::Arrivals;
-use crate::ledger::{Ledger, MARGIN, Recall};
-use crate::pages::Pages;
 use crate::serve::FileSystem;
 use crate::threads;
 
@@ -163,7 +161,7 @@ impl Caches {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
             // If we give up on locked pages, `read` stays exact; only mappings can lag.
             while timeout(LOCK_PATIENCE, &mut dropped).await.is_err()
-                && self.pages(node, |pages| pages.transfers == 0)
+                && self.pages(node, |pages| !pages.has_transfers())
             {}
         }));
         let (names, _) = tokio::join!(names, pages);
@@ -176,9 +174,9 @@ impl Caches {
     /// Starts to drop the name that a directory had before another mount moved it into `parent`.
     /// Unless it is in use, the kernel then forgets it, and has nothing to move.
     pub fn make_way(&self, dir: NodeId, parent: NodeId) -> impl Future<Output = ()> + use<> {
-        let old = self.ledger().places.outside(dir, parent);
+        let old = self.ledger().places().outside(dir, parent);
         let dropping = old.map(|(old_parent, name)| {
-            self.ledger().places.uproot(&[dir, parent, old_parent], now());
+            self.ledger().places().uproot(&[dir, parent, old_parent], now());
             let kernel = self.kernel.clone();
             spawn_blocking(move || kernel.notify(Notice::NameGone(old_parent, name.as_bytes())))
         });
@@ -224,8 +222,8 @@ impl Caches {
     pub async fn prepare_to_read(self: &Arc<Self>, inode: &Inode) {
         let node = NodeId(inode.ino.0);
         let has_shrunk = self.pages(node, |pages| {
-            pages.size.rely_on(inode);
-            pages.size.may_seem_longer_than(inode.size)
+            pages.size().rely_on(inode);
+            pages.size().may_seem_longer_than(inode.size)
         });
         if has_shrunk {
             let caches = self.clone();
@@ -237,33 +235,34 @@ impl Caches {
     /// Drops the pages that are older than this inode, and makes the file at least as long.
     pub async fn show_new_bytes(self: &Arc<Self>, inode: &Inode) {
         let node = NodeId(inode.ino.0);
-        self.pages(node, |pages| pages.size.rely_on(inode));
+        self.pages(node, |pages| pages.size().rely_on(inode));
         if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }
-        if self.pages(node, |pages| pages.size.may_seem_shorter_than(inode.size)) {
+        if self.pages(node, |pages| pages.size().may_seem_shorter_than(inode.size)) {
             let caches = self.clone();
             let _ = spawn_blocking(move || caches.lengthen(node)).await;
         }
     }
 
     fn lengthen(&self, node: NodeId) {
-        let began = self.pages(node, |pages| pages.size.mark());
+        let began = self.pages(node, |pages| pages.size().mark());
         self.wait_for_users_of_the_size(node);
         let size = self.pages(node, |pages| {
-            pages.size.may_grow_to(pages.size.newest());
-            pages.size.newest()
+            let newest = pages.size().newest();
+            pages.size().may_grow_to(newest);
+            newest
         });
         if size > 0 {
             self.kernel.notify(Notice::AtLeast(node, size));
-            self.pages(node, |pages| pages.size.grown(began, size));
+            self.pages(node, |pages| pages.size().grown(began, size));
         }
     }
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
     fn shorten(&self, node: NodeId) {
         let Some(inode_probe) = &self.inode_probe else { return };
-        self.pages(node, |pages| pages.size.start_look());
+        self.pages(node, |pages| pages.size().start_look());
         self.wait_for_users_of_the_size(node);
         let seen = inode_probe.visit(node).and_then(|file| {
             let mut size = file.true_size()?;
@@ -281,11 +280,11 @@ impl Caches {
         if let Err(error) = seen {
             tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
         }
-        self.pages(node, |pages| pages.size.end_look(seen.ok()));
+        self.pages(node, |pages| pages.size().end_look(seen.ok()));
     }
 
     fn wait_for_users_of_the_size(&self, node: NodeId) {
-        let users = self.pages(node, |pages| pages.size.threads());
+        let users = self.pages(node, |pages| pages.size().threads());
         if !users.is_empty() {
             drop(self.promising.write());
         }

@@ -7,9 +7,9 @@
 use std::time::{Duration, Instant};
 
 use baton_fuse::Caller;
+use baton_kernel_cache::TAKEN_IN_WITHIN;
 
 use crate::acl::{SETGID, SETUID};
-use crate::threads::TAKEN_IN_WITHIN;
 
 /// The system call in which a thread is waiting for us.
 pub struct SystemCall {

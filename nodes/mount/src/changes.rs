@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId};
+use baton_kernel_cache::{Place, Recall, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::Tick;
 use bytes::Bytes;
@@ -22,8 +23,6 @@ use tokio::time::timeout;
 
 use crate::caches::Caches;
 use crate::convert::Result;
-use crate::ledger::{Recall, RequestContext};
-use crate::places::Place;
 
 /// A second try that has not reached us after this long has failed in the kernel.
 const SECOND_TRY_WITHIN: Duration = Duration::from_secs(60);

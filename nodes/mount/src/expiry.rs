@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use baton_client::{Error, Generation};
 use baton_fuse::{Kernel, NodeId, Operation};
+use baton_kernel_cache::RequestContext;
 
 use crate::convert::Result;
 use crate::files::OpenFile;
-use crate::ledger::RequestContext;
 use crate::serve::FileSystem;
 use crate::threads;
 

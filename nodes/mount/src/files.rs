@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
+use baton_kernel_cache::Pages;
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
 use bytes::Bytes;
@@ -13,7 +14,6 @@ use crate::answer::Answer;
 use crate::caches::Caches;
 use crate::caller;
 use crate::convert::Result;
-use crate::pages::Pages;
 use crate::serve::{FileSystem, done};
 use crate::write_back::{Bypass, Bypasses};
 
@@ -67,17 +67,14 @@ struct Transfer<'a>(&'a Caches, NodeId);
 
 impl<'a> Transfer<'a> {
     fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.pages(node, |pages| {
-            pages.filled();
-            pages.transfers += 1;
-        });
+        caches.pages(node, Pages::start_transfer);
         Transfer(caches, node)
     }
 }
 
 impl Drop for Transfer<'_> {
     fn drop(&mut self) {
-        self.0.pages(self.1, |pages| pages.transfers = pages.transfers.saturating_sub(1));
+        self.0.pages(self.1, Pages::end_transfer);
     }
 }
 
@@ -88,7 +85,7 @@ impl FileSystem {
     /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
-        let was_locked = self.caches.pages(node, |pages| pages.was_locked);
+        let was_locked = self.caches.pages(node, |pages| pages.was_locked());
         let reports_close = was_locked || access(flags) == Access::Write;
         let mut open = OpenFile {
             file,
@@ -144,13 +141,13 @@ impl FileSystem {
         let reopened = is_expired.then(|| self.client.open(open.file.id(), Access::Read));
         let file = reopened.as_ref().unwrap_or(&open.file);
         loop {
-            let began_at = self.caches.pages(open.node, |pages| pages.size.newest_version());
+            let began_at = self.caches.pages(open.node, |pages| pages.size().newest_version());
             let pieces = file.read_pieces(offset, size as usize).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             // A short read would take back a greater size that some reader has since been told.
             let is_overtaken = |pages: &mut Pages| {
-                pages.size.read_to_the_end(thread, end, now());
-                pages.size.newer_than(began_at).is_some_and(|newer| newer > end)
+                pages.size().read_to_the_end(thread, end, now());
+                pages.size().newer_than(began_at).is_some_and(|newer| newer > end)
             };
             let is_short = fills_pages && end < offset + size as u64;
             if !(is_short && self.caches.pages(open.node, is_overtaken)) {
@@ -172,7 +169,7 @@ impl FileSystem {
         let holds_pages = is_write_back || !open.is_direct;
         let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
         let appends = !is_write_back && self.appends(open, caller, offset, flags).await;
-        self.caches.pages(open.node, |pages| pages.size.may_grow_to(end));
+        self.caches.pages(open.node, |pages| pages.size().may_grow_to(end));
         if drop_setid {
             open.file.check_generation()?;
             self.drop_setid(open.file.id(), caller, true).await?;
@@ -189,9 +186,9 @@ impl FileSystem {
             }
             self.caches.pages(open.node, |pages| {
                 pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
-                pages.size.may_grow_to(end);
-                if pages.handles > 0 {
-                    pages.size.will_be_set_by(caller.thread, now());
+                pages.size().may_grow_to(end);
+                if pages.is_open() {
+                    pages.size().will_be_set_by(caller.thread, now());
                 }
             });
             Ok(Bypass::write(landed, data))
@@ -201,7 +198,7 @@ impl FileSystem {
         } else {
             let landed = self.bypass_pages(open, appends, write(data)).await?;
             // The kernel will believe that the file ends where it meant the append to end.
-            if landed.end > end && self.caches.pages(open.node, |pages| pages.handles > 0) {
+            if landed.end > end && self.caches.pages(open.node, |pages| pages.is_open()) {
                 self.catch_up(open.file.id()).await;
             }
         }
@@ -234,7 +231,7 @@ impl FileSystem {
     /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
     async fn appends(&self, open: &OpenFile, caller: Caller, offset: u64, flags: i32) -> bool {
         let by_descriptor = flags & libc::O_APPEND != 0;
-        let by_offset = self.caches.pages(open.node, |pages| pages.size.may_be_believed(offset));
+        let by_offset = self.caches.pages(open.node, |pages| pages.size().may_be_believed(offset));
         if by_offset == by_descriptor || open.file.size_while_sole_writer() == Some(offset) {
             return by_descriptor;
         }
@@ -242,7 +239,7 @@ impl FileSystem {
     }
 
     fn bypasses(&self, open: &OpenFile) -> Arc<Bypasses> {
-        self.caches.pages(open.node, Pages::bypasses)
+        self.bypasses.of(open.node)
     }
 
     /// Makes a change that the kernel's pages know nothing of, and drops those that it concerns.
@@ -255,7 +252,7 @@ impl FileSystem {
     ) -> Result<std::ops::Range<u64>> {
         let drop_pages = async |changed| {
             let in_use =
-                |pages: &mut Pages| pages.may_be_mapped() || pages.size.end_is_being_read();
+                |pages: &mut Pages| pages.may_be_mapped() || pages.size().end_is_being_read();
             if self.caches.pages(open.node, in_use) {
                 let range = if appends { ALL_PAGES } else { changed };
                 self.caches.drop_some_pages(open.node, range).await;
@@ -288,7 +285,7 @@ impl FileSystem {
             self.bypass_pages(open, false, punch).await?;
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.caches.pages(open.node, |pages| pages.size.may_grow_to(offset + length));
+            self.caches.pages(open.node, |pages| pages.size().may_grow_to(offset + length));
             open.file.allocate(offset + length).await?;
         }
         open.file.announce_if_written_through().await?;
@@ -313,7 +310,7 @@ impl FileSystem {
         let _changing = self.caches.changing(to.node).await;
         self.caches.pages(to.node, |pages| {
             pages.wrote(true);
-            pages.size.may_grow_to(to_offset + len as u64)
+            pages.size().may_grow_to(to_offset + len as u64)
         });
         let write = async {
             to.file.write(to_offset, data.clone()).await?;

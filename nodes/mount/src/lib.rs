@@ -7,8 +7,7 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
-//! | `ledger`, `dentries`, `pages`, `size`, `places` | what the kernel may have cached |
-//! | `caches`, `changes` | making the kernel forget it |
+//! | `caches`, `changes` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `expiry` | keeping requests, descriptors and mappings from before an expiry from changing anything |
 //! | `abandoned_locks` | locks that end without a word from the kernel |
 //! | `file_handles` | inodes that the kernel has forgotten, and that a handle still names |
@@ -24,19 +23,14 @@ mod caches;
 mod caller;
 mod changes;
 mod convert;
-mod dentries;
 mod expiry;
 mod file_handles;
 mod files;
 mod handles;
-mod ledger;
 mod locks;
 mod moved;
 mod names;
-mod pages;
-mod places;
 mod serve;
-mod size;
 mod threads;
 mod write_back;
 
@@ -108,6 +102,7 @@ impl Mount {
             files: Handles::new(),
             directories: Handles::new(),
             locks: Default::default(),
+            bypasses: Default::default(),
             handle_table: options
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),

@@ -65,7 +65,7 @@ impl FileSystem {
         let (is_range, takes) = (lock.kind == LockKind::Range, lock.mode != LockMode::Unlock);
         let mut watched = None;
         if is_range && takes {
-            self.caches.pages(open.node, |pages| pages.was_locked = true);
+            self.caches.pages(open.node, |pages| pages.lock_requested());
             self.release_abandoned_locks(open.node).await;
             if !open.reports_close {
                 watched = Descriptor::being_locked(caller.thread, lock.pid).await;

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId, Operation};
+use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -18,7 +19,6 @@ use tokio::time::{sleep, timeout};
 use crate::answer::{Answer, Found};
 use crate::caches::Changing;
 use crate::changes::{Change, PATIENCE, PendingReparent};
-use crate::ledger::RequestContext;
 use crate::serve::FileSystem;
 use crate::threads::{self, Doing};
 
@@ -26,12 +26,12 @@ impl FileSystem {
     /// The answer to a lookup that has found a directory.
     pub async fn found_directory(&self, context: &RequestContext, mut found: Found) -> Answer {
         let (dir, parent, thread) = (found.node(), context.node, context.thread);
-        let has_moved = || self.caches.ledger().places.has_moved(dir, parent);
+        let has_moved = || self.caches.ledger().places().has_moved(dir, parent);
         if !has_moved() || threads::is_ours(thread) {
             return Answer::Found(found);
         }
         // The kernel would refuse to make a directory its own ancestor.
-        if self.caches.ledger().places.is_above(dir, parent) {
+        if self.caches.ledger().places().is_above(dir, parent) {
             return Answer::StandIn(found);
         }
         let (doing, way_is_made) =
@@ -85,7 +85,7 @@ impl FileSystem {
             }
         };
         if has_settled {
-            self.caches.ledger().places.settled(dir, &place);
+            self.caches.ledger().places().settled(dir, &place);
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_client::{Attr, Created, DirPage, Error, Generation, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
+use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
@@ -16,7 +17,6 @@ use crate::answer::{Answer, Found, Listed};
 use crate::changes::Change;
 use crate::convert::{self, Failure, Result};
 use crate::files::access;
-use crate::ledger::RequestContext;
 use crate::serve::FileSystem;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
@@ -58,7 +58,7 @@ impl FileSystem {
         use Operation::*;
         let dir = context.node;
         // The kernel also locks the directories that it moves or removes.
-        let subdirectory = |dir, name| self.caches.ledger().places.occupant(dir, name);
+        let subdirectory = |dir, name| self.caches.ledger().places().occupant(dir, name);
         let (locked, names) = match operation {
             Make { .. } | Symlink { .. } | Create { .. }
                 if self.client.has_delegation(context.id) =>
@@ -228,12 +228,12 @@ impl FileSystem {
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
         let mut ledger = self.caches.ledger();
         if let Some(dir) =
-            ledger.places.occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
+            ledger.places().occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
         {
-            ledger.places.uproot(&[dir, from.0, to.0], now());
+            ledger.places().uproot(&[dir, from.0, to.0], now());
         }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
-        ledger.places.renamed(from, to, mode == RenameMode::Exchange);
+        ledger.places().renamed(from, to, mode == RenameMode::Exchange);
         Ok(Answer::Done)
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use baton_client::{Client, Generation};
 use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, RequestId};
+use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::{Kind, NewInode};
@@ -21,10 +22,10 @@ use crate::expiry::{Arrivals, may_lead_to_a_change};
 use crate::file_handles::HandleTable;
 use crate::files::OpenFile;
 use crate::handles::Handles;
-use crate::ledger::RequestContext;
 use crate::locks::Locks;
 use crate::names::OpenDirectory;
 use crate::threads;
+use crate::write_back::BypassTable;
 
 /// How often we look whether the caller of a slow request has been killed.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -40,6 +41,7 @@ pub struct FileSystem {
     pub files: Handles<OpenFile>,
     pub directories: Handles<OpenDirectory>,
     pub locks: Locks,
+    pub bypasses: BypassTable,
     pub handle_table: Option<Arc<HandleTable>>,
     pub second_tries: SecondTries,
     pub sync_close: bool,

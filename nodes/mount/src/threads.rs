@@ -4,9 +4,6 @@ use std::time::{Duration, Instant};
 
 use crate::caller::{SystemCall, system_call};
 
-/// No thread that we have answered takes longer than this to run.
-pub const TAKEN_IN_WITHIN: Duration = Duration::from_millis(600);
-
 /// The fields of `/proc/TID/stat` that follow the command's name, which may itself hold anything.
 fn stat_field(thread: u32, number: usize) -> Option<String> {
     let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;

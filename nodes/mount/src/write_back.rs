@@ -6,8 +6,12 @@
 //! pages are gone, and is laid over every write-back that arrives meanwhile.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use baton_fuse::NodeId;
 use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::RwLock;
 
 use crate::convert::Result;
@@ -38,6 +42,21 @@ impl Bypass {
             None => pages[within(offset)].fill(0),
         }
         pages.freeze()
+    }
+}
+
+/// The [`Bypasses`] of the files that are being written just now.
+#[derive(Default)]
+pub struct BypassTable(Mutex<FxHashMap<NodeId, Arc<Bypasses>>>);
+
+impl BypassTable {
+    pub fn of(&self, node: NodeId) -> Arc<Bypasses> {
+        let mut table = self.0.lock();
+        // Before the table grows, it sheds the files that nobody is writing any more.
+        if table.len() == table.capacity() {
+            table.retain(|_, bypasses| Arc::strong_count(bypasses) > 1);
+        }
+        table.entry(node).or_default().clone()
     }
 }
 

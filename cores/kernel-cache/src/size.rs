@@ -1,4 +1,4 @@
-//! What the kernel may believe one file's size to be. No I/O happens here.
+//! What the kernel may believe one file's size to be.
 //!
 //! A `read` through the page cache ends where the kernel thinks that the file ends. It asks us
 //! first, but ignores the answer if anything else has touched the inode meanwhile. And it believes
@@ -7,7 +7,7 @@
 
 use baton_protocol::{Inode, Tick};
 
-use crate::threads::TAKEN_IN_WITHIN;
+use crate::timing::TAKEN_IN_WITHIN;
 
 pub struct Size {
     at_least: u64,

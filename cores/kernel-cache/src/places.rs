@@ -1,13 +1,14 @@
-//! Where the kernel has each directory. No I/O happens here.
+//! Where the kernel has each directory.
 //!
-//! The kernel allows a directory one name, and `moved` says what follows when another mount has
-//! given it a new parent.
+//! The kernel allows a directory one name, so when another mount has given the directory a new
+//! parent, the kernel has to move its copy, and may fail to.
 
 use std::time::Duration;
 
-use baton_fuse::NodeId;
 use baton_protocol::{Name, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::node_id::NodeId;
 
 /// How long after a directory has changed parents we expect it to do so again.
 const UPROOTED_FOR: Duration = Duration::from_secs(10);
@@ -64,6 +65,7 @@ impl Places {
         }
     }
 
+    /// A directory has just moved, and these are it and its parents. They cache no names for a while.
     pub fn uproot(&mut self, dirs: &[NodeId], now: Tick) {
         self.uprooted_at.extend(dirs.iter().map(|dir| (*dir, now)));
     }
@@ -95,6 +97,12 @@ impl Places {
         let ancestors = std::iter::successors(self.parent(other), |it| self.parent(*it));
         // Places that are in doubt can make a ring.
         ancestors.take(self.place_of.len()).any(|it| it == dir)
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        for (place, dir) in &self.occupant {
+            assert_eq!(self.place_of.get(dir), Some(place), "{dir:?} occupies a place not its own");
+        }
     }
 
     fn parent(&self, dir: NodeId) -> Option<NodeId> {

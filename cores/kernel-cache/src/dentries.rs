@@ -1,19 +1,15 @@
-//! The names in one directory that the kernel has been promised. No I/O happens here.
+//! The names in one directory that the kernel has been promised.
 //!
 //! To take a name back the kernel must lock its directory. It also holds that lock for the whole
-//! of a change that we make there, and that change may be waiting for another mount in the same
-//! plight. So no names are promised in a directory while it is changing. That makes such a wait rare,
-//! and a short timeout, whatever the lease, ends those that remain.
+//! of a change that we make there, and that change may be waiting for another mount that is stuck
+//! in the same way. So no names are promised in a directory while it is changing. That makes such a
+//! wait rare, and a short timeout, whatever the lease, ends the waits that remain.
 
 use std::time::Duration;
 
 use baton_protocol::{Kind, Name, Tick};
 use rustc_hash::FxHashMap;
 
-/// The longest that the kernel may keep a name without asking.
-pub const NAME_TIMEOUT: Duration = Duration::from_millis(250);
-/// After the kernel has taken it in. It rounds a timeout up to its own tick, which may come late.
-pub const NAME_IS_GONE_IN: Duration = NAME_TIMEOUT.saturating_add(Duration::from_millis(50));
 /// How long after a change we expect another.
 const UNSETTLED_FOR: Duration = Duration::from_secs(3);
 /// Within a burst of our own changes, each would have to clear what the last one was promised.
@@ -36,6 +32,7 @@ impl Dentries {
         self.promised.is_empty()
     }
 
+    /// Whether a name of this kind, or an absent one, must not be cached just now.
     pub fn is_withheld(&self, kind: Option<Kind>, now: Tick) -> bool {
         let within = |since: Option<Tick>, span| since.is_some_and(|since| now < since + span);
         // Each create is preceded by the lookup of an absent name.
@@ -65,6 +62,7 @@ impl Dentries {
         self.promised.iter().map(|(name, until)| (name, *until))
     }
 
+    /// Another client has changed something in the directory.
     pub fn unsettle(&mut self, now: Tick) {
         self.revoked_at = Some(now);
     }
@@ -78,7 +76,7 @@ impl Dentries {
         (self.changed_at, self.lookups_since) = (Some(now), 0);
     }
 
-    /// The kernel has dropped them all, and a change has kept it from getting more.
+    /// The kernel has dropped every promised name, and a change has kept it from getting more.
     pub fn cleared(&mut self) {
         self.promised.clear();
     }

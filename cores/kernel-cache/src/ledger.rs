@@ -1,4 +1,4 @@
-//! What the kernel has been allowed to cache, and until when. No I/O happens here.
+//! What the kernel has been allowed to cache, and until when.
 //!
 //! The kernel is one more cache under the client's capabilities. Every timeout that it gets is a
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
@@ -8,20 +8,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Attr, Leased, Stale};
-use baton_fuse::NodeId;
+use baton_client_core::{Attr, Leased, Stale};
 use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::acl;
-use crate::dentries::{Dentries, NAME_IS_GONE_IN, NAME_TIMEOUT};
+use crate::dentries::Dentries;
+use crate::node_id::NodeId;
 use crate::pages::Pages;
 use crate::places::Places;
-use crate::threads::TAKEN_IN_WITHIN;
+use crate::recall::Recall;
+use crate::timing::{MARGIN, NAME_IS_GONE_IN, NAME_TIMEOUT, TAKEN_IN_WITHIN};
 
-/// The kernel starts a timeout only when the waiting thread runs, and rounds it up to its own tick.
-pub const MARGIN: Duration = Duration::from_millis(150);
 /// An answer that more revocations than this have overtaken is not cached.
 const REVOCATIONS_KEPT: usize = 256;
 /// The nodes of stand-ins count up from here, which no inode number reaches.
@@ -42,7 +40,7 @@ struct Node {
     id: Id,
     /// Entries sent, less those forgotten.
     lookups: u64,
-    /// They keep it on the books.
+    /// The stand-ins for this directory, which keep it in the ledger.
     stand_ins: u32,
     attrs_until: Tick,
     /// The access ACL that the kernel may hold.
@@ -63,7 +61,7 @@ impl Node {
             lookups: 0,
             stand_ins: 0,
             attrs_until: Tick(0),
-            acl: acl::xattr(inode, acl::ACCESS).cloned(),
+            acl: access_acl(inode).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
             is_unleased: false,
             attrs_withheld: 0,
@@ -71,6 +69,16 @@ impl Node {
             pages: Pages::new(inode),
         }
     }
+
+    fn recall_inode(&mut self, node: NodeId, recall: &mut Recall) {
+        recall.attrs.extend((self.attrs_until > Tick(0)).then_some(node));
+        recall.pages.extend(self.pages.revoked().then_some(node));
+    }
+}
+
+fn access_acl(inode: &Inode) -> Option<&Bytes> {
+    let mut xattrs = inode.xattrs.iter();
+    xattrs.find(|(name, _)| &name[..] == b"system.posix_acl_access").map(|(_, value)| value)
 }
 
 /// A thread that may not yet have put a promise into the kernel's cache.
@@ -80,41 +88,8 @@ struct Told {
     at: Tick,
 }
 
-/// What the kernel must forget before a revocation is acknowledged.
-#[derive(Debug, Default, PartialEq)]
-pub struct Recall {
-    /// Wait for these to take in their answers first.
-    pub threads: FxHashMap<u32, Tick>,
-    pub attrs: FxHashSet<NodeId>,
-    pub names: FxHashMap<NodeId, Vec<Name>>,
-    /// By when those names will have timed out anyway.
-    pub names_until: Tick,
-    /// A thread that has begun to take in a listing may not have reached those names yet.
-    pub is_being_listed: bool,
-    pub pages: Vec<NodeId>,
-}
-
-impl Recall {
-    /// When the names are gone even if no notice gets through, given when the last of `threads`
-    /// was seen to have run.
-    pub fn names_time_out_at(&self, taken_in_at: Option<Tick>) -> Tick {
-        let taken_in_at = taken_in_at.filter(|_| !self.is_being_listed);
-        taken_in_at.map_or(self.names_until, |at| self.names_until.min(at + NAME_IS_GONE_IN))
-    }
-
-    fn add_name(&mut self, dir: NodeId, (name, until): (&Name, Tick)) {
-        self.names.entry(dir).or_default().push(name.clone());
-        self.names_until = self.names_until.max(until);
-    }
-
-    fn add_inode(&mut self, node: NodeId, known: &mut Node) {
-        self.attrs.extend((known.attrs_until > Tick(0)).then_some(node));
-        self.pages.extend(known.pages.revoked().then_some(node));
-    }
-}
-
 pub struct Ledger {
-    pub places: Places,
+    places: Places,
     nodes: FxHashMap<NodeId, Node>,
     by_id: FxHashMap<Id, NodeId>,
     last_stand_in: NodeId,
@@ -124,6 +99,12 @@ pub struct Ledger {
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
+}
+
+impl Default for Ledger {
+    fn default() -> Ledger {
+        Ledger::new()
+    }
 }
 
 impl Ledger {
@@ -142,6 +123,11 @@ impl Ledger {
         ledger
     }
 
+    pub fn places(&mut self) -> &mut Places {
+        &mut self.places
+    }
+
+    /// Notes that a request has been read. `None` if the kernel should not know its node.
     pub fn begin(&mut self, node: NodeId, thread: u32, at: Tick) -> Option<RequestContext> {
         Some(self.begin_with_id((node, self.id(node)?), thread, at))
     }
@@ -198,6 +184,7 @@ impl Ledger {
     pub fn as_last_told(&self, entry: Entry) -> Option<Inode> {
         let Node { ownership: (mode, uid, gid), pages, .. } =
             self.nodes.get(&NodeId(entry.ino.0))?;
+        let (size, data_version) = pages.newest_size_and_version();
         Some(Inode {
             ino: entry.ino,
             kind: entry.kind,
@@ -205,8 +192,8 @@ impl Ledger {
             uid: *uid,
             gid: *gid,
             nlink: 1,
-            size: pages.size.newest(),
-            data_version: pages.size.newest_version(),
+            size,
+            data_version,
             ..Inode::default()
         })
     }
@@ -241,7 +228,7 @@ impl Ledger {
 
     pub fn opened(&mut self, node: NodeId) {
         if let Some(known) = self.nodes.get_mut(&node) {
-            known.pages.handles += 1;
+            known.pages.opened();
             self.live.insert(node);
         }
     }
@@ -284,8 +271,8 @@ impl Ledger {
         attr: &mut Leased<Attr>,
         now: Tick,
     ) {
-        let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.handles > 0);
-        let Some(Pages { size, .. }) = pages else { return };
+        let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.is_open());
+        let Some(size) = pages.map(Pages::size) else { return };
         size.will_be_set_by(context.thread, now);
         if let Some(newer) = size.newer_than(attr.value.data_version) {
             Arc::make_mut(&mut attr.value).size = newer;
@@ -306,7 +293,7 @@ impl Ledger {
         let Some(id) = self.id(node) else { return Duration::ZERO };
         let until = self.until(context, &Stale::Inode(id), valid_for);
         let known = self.nodes.get_mut(&node).expect("it has an id");
-        let acl = acl::xattr(inode, acl::ACCESS);
+        let acl = access_acl(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {
@@ -424,7 +411,7 @@ impl Ledger {
                             recall.add_name(node, (name, until));
                         }
                     }
-                    Stale::Inode(_) => recall.add_inode(node, known),
+                    Stale::Inode(_) => known.recall_inode(node, &mut recall),
                 }
             }
             self.overtake(subject);
@@ -446,7 +433,7 @@ impl Ledger {
         for &node in &self.live {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
             known.names.all().for_each(|it| recall.add_name(node, it));
-            recall.add_inode(node, known);
+            known.recall_inode(node, &mut recall);
         }
         self.with_threads(recall)
     }
@@ -476,11 +463,29 @@ impl Ledger {
                 known.attrs_until = Tick(0);
             }
             known.names.sweep(now);
-            known.pages.size.sweep(now);
+            known.pages.size().sweep(now);
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
-            known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.handles > 0
+            known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.is_open()
         });
         doubtful
+    }
+
+    /// Panics if the ledger contradicts itself. It visits every node, so it is for tests.
+    pub fn check_invariants(&self) {
+        for (node, known) in &self.nodes {
+            let has_promises = known.attrs_until > Tick(0) || !known.names.is_empty();
+            assert!(!has_promises || self.live.contains(node), "{node:?} would never be swept");
+            if node.0 > STAND_INS {
+                assert!(!has_promises, "something was promised of the stand-in {node:?}");
+            } else {
+                assert_eq!(self.by_id.get(&known.id), Some(node), "{node:?} cannot be revoked");
+            }
+            assert!(known.lookups > 0 || known.stand_ins > 0 || *node == NodeId::ROOT);
+            known.pages.check_invariants();
+        }
+        assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
+        assert!(self.recent.len() <= REVOCATIONS_KEPT);
+        self.places.check_invariants();
     }
 }
 

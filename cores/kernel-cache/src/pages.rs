@@ -1,23 +1,20 @@
-//! What the kernel's page cache may hold of one file. No I/O happens here.
+//! What the kernel's page cache may hold of one file.
 //!
 //! The kernel drops pages by itself when size or mtime change. That is not enough: both can stay
 //! the same while the bytes change, and mappings never ask. So we go by the data version.
 
-use std::sync::{Arc, Weak};
-
 use baton_protocol::{Inode, Tick};
 
 use crate::size::Size;
-use crate::write_back::Bypasses;
 
 pub struct Pages {
-    pub size: Size,
+    size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
-    pub handles: u32,
+    handles: u32,
     /// Reads and writes under way that hold pages locked.
-    pub transfers: u32,
+    transfers: u32,
     /// Somebody has asked this mount for an `fcntl` lock on the file.
-    pub was_locked: bool,
+    was_locked: bool,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
     /// Counts the transfers that filled pages, and how many of them the last drop undid.
@@ -27,8 +24,6 @@ pub struct Pages {
     written: bool,
     trusted_until: Tick,
     is_being_checked: bool,
-    /// Lasts only while some write is under way.
-    bypasses: Weak<Bypasses>,
 }
 
 /// How things stood when a drop was begun.
@@ -50,14 +45,50 @@ impl Pages {
             written: false,
             trusted_until: Tick(0),
             is_being_checked: false,
-            bypasses: Weak::new(),
         }
     }
 
-    pub fn bypasses(&mut self) -> Arc<Bypasses> {
-        let bypasses = self.bypasses.upgrade().unwrap_or_default();
-        self.bypasses = Arc::downgrade(&bypasses);
-        bypasses
+    pub fn size(&mut self) -> &mut Size {
+        &mut self.size
+    }
+
+    pub(crate) fn newest_size_and_version(&self) -> (u64, u64) {
+        (self.size.newest(), self.size.newest_version())
+    }
+
+    /// Whether any handle that uses the page cache is open.
+    pub fn is_open(&self) -> bool {
+        self.handles > 0
+    }
+
+    pub(crate) fn opened(&mut self) {
+        self.handles += 1;
+    }
+
+    /// A read or write has arrived for which the kernel has locked pages that it will then keep.
+    pub fn start_transfer(&mut self) {
+        self.filled();
+        self.transfers += 1;
+    }
+
+    pub fn end_transfer(&mut self) {
+        self.transfers = self.transfers.saturating_sub(1);
+    }
+
+    pub fn has_transfers(&self) -> bool {
+        self.transfers > 0
+    }
+
+    pub fn lock_requested(&mut self) {
+        self.was_locked = true;
+    }
+
+    pub fn was_locked(&self) -> bool {
+        self.was_locked
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.dropped_fills <= self.fills, "more pages were dropped than were filled");
     }
 
     pub fn is_empty(&self) -> bool {
@@ -97,7 +128,7 @@ impl Pages {
         }
     }
 
-    pub fn filled(&mut self) {
+    fn filled(&mut self) {
         self.fills += 1;
     }
 

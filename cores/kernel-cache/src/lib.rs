@@ -1,0 +1,32 @@
+//! A mount's rules for the kernel's caches of names, attributes, sizes and pages.
+//!
+//! The kernel is one more cache under the client's capabilities. The [`Ledger`] decides which
+//! timeout each reply may carry, and says in a [`Recall`] what a revocation has to take back. It is
+//! given the time, and does no I/O: the mount writes the replies and the notices, and watches
+//! threads in `/proc`. `docs/linux.md` lists the kernel's behaviours on which these rules rest.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `ledger` | the inodes that the kernel has, and every timeout that it has been given |
+//! | `recall` | what the kernel must forget before a revocation is acknowledged |
+//! | `dentries` | the names that are cached in one directory |
+//! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
+//! | `places` | the parent under which the kernel has each directory |
+//! | `timing` | how late the kernel and its threads may be |
+
+mod dentries;
+mod ledger;
+mod node_id;
+mod pages;
+mod places;
+mod recall;
+mod size;
+mod timing;
+
+pub use ledger::{Ledger, RequestContext};
+pub use node_id::NodeId;
+pub use pages::{Dropping, Pages};
+pub use places::{Place, Places};
+pub use recall::Recall;
+pub use size::{Mark, Size};
+pub use timing::*;
