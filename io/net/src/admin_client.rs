@@ -10,7 +10,7 @@ use baton_protocol::{
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::{Dialer, Error, Receiver, Sender};
+use crate::{Dialer, Error, Link, Sender};
 
 /// Long enough for a takeover or two.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -167,7 +167,7 @@ impl AdminClient {
                     };
                 sender.queue(&ToShard::Visiting);
                 let (answers, inbox) = mpsc::channel(16);
-                tokio::spawn(listen(receiver, answers));
+                tokio::spawn(listen((sender.clone(), receiver), answers));
                 self.links.insert(owner, (sender, inbox));
             }
             let (sender, inbox) = self.links.get_mut(&owner).expect("just linked");
@@ -204,12 +204,15 @@ impl Drop for AdminClient {
     }
 }
 
-/// Keeps the link drained, also while the client is busy elsewhere.
-async fn listen(mut receiver: Receiver<ToClient>, answers: mpsc::Sender<ToClient>) {
+/// Keeps the link drained, also while the client is busy elsewhere. A shard stops answering a link
+/// on which too many bytes of replies are unacknowledged.
+async fn listen((sender, mut receiver): Link, answers: mpsc::Sender<ToClient>) {
     while let Ok(message) = receiver.recv().await {
-        if let ToClient::Reply(_) | ToClient::Redirect { .. } = message {
+        match message {
             // When there is no room the request is sent again.
-            _ = answers.try_send(message);
+            ToClient::Reply(_) | ToClient::Redirect { .. } => _ = answers.try_send(message),
+            ToClient::AckRequest { bytes } => sender.send(&ToShard::Ack { bytes }),
+            _ => {}
         }
     }
 }

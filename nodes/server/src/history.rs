@@ -40,7 +40,9 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
             info!(%shard, term, replayed, ?took, "serving");
         }
         Event::Moved { dir, to, pause, bytes } => {
-            let reason = reason.unwrap_or_else(|| "begun before a takeover".into());
+            // The shard itself returns a removed directory to the owner of its birthplace.
+            let unasked = "returning a removed directory, or begun before a takeover";
+            let reason = reason.unwrap_or_else(|| unasked.into());
             let (from, to) = (node.me.name.clone(), node.host_name(to));
             info!(%shard, %dir, to, ?pause, bytes, reason, "moved");
             node.waits.moves.record(pause);

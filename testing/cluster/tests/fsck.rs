@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_net::{AdminClient, Dialer};
@@ -225,4 +225,16 @@ async fn a_log_restored_from_before_a_move_leaves_two_owners_and_is_caught() {
     cluster.baton(&["adopt", cluster.dir().join("store").to_str().unwrap(), "--discard-newer"]);
     cluster.up();
     assert_eq!(problems(&cluster, &[]), BTreeSet::from([format!("ownership {shot}")]));
+}
+
+#[test]
+fn fsck_and_warm_get_through_more_replies_than_a_links_window_holds() {
+    const EXTENTS: u64 = 40_000;
+    let cluster = Cluster::builder().mounts(1).start();
+    let file = fs::File::create(cluster.mount(0).join("scattered")).unwrap();
+    (0..EXTENTS).for_each(|n| file.write_all_at(&[1; 64], n << 12).unwrap());
+    file.sync_all().unwrap();
+
+    assert_eq!(cluster.json(&["fsck"])["bytes"], EXTENTS * 64);
+    cluster.baton(&["warm", "/"]);
 }
