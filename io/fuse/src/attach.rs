@@ -63,8 +63,6 @@ pub(crate) fn attach(
     mountpoint: &Path,
     options: &MountOptions,
 ) -> Result<(OwnedFd, SyncDelivery), MountError> {
-    prepare_mountpoint(mountpoint)
-        .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
     let device = match rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
     {
         Ok(device) => device,
@@ -89,7 +87,7 @@ pub(crate) fn attach(
 }
 
 /// Clears away a mount whose daemon has died, so that starting again simply works.
-fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
+pub(crate) fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
     // `statfs`, because the kernel would answer `stat` from its cache.
     if rustix::fs::statfs(mountpoint).is_err_and(|error| error == Errno::NOTCONN) {
         unmount(mountpoint)?;

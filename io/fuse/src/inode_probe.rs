@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
-use crate::{NodeId, sys};
+use crate::{NodeId, hidden_root, sys};
 
 #[derive(Clone)]
 pub struct InodeProbe {
     mountpoint: PathBuf,
     device: (u32, u32),
+    root: NodeId,
 }
 
 /// An inode that the kernel has.
@@ -27,13 +28,17 @@ fn device(stat: Statx) -> (u32, u32) {
 
 impl InodeProbe {
     /// `None` without the privilege. Sends no request.
-    pub(crate) fn new(mountpoint: &Path) -> Option<InodeProbe> {
+    pub(crate) fn new(mountpoint: &Path, root: NodeId) -> Option<InodeProbe> {
         let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
         if matches!(sys::open_node(&anywhere, 0), Err(Errno::PERM | Errno::NOSYS)) {
             return None;
         }
         let stat = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-        Some(InodeProbe { mountpoint: std::path::absolute(mountpoint).ok()?, device: device(stat) })
+        Some(InodeProbe {
+            mountpoint: std::path::absolute(mountpoint).ok()?,
+            device: device(stat),
+            root,
+        })
     }
 
     /// Fails if the mount has left its mount point.
@@ -44,7 +49,7 @@ impl InodeProbe {
         if device(statx(&root, "", flags, StatxFlags::empty())?) != self.device {
             return Err(Errno::XDEV);
         }
-        sys::open_node(&root, node.0).map(Visited)
+        sys::open_node(&root, hidden_root::for_kernel(node, self.root)).map(Visited)
     }
 }
 

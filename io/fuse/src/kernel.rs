@@ -9,7 +9,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::wire::Record;
-use crate::{NodeId, sys};
+use crate::{NodeId, hidden_root, sys};
 
 /// A length that the kernel reads as negative means "to the end".
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -17,6 +17,8 @@ pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 #[derive(Clone)]
 pub struct Kernel {
     pub(crate) device: Arc<OwnedFd>,
+    /// The number by which this kernel knows [`NodeId::ROOT`].
+    pub(crate) root: NodeId,
 }
 
 #[derive(Debug)]
@@ -48,14 +50,18 @@ impl Kernel {
 
         let mut out = Record::new();
         let (code, out) = match notice {
-            Notice::Attributes(node) => (INVAL_INODE, out.u64(node.0).u64(NO_PAGES).zeros(8)),
-            Notice::Pages(node, Range { start, end }) => {
-                (INVAL_INODE, out.u64(node.0).u64(start).u64(end - start))
-            }
+            Notice::Attributes(node) => (
+                INVAL_INODE,
+                out.u64(hidden_root::for_kernel(node, self.root)).u64(NO_PAGES).zeros(8),
+            ),
+            Notice::Pages(node, Range { start, end }) => (
+                INVAL_INODE,
+                out.u64(hidden_root::for_kernel(node, self.root)).u64(start).u64(end - start),
+            ),
             Notice::AtLeast(node, size) => return self.lengthen(node, size),
             Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
                 let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };
-                out.u64(dir.0).u32(name.len() as u32).u32(flags);
+                out.u64(hidden_root::for_kernel(dir, self.root)).u32(name.len() as u32).u32(flags);
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };
@@ -82,7 +88,13 @@ impl Kernel {
         const STORE: u32 = 4;
         const LEN: u32 = 16 + 24 + 1;
         let mut out = Record::new();
-        out.u32(LEN).u32(STORE).zeros(8).u64(node.0).u64(size - 1).u32(1).zeros(4);
+        out.u32(LEN)
+            .u32(STORE)
+            .zeros(8)
+            .u64(hidden_root::for_kernel(node, self.root))
+            .u64(size - 1)
+            .u32(1)
+            .zeros(4);
         sys::write_with_unreadable_byte(&self.device, &out.0) == Err(Errno::FAULT)
     }
 

@@ -8,6 +8,7 @@
 //! `journal/fuse.md` says why this is not a library off the shelf.
 
 mod attach;
+mod hidden_root;
 mod inode_probe;
 mod kernel;
 mod reply;
@@ -18,12 +19,13 @@ mod wire;
 
 pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
 pub use baton_kernel_cache::NodeId;
+pub use hidden_root::ROOT_NAME;
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
 pub use rustix::io::Errno;
-pub use session::Session;
+pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::memory_file;
 
 /// The number by which the kernel names an open file or directory.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::wire::Record;
-use crate::{HandleId, Kernel, Lock, NodeId, RequestId, Timespec};
+use crate::{HandleId, Kernel, Lock, NodeId, RequestId, Timespec, hidden_root};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Attr {
@@ -116,7 +116,9 @@ impl Reply {
     }
 
     pub fn entry(self, entry: &Entry) {
-        self.record(|out| out.entry(entry));
+        // Only a lookup of `.` or `..` leads to the root, so no other reply needs this.
+        let node = NodeId(hidden_root::for_kernel(entry.node, self.kernel.root));
+        self.record(|out| out.entry(&Entry { node, ..*entry }));
     }
 
     pub fn attr(self, attr: &Attr, timeout: Duration) {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::wire::Fields;
-use crate::{HandleId, NodeId, RequestId, Timespec};
+use crate::{HandleId, NodeId, RequestId, Timespec, hidden_root};
 
 #[derive(Debug)]
 pub struct Request {
@@ -221,6 +221,10 @@ impl Header {
         fields.skip(4)?;
         Ok(header)
     }
+
+    pub fn takes_a_reply(&self) -> bool {
+        !matches!(self.opcode, opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT)
+    }
 }
 
 pub(crate) mod opcode {
@@ -284,7 +288,8 @@ impl Operation {
             BATCH_FORGET => {
                 let count = f.u32()?;
                 f.skip(4)?;
-                let forgotten = (0..count).map(|_| Ok((NodeId(f.u64()?), f.u64()?)));
+                let forgotten =
+                    (0..count).map(|_| Ok((hidden_root::from_kernel(f.u64()?), f.u64()?)));
                 Forget(forgotten.collect::<Result<_, Errno>>()?)
             }
             INTERRUPT => Interrupt(RequestId(f.u64()?)),
@@ -308,11 +313,14 @@ impl Operation {
             },
             UNLINK => Unlink { name: f.name()? },
             RMDIR => RemoveDir { name: f.name()? },
-            RENAME => {
-                Rename { to_dir: NodeId(f.u64()?), name: f.name()?, to_name: f.name()?, flags: 0 }
-            }
+            RENAME => Rename {
+                to_dir: hidden_root::from_kernel(f.u64()?),
+                name: f.name()?,
+                to_name: f.name()?,
+                flags: 0,
+            },
             RENAME2 => Rename {
-                to_dir: NodeId(f.u64()?),
+                to_dir: hidden_root::from_kernel(f.u64()?),
                 flags: f.u32()?,
                 name: f.skip(4)?.name()?,
                 to_name: f.name()?,

@@ -1,6 +1,7 @@
 //! One mount: the handshake, and the loop that reads requests.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -9,7 +10,7 @@ use rustix::io::Errno;
 use crate::attach::{self, MountError, MountOptions, SyncDelivery};
 use crate::request::{Header, opcode};
 use crate::wire::{Fields, Record};
-use crate::{InodeProbe, Kernel, Operation, Reply, Request};
+use crate::{InodeProbe, Kernel, NodeId, Operation, Reply, Request, hidden_root};
 
 /// The largest read or write in one request, which is also the kernel's default limit.
 const MAX_TRANSFER: u32 = 1 << 20;
@@ -21,6 +22,9 @@ const MAX_BACKGROUND: u16 = 8192;
 /// There is work for two after this many requests without a pause, or with a read this long.
 const BACKLOG: u64 = 16;
 const LONG_READ: u32 = 256 << 10;
+
+/// An extended attribute of the root that is never listed, and counts the kernel's requests so far.
+pub const REQUEST_COUNT_XATTR: &str = "fuse.requests";
 
 mod feature {
     const ASYNC_READ: u32 = 1 << 0;
@@ -72,6 +76,7 @@ pub struct Session {
     sync: SyncDelivery,
     maps_direct_files: bool,
     inode_probe: Option<InodeProbe>,
+    requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
 }
@@ -79,17 +84,59 @@ pub struct Session {
 impl Session {
     /// Mounts and shakes hands. Applications wait until some thread calls [`Session::serve`].
     pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
+        attach::prepare_mountpoint(mountpoint)
+            .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
+        let mut session = match Session::connect_with_hidden_root(mountpoint, options) {
+            Some(connected) => connected?,
+            None => Session::connect(mountpoint, options, NodeId::ROOT)?,
+        };
+        attach::tune(mountpoint);
+        session.inode_probe = InodeProbe::new(mountpoint, session.kernel.root);
+        Ok(session)
+    }
+
+    /// Returns `None` without the privilege to make a mount namespace.
+    fn connect_with_hidden_root(
+        mountpoint: &Path,
+        options: &MountOptions,
+    ) -> Option<Result<Session, MountError>> {
+        let refused = |error| MountError::Refused(format!("cannot attach the root: {error}"));
+        let connect = || {
+            let session = Session::connect(mountpoint, options, hidden_root::REAL_ROOT)?;
+            let root =
+                hidden_root::detach_real_root(&session.kernel, mountpoint, &mut vec![0; BUFFER]);
+            Ok((session, root.map_err(refused)?))
+        };
+        let in_private = || hidden_root::enter_private_namespace().is_ok().then(connect);
+        let connected = std::thread::scope(|scope| scope.spawn(in_private).join());
+        Some(connected.expect("mounting does not panic")?.and_then(|(session, root)| {
+            // On failure the session must end first, or dropping `root` would wait for its answers.
+            let attached = hidden_root::attach(&root, mountpoint).map(|()| session);
+            attached.map_err(refused)
+        }))
+    }
+
+    fn connect(
+        mountpoint: &Path,
+        options: &MountOptions,
+        root: NodeId,
+    ) -> Result<Session, MountError> {
         let (device, mut sync) = attach::attach(mountpoint, options)?;
-        let kernel = Kernel { device: Arc::new(device) };
+        let kernel = Kernel { device: Arc::new(device), root };
         let (minor, maps_direct_files) =
             shake_hands(&kernel).inspect_err(|_| drop(attach::unmount(mountpoint)))?;
         if minor < 34 {
             sync = SyncDelivery::Missing("this kernel is older than Linux 5.14".into());
         }
-        attach::tune(mountpoint);
         rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-        let inode_probe = InodeProbe::new(mountpoint);
-        Ok(Session { kernel, sync, maps_direct_files, inode_probe, watch: Mutex::new(()) })
+        Ok(Session {
+            kernel,
+            sync,
+            maps_direct_files,
+            inode_probe: None,
+            requests: AtomicU64::new(0),
+            watch: Mutex::new(()),
+        })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -140,10 +187,12 @@ impl Session {
                 Err(error) => return Err(error.into()),
             };
             let mut fields = Fields(&buffer[..len]);
-            let header = Header::decode(&mut fields)?;
-            let owed =
-                !matches!(header.opcode, opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT);
-            let reply = Reply::new(self.kernel(), header.id, owed);
+            let mut header = Header::decode(&mut fields)?;
+            let reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
+            let requests = self.requests.fetch_add(1, Ordering::Relaxed);
+            // Only a forged file handle leads to the hidden directory, but `syncfs` names it.
+            let is_hidden = header.node == NodeId::ROOT && self.kernel.root != NodeId::ROOT;
+            header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
 
             backlog += 1;
@@ -152,6 +201,12 @@ impl Session {
                 watch = None;
             }
             match operation {
+                Ok(_) if is_hidden && header.opcode != opcode::SYNCFS => reply.error(Errno::STALE),
+                Ok(Operation::GetXattr { name, size })
+                    if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
+                {
+                    reply_with_count(reply, requests, size);
+                }
                 Ok(operation) => handler(
                     Request { node: header.node, caller: header.caller, operation },
                     reply,
@@ -160,6 +215,16 @@ impl Session {
                 Err(error) => reply.error(error),
             }
         }
+    }
+}
+
+/// The count has a fixed width, so that it still fits a buffer that was sized by an earlier call.
+fn reply_with_count(reply: Reply, count: u64, room: u32) {
+    let text = format!("{count:020}");
+    match room as usize {
+        0 => reply.count(text.len() as u32),
+        room if room < text.len() => reply.error(Errno::RANGE),
+        _ => reply.data(text.as_bytes()),
     }
 }
 

@@ -1,5 +1,5 @@
-//! What no safe wrapper offers: loop devices, file handles, a write that faults, and a process that
-//! outlives us.
+//! What no safe wrapper offers: loop devices, mount namespaces, file handles, a write that faults,
+//! and a process that outlives us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -83,6 +83,15 @@ pub fn open_node(mount: &OwnedFd, node: u64) -> Result<OwnedFd, Errno> {
             -1 => Err(last_errno()),
             descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
         }
+    }
+}
+
+/// Gives the calling thread a copy of its mount namespace.
+pub fn unshare_mounts() -> Result<(), Errno> {
+    // SAFETY: the table of descriptors stays shared, so every thread's descriptors remain valid.
+    match unsafe { libc::unshare(libc::CLONE_NEWNS) } {
+        -1 => Err(last_errno()),
+        _ => Ok(()),
     }
 }
 

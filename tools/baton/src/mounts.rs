@@ -86,11 +86,17 @@ fn parse(mountinfo: &[u8]) -> Vec<Mount> {
         let device = String::from_utf8_lossy(device).into();
         kind.ends_with(b".baton").then(|| Mount {
             device,
-            root: unescape(root),
+            root: without_hidden_directory(&unescape(root)),
             point: unescape(point),
         })
     });
     mounts.collect()
+}
+
+/// A mount that root has made shows the file system below a hidden directory.
+fn without_hidden_directory(root: &Path) -> PathBuf {
+    let top = Path::new("/");
+    top.join(root.strip_prefix(top.join(baton_fuse::ROOT_NAME)).unwrap_or(root))
 }
 
 /// The kernel writes a space, a tab, a newline or a backslash as three octal digits.
@@ -113,7 +119,7 @@ mod tests {
         let mounts = parse(
             b"21 1 8:1 / / rw shared:1 - ext4 /dev/sda1 rw\n\
               40 21 7:0 / /nowhere/the\\040farm rw - fuseblk.baton /dev/loop0 rw\n\
-              41 21 7:0 /shows/a /nowhere/a rw shared:9 - fuseblk.baton /dev/loop0 rw\n",
+              41 21 7:0 /.mount-root/shows/a /nowhere/a rw shared:9 - fuseblk.baton /dev/loop0 rw\n",
         );
         let path_of = |path: &Path| find_among(&mounts, path).map(|inside| inside.path);
         assert_eq!(path_of("/nowhere/the farm".as_ref()), Some("/".into()));

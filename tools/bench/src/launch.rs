@@ -180,6 +180,7 @@ impl Launch {
         meter.watch(Count::ServerCpuMicros, &self.common.server_pids);
         meter.watch(Count::StoreCpuMicros, &self.common.store_pids);
         meter.watch(Count::ClientCpuMicros, &self.common.client_pids);
+        meter.watch_mounts(&self.common.mounts);
         let alone = processes == 1;
         if alone && self.common.mounts.is_empty() {
             meter.watch(Count::ClientCpuMicros, &[std::process::id()]);

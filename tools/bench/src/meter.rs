@@ -1,6 +1,7 @@
 //! What a run costs: the servers' requests and messages, and everybody's CPU time.
 
 use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use baton_net::admin::Status;
@@ -17,6 +18,7 @@ const POLL: Duration = Duration::from_secs(1);
 pub struct Meter<'a> {
     operator: Option<&'a Operator>,
     processes: Vec<(Count, u32)>,
+    mounts: &'a [PathBuf],
     /// By what is counted and who counts it. A source that is new has counted from zero.
     last: HashMap<(Count, String), u64>,
     moves: BTreeSet<(Timestamp, Id)>,
@@ -28,11 +30,15 @@ impl<'a> Meter<'a> {
     /// Only one process of a run reads the servers.
     pub fn new(operator: Option<&'a Operator>) -> Meter<'a> {
         let (processes, last, moves, requests) = Default::default();
-        Meter { operator, processes, last, moves, requests }
+        Meter { operator, processes, mounts: &[], last, moves, requests }
     }
 
     pub fn watch(&mut self, count: Count, pids: &[u32]) {
         self.processes.extend(pids.iter().map(|&pid| (count, pid)));
+    }
+
+    pub fn watch_mounts(&mut self, mounts: &'a [PathBuf]) {
+        self.mounts = mounts;
     }
 
     /// Measures until the run's end, or until `work` is done if that is sooner.
@@ -65,6 +71,10 @@ impl<'a> Meter<'a> {
         let mut readings: Vec<_> = (self.processes.iter())
             .filter_map(|&(count, pid)| Some((count, pid.to_string(), cpu_micros(pid)?)))
             .collect();
+        for mount in self.mounts.iter().filter(|_| last_of_phase) {
+            let source = mount.display().to_string();
+            readings.extend(fuse_requests(mount).map(|n| (Count::FuseRequests, source, n)));
+        }
         match self.operator.map(|operator| &operator.system) {
             Some(System::Peer(program)) => {
                 let told = output_of(Command::new(program).arg("requests")).await;
@@ -119,6 +129,13 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
         }
     }
     counters
+}
+
+/// Other file systems, and older releases of batonfs, have no such attribute.
+fn fuse_requests(mount: &Path) -> Option<u64> {
+    let mut value = [0; 32];
+    let len = rustix::fs::getxattr(mount, baton_fuse::REQUEST_COUNT_XATTR, &mut value[..]).ok()?;
+    str::from_utf8(&value[..len]).ok()?.parse().ok()
 }
 
 /// User and system time: the 14th and 15th fields of `/proc/PID/stat`, counting the name as the 2nd.

@@ -214,6 +214,11 @@ impl Workload for Night {
             .number("unchanging_percent", 100.0 * (1.0 - record.measured(Count::Changes) / calls));
         report.moves(record);
         report.costs(record, calls);
+        // The workstations' requests are among them.
+        let fuse_requests = record.measured(Count::FuseRequests);
+        if fuse_requests > 0.0 {
+            report.number("fuse_requests_per_task", fuse_requests / wait.count() as f64);
+        }
         for (name, timing) in [
             ("lateness", Timing::Lateness),
             ("software", Timing::Software),

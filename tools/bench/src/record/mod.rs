@@ -43,6 +43,8 @@ pub enum Count {
     Subtrees,
     /// Of the one server that had the most.
     BusiestServerRequests,
+    /// From the kernel to the mounts of batonfs.
+    FuseRequests,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
