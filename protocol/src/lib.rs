@@ -19,6 +19,7 @@ pub mod sabotage;
 pub mod store;
 mod time;
 mod watermark;
+pub mod witness;
 
 pub use block::BlockHash;
 pub use error::Error;

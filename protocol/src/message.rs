@@ -33,6 +33,8 @@
 //! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
 //! 9. Send a [`Deadline`] ahead of every [guarded](Op::is_guarded) change, unless the link has
 //!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.
+//! 10. Keep the last [`Reply::early`] mark of each shard until [`ToClient::Settled`] covers it. Send it
+//!     in [`ToShard::Settle`] ahead of any request on a new link, and before a sync succeeds.
 
 use std::time::Duration;
 
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 pub use crate::flow::IN_FLIGHT_MAX;
+use crate::witness::LogMark;
 use crate::{
     Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq,
     ShardId, Timestamp, Watermark,
@@ -120,6 +123,10 @@ pub enum ToShard {
     },
     /// Replaces the link's last deadline, also for the changes that are already waiting.
     Deadline(Deadline),
+    /// Asks the shard to store the edits up to this mark now. Answered by [`ToClient::Settled`].
+    Settle(LogMark),
+    /// First on a link, from a session that wants no early replies.
+    WaitForStore,
 }
 
 /// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
@@ -225,6 +232,12 @@ pub enum ToClient {
     AckRequest {
         bytes: u64,
     },
+    /// The store has the edits of that term up to `kept`. If this `is_final`, the term is over and
+    /// any later edit of it is lost.
+    Settled {
+        kept: LogMark,
+        is_final: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -236,6 +249,9 @@ pub struct Reply {
     pub facts: Vec<Fact>,
     /// Every reply renews the read lease.
     pub lease: Duration,
+    /// The reply depends on the edits up to this mark, which so far only the shard and its
+    /// [witnesses](crate::witness) hold.
+    pub early: Option<LogMark>,
 }
 
 /// A fact may answer the call that asked for it. It may be cached only if it is `granted`.

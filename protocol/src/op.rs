@@ -105,6 +105,10 @@ pub enum Op {
         blocks: Vec<BlockId>,
         offset: u64,
     },
+    /// Answered once the store has every edit that the owner of `id` has made so far.
+    Sync {
+        id: Id,
+    },
     /// `Outcome::Owner`.
     Locate {
         id: Id,
@@ -359,6 +363,7 @@ impl Op {
             | Op::LeaveLockQueue { id, .. }
             | Op::FindGarbage { id, .. }
             | Op::Locate { id }
+            | Op::Sync { id }
             | Op::Holders { id }
             | Op::SetAttr { id, .. }
             | Op::Acquire { id, .. }

@@ -39,6 +39,35 @@ pub enum RootCheck<'a> {
 }
 
 impl Op {
+    /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
+    ///
+    /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
+    /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
+    /// a lock. Those replies, and any that is not listed here, wait for the store.
+    pub fn may_be_answered_early(&self) -> bool {
+        match self {
+            Op::Lookup { .. }
+            | Op::GetAttr { .. }
+            | Op::Layout { .. }
+            | Op::ReadDir { .. }
+            | Op::RenewHold { .. }
+            | Op::CatchUp { .. }
+            | Op::LeaveLockQueue { .. }
+            | Op::AwaitRecall { .. }
+            | Op::AwaitTurn { .. }
+            | Op::Forgo { .. }
+            | Op::Create { .. }
+            | Op::Register(_)
+            | Op::Link { .. }
+            | Op::Unlink { .. }
+            | Op::Rename(_)
+            | Op::Acquire { .. }
+            | Op::Release { .. } => true,
+            Op::SetAttr { change, .. } => change.size.is_none(),
+            _ => false,
+        }
+    }
+
     #[inline]
     pub fn properties(&self) -> Properties<'_> {
         let read = |needs, token| Properties {
@@ -67,6 +96,7 @@ impl Op {
             | Op::CatchUp { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
+            | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),

@@ -39,6 +39,21 @@ defences! {
     EvictionsAreAnnounced,
     LossesAreKept,
     PublishingChecksForLosses,
+    BothWitnessesHold,
+    NewWitnessesWaitForTheLog,
+    SuccessorSeals,
+    SealedWitnessesRefuse,
+    RestartedWitnessesDoNotCount,
+    BlindFencesWait,
+    DeposedOwnersStoreTheirTail,
+    EarlyAnswersNeedTheClaim,
+    EarlyAnswersStayRecent,
+    ContentsWaitForTheStore,
+    BlindFencesSkipInodeNumbers,
+    BlindFencesSkipDirectoryIds,
+    SyncsSettleEveryShard,
+    SyncsAskTheOwner,
+    NewLinksSettleFirst,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -22,6 +22,8 @@ pub struct Config {
     pub inline_bytes: usize,
     /// No write returns before it is committed.
     pub write_through: bool,
+    /// No reply is to come ahead of the store.
+    pub waits_for_store: bool,
     /// Creates and attribute changes may return before they are committed, under a delegation.
     pub buffer_names: bool,
     /// Somebody keeps our answers, and must be told [`Effect::Forget`].
@@ -120,6 +122,10 @@ pub enum Effect {
     },
     /// The client has expired, and a new [`Generation`] has begun.
     Expired,
+    /// The shard has lost changes that it had made for this client, or had shown it, in early replies.
+    AnswersLost {
+        shard: ShardId,
+    },
     /// Changes to the file that had returned to their callers have been dropped.
     Lost {
         file: Id,
@@ -144,6 +150,8 @@ pub struct Stats {
     pub expiries: u64,
     /// How many times some unsynced changes to a file were lost.
     pub lost_writes: u64,
+    /// How many times a shard has lost what it had answered early.
+    pub lost_answers: u64,
 }
 
 pub(crate) const NEVER: Tick = Tick(u64::MAX);

@@ -12,6 +12,7 @@
 //! | `upper` | what the cache above us has yet to drop |
 //! | `write_lease` | how long all of our holds are sure to last, and the generation |
 //! | `losses` | the files that lack a lost write |
+//! | `unsettled` | the early replies that are not known to be stored |
 //! | `files` | open files, holds, write buffers and locks |
 
 mod answer;
@@ -26,6 +27,7 @@ mod losses;
 mod requests;
 mod route;
 mod session;
+mod unsettled;
 mod upper;
 mod write_lease;
 
@@ -37,3 +39,4 @@ pub use interface::{
     Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
 };
 pub use session::Core;
+pub use unsettled::SyncStart;

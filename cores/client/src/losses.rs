@@ -34,6 +34,10 @@ pub(crate) enum Missing {
 impl Missing {
     /// Only truncating a file to nothing, or removing a file or a directory, repairs this.
     pub const EVERYTHING: Missing = Missing::Bytes(0..u64::MAX);
+
+    pub fn name(&self) -> Option<NameHash> {
+        if let Missing::Name(name) = self { Some(*name) } else { None }
+    }
 }
 
 struct Loss {
@@ -67,6 +71,11 @@ impl Losses {
             }
             loss.bound();
         }
+    }
+
+    /// Something has been lost that may leave no file of this client's incomplete.
+    pub fn record_unplaced(&mut self, why: &Error) {
+        self.unreported = Some(why.clone());
     }
 
     /// `made` has been written again, and can only be lost anew by another `record`.

@@ -101,6 +101,11 @@ impl Requests {
         self.last
     }
 
+    /// The latest request.
+    pub fn last(&self) -> Seq {
+        self.last
+    }
+
     pub fn handled(&self) -> &BTreeMap<Cap, u32> {
         &self.handled
     }

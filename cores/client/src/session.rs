@@ -16,6 +16,7 @@ use crate::interface::{NEVER, Turn};
 use crate::links::{Heard, Links};
 use crate::losses::{Losses, Missing};
 use crate::requests::{Pending, Purpose, Requests};
+use crate::unsettled::Unsettled;
 use crate::upper::Upper;
 use crate::write_lease::WriteLease;
 use crate::{
@@ -40,7 +41,8 @@ pub(crate) struct Session {
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
-    requests: Requests,
+    pub unsettled: Unsettled,
+    pub requests: Requests,
     upper: Upper,
 }
 
@@ -56,6 +58,7 @@ impl Core {
             },
             losses: Losses::default(),
             has_expired: false,
+            unsettled: Unsettled::default(),
             links: Links::new(&config),
             cache: Cache::new(&config),
             requests: Requests::new(config.leases.read),
@@ -100,6 +103,7 @@ impl Core {
         session.turn.wake = NEVER;
         self.files.poll(session);
         session.requests.poll(&mut session.turn, &mut session.links);
+        session.unsettled.poll(&mut session.turn, &mut session.links);
         session.links.poll(&mut session.turn);
     }
 
@@ -213,12 +217,19 @@ impl Core {
                 self.expire();
             }
         }
-        let Session { turn, links, cache, requests, .. } = &mut self.session;
+        let Session { config, turn, links, cache, requests, unsettled, .. } = &mut self.session;
         if matches!(heard, Heard::Greeting) {
+            if config.waits_for_store {
+                turn.send(link, ToShard::WaitForStore);
+            }
+            unsettled.relinked(turn, link);
             requests.relinked(turn, links, link.shard);
         }
         if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
             links.promised(link.shard, turn.now + lease);
+        }
+        if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
+            unsettled.shown(link.shard, mark);
         }
         match message {
             ToClient::Reply(Reply { seq, outcome: Err(Refusal::Overdue), .. }) => {
@@ -233,6 +244,7 @@ impl Core {
                     self.files.poll(&mut self.session);
                 }
             }
+            ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
             ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
             ToClient::Redirect { seq, subtree, shard } => {
                 requests.redirected(turn, links, (link, seq), (subtree, shard));
@@ -293,6 +305,9 @@ impl Core {
         let asked = pending.first_sent.expect("only what was sent is answered");
         session.links.extend_lease(link, asked, reply.lease);
         session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
+        if let Ok(outcome) = &reply.outcome {
+            session.unsettled.made((link.shard, reply.early), (reply.seq, &pending.op), outcome);
+        }
 
         let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
         let is_void = reply.seq < session.turn.write_lease.void_below();
@@ -302,6 +317,9 @@ impl Core {
             refusal => Error::Refused(refusal),
         });
         if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
+        }
+        if let (Some((dir, name)), Ok(_)) = (name_removed_by(&pending.op), &answer) {
             session.losses.repair(dir, Missing::Name(name));
         }
         match pending.purpose {
@@ -461,6 +479,14 @@ fn name_made_by(op: &Op) -> Option<(Id, NameHash)> {
         Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => Some((*dir, name.hashed())),
         Op::Register(create) => Some((create.dir, create.name.hashed())),
         Op::Rename(rename) => Some((rename.to_dir, rename.to_name.hashed())),
+        _ => None,
+    }
+}
+
+fn name_removed_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Unlink { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Rename(rename) => Some((rename.from_dir, rename.from_name.hashed())),
         _ => None,
     }
 }

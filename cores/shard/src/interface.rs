@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::store::{StoreOp, StoreResult};
+use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
 use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +111,7 @@ pub enum Input {
         from: ShardId,
         message: PeerMessage,
     },
+    Witness(FromWitness),
     /// The result of a store operation. It comes exactly once for each [`Effect::Store`], if only
     /// to say that it timed out.
     Stored {
@@ -133,6 +135,9 @@ pub enum Input {
     Warn,
     /// Serves on while its leases run out, and then stops with [`Stop::Resigned`].
     Resign,
+    /// Another server has claimed the shard. It closes its links, stores what it has answered early,
+    /// and stops with [`Stop::Deposed`].
+    Deposed,
 }
 
 #[derive(Clone, Debug)]
@@ -147,6 +152,12 @@ pub enum Effect {
     Peer {
         to: ShardId,
         message: PeerMessage,
+    },
+    /// A message to the witness on the server whose own shard is `to`, which may be this server. Its
+    /// answer comes as [`Input::Witness`]. Either may be lost, repeated or overtaken.
+    Witness {
+        to: ShardId,
+        message: ToWitness,
     },
     Store {
         ticket: Ticket,
@@ -174,6 +185,14 @@ pub enum Event {
         term: u64,
         replayed: u64,
         took: Duration,
+    },
+    /// The fence has taken over this many edits that only a witness had.
+    TailRecovered {
+        edits: u64,
+    },
+    /// No witness could be reached, so whatever was answered early after `kept` is lost.
+    FencedBlind {
+        kept: LogMark,
     },
     MoveDropped {
         dir: Id,
@@ -263,6 +282,10 @@ pub struct Status {
     pub damaged_objects: u64,
     /// The keys of the first few of them, each with what is wrong.
     pub damage: Vec<(String, String)>,
+    /// The two servers that hold its newest edits, if it can answer early.
+    pub witnesses: Vec<ShardId>,
+    /// How many takeovers of this shard reached no witness, as far as its log remembers.
+    pub blind_fences: u64,
     pub counters: Counters,
 }
 
@@ -279,6 +302,8 @@ pub struct Counters {
     /// Messages to and from clients and other shards.
     pub messages: u64,
     pub appends: u64,
+    /// Replies that left ahead of the store.
+    pub early_answers: u64,
     pub pages_loaded: u64,
     pub pages_written: u64,
     pub exports: u64,

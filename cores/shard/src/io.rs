@@ -27,6 +27,8 @@ pub enum LogIo {
     Read(u64),
     Append(u64),
     Trim,
+    /// A read that only shows that the store answers.
+    Probe,
     ReadAnchor,
     WriteAnchor,
 }

@@ -4,12 +4,14 @@
 use std::time::Duration;
 
 use baton_protocol::message::{Greeting, ToClient, ToShard};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::witness::FromWitness;
 use baton_protocol::{Id, Now, Region, ShardId, Tick};
 
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::format::Claim;
-use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status};
+use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status, Stop};
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
 use crate::maintenance::{
@@ -46,6 +48,7 @@ pub struct Shard {
     intake: Intake,
     resignation: Resignation,
     stage: Stage,
+    witness_candidates: Vec<ShardId>,
     next_tick: Tick,
     ticks: u64,
 }
@@ -54,6 +57,8 @@ enum Stage {
     New,
     Recovering(Box<Recovery>),
     Running,
+    /// Another server has had the claim since then, and some early answers are not stored yet.
+    Deposed(Tick),
 }
 
 impl Shard {
@@ -72,6 +77,7 @@ impl Shard {
             intake: Intake::default(),
             resignation: Resignation::None,
             stage: Stage::New,
+            witness_candidates: Vec::new(),
             next_tick: Tick(0),
             ticks: 0,
             cx: Context::new(config),
@@ -100,6 +106,15 @@ impl Shard {
     /// The tasks that have killed servers, which the shard will refuse untried.
     pub fn set_quarantine(&mut self, fatal: Vec<Task>) {
         self.cx.quarantine.set_fatal(fatal);
+    }
+
+    /// The servers that exist, each known by its own shard, and the one that runs this shard. Without
+    /// this call, or with fewer than three servers, the shard answers nothing early.
+    pub fn use_witnesses(&mut self, mut servers: Vec<ShardId>, host: ShardId) {
+        // Each host prefers the servers that follow it, which spreads the work evenly.
+        servers.retain(|server| *server != host);
+        servers.sort_by_key(|server| (*server < host, *server));
+        self.witness_candidates = servers;
     }
 
     pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
@@ -138,6 +153,11 @@ impl Shard {
             }
             Input::Warn => self.cx.warn_of_takeover(),
             Input::Resign => self.resignation.ask(),
+            Input::Witness(message) => self.witness_said(message),
+            Input::Deposed => self.cx.depose(),
+        }
+        if self.cx.log.is_deposed() {
+            self.wind_up();
         }
         self.run();
         out.append(&mut self.cx.io.effects);
@@ -153,11 +173,18 @@ impl Shard {
         if now.tick >= self.next_tick {
             self.next_tick = now.tick + interval;
             self.cx.io.retry(now.tick);
-            if matches!(self.stage, Stage::Running) {
-                self.tick();
-            } else {
-                self.forget_old_links();
+            match &mut self.stage {
+                Stage::Running => self.tick(),
+                Stage::Deposed(_) => self.wind_up(),
+                Stage::Recovering(recovery) => {
+                    recovery.poll(now.tick, &self.cx.config, &mut self.cx.io);
+                    self.forget_old_links();
+                }
+                Stage::New => unreachable!("recovery has begun"),
             }
+        }
+        if matches!(self.stage, Stage::Deposed(_)) && !self.cx.io.stopped {
+            self.cx.poll_log();
         }
         if matches!(self.stage, Stage::Running) && !self.cx.io.stopped {
             self.exporter.send_bundles(&mut self.cx, &mut self.clients);
@@ -210,6 +237,35 @@ impl Shard {
             ToShard::Goodbye => clients.goodbye(cx, session),
             ToShard::Deadline(deadline) => client.set_deadline(deadline),
             ToShard::Visiting => client.mark_visiting(),
+            ToShard::Settle(mark) => clients.sessions.inquire(cx, id, mark),
+            ToShard::WaitForStore => client.refuse_early_replies(),
+        }
+    }
+
+    fn witness_said(&mut self, message: FromWitness) {
+        if let Stage::Recovering(recovery) = &mut self.stage {
+            recovery.witness_said(self.cx.now(), message, &self.cx.config, &mut self.cx.io);
+        } else {
+            self.cx.witness_said(message);
+            self.clients.sessions.release_replies(&mut self.cx);
+        }
+    }
+
+    /// A deposed shard serves nobody. But its successor may be unable to reach the witnesses, so it
+    /// stops only once it has stored its early answers, has met the fence, or has tried for very long.
+    fn wind_up(&mut self) {
+        let Shard { cx, clients, stage, .. } = self;
+        if !matches!(stage, Stage::Deposed(_)) {
+            *stage = Stage::Deposed(cx.now());
+            cx.depose();
+        }
+        let is_stored = cx.log.witnesses.witnessed() <= cx.log.durable;
+        let is_hopeless =
+            matches!(stage, Stage::Deposed(since) if cx.now() - *since > cx.timing().write_lease());
+        if is_stored || is_hopeless || is_off(Defence::DeposedOwnersStoreTheirTail) {
+            cx.io.stop(Stop::Deposed);
+        } else {
+            clients.sessions.close_all(cx);
         }
     }
 
@@ -333,6 +389,7 @@ impl Shard {
         let is_eighth = self.ticks.is_multiple_of(8);
         self.clients.caps.expire(&mut self.cx, &mut self.clients.sessions);
         if self.cx.is_serving() {
+            self.cx.choose_witnesses(&self.witness_candidates);
             self.advance_offers();
             self.importer.lapse(&mut self.cx, &mut self.routing);
             self.transactions.repeat_commands(&self.cx);
@@ -481,6 +538,7 @@ impl Shard {
             intake: _,
             resignation: _,
             stage: _,
+            witness_candidates: _,
             next_tick: _,
             ticks: _,
         } = self;
@@ -497,7 +555,9 @@ impl Shard {
         let (term, stalled_for) = match &self.stage {
             Stage::New => (0, Duration::ZERO),
             Stage::Recovering(recovery) => (recovery.term(), recovery.stalled_for(now.tick)),
-            Stage::Running => (self.cx.log.term, self.cx.log.stalled_for(now.tick)),
+            Stage::Running | Stage::Deposed(_) => {
+                (self.cx.log.term, self.cx.log.stalled_for(now.tick))
+            }
         };
         let claim_damage = self.cx.log.claim_damage();
         let claim_damage = claim_damage.map(|why| (Claim::key(self.cx.config.id), why.into()));
@@ -521,6 +581,8 @@ impl Shard {
                 .chain(self.cache.damaged().list())
                 .take(DAMAGE_LISTED)
                 .collect(),
+            witnesses: self.cx.log.witnesses.pair().iter().flatten().map(|it| it.server).collect(),
+            blind_fences: self.cx.state.terms.blind_fences_remembered() as u64,
             counters: self.cx.io.counters,
         }
     }
@@ -546,6 +608,7 @@ impl Shard {
             intake,
             resignation: _,
             stage: _,
+            witness_candidates: _,
             next_tick: _,
             ticks: _,
         } = self;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::Leases;
+use baton_protocol::{Leases, stretch_for_drift};
 
 /// The shard's intervals. They scale with the leases, so that tests can shrink them all at once.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,7 @@ impl Timing {
         assert!(tick <= self.longest_step(), "an idle shard's time counts as served");
         assert!(4 * self.heartbeat() <= lease, "one slow append does not end the shard's lease");
         assert!(2 * self.claim_poll() <= self.claim_lease(), "reads of the claim overlap");
+        assert!(3 * self.roll_call() <= self.witness_silence(), "a witness is asked again first");
         assert!(4 * tick <= self.contention(), "waiting changes renew their marks in time");
         assert!(2 * self.callback_resend() <= self.writer_silence(), "a writer is asked twice");
         assert!(self.crowded_renewal() <= self.write_lease() / 2, "holds are renewed in time");
@@ -91,6 +92,30 @@ impl Timing {
     /// For how long each step of a move puts off a checkpoint.
     pub fn checkpoint_delay(self) -> Duration {
         self.0.read / 8
+    }
+}
+
+/// Witnesses.
+impl Timing {
+    /// How often a shard asks whether its witnesses are there.
+    pub fn roll_call(self) -> Duration {
+        self.0.read / 8
+    }
+
+    /// A witness that has been unheard for this long is replaced.
+    pub fn witness_silence(self) -> Duration {
+        self.0.read / 2
+    }
+
+    /// Early answers stop while an edit has been waiting for the store for this long.
+    pub fn unstored_age(self) -> Duration {
+        self.0.read / 4
+    }
+
+    /// How long a successor that reaches no witness waits before it fences blind. Its predecessor
+    /// answers early only under a lease from the claim, and is then given time to store the rest.
+    pub fn blind_wait(self) -> Duration {
+        stretch_for_drift(self.claim_lease()) + self.0.read / 4
     }
 }
 

@@ -188,6 +188,10 @@ impl Waiting {
         self.ready.append(&mut woken);
     }
 
+    pub fn has(&self, wait: Wait) -> bool {
+        self.parked.get(&wait).is_some_and(|parked| !parked.is_empty())
+    }
+
     pub fn wake_some(&mut self, wait: Wait, count: usize) {
         if let Some(parked) = self.parked.get_mut(&wait) {
             self.ready.extend(parked.drain(..count.min(parked.len())));

@@ -143,6 +143,8 @@ pub struct ShardReport {
     /// The share of a processor that its thread uses, from 0 to 1.
     pub busy: f64,
     pub subtrees: Vec<Id>,
+    /// The two servers, known by their own shards, that let it answer early. Otherwise none.
+    pub witnesses: Vec<ShardId>,
     /// As they are now: `clients`, `capabilities`, `holds`, `waiting`, `cache_bytes` and others.
     pub gauges: BTreeMap<String, u64>,
     /// Since this start of the shard: `requests`, `changes`, `messages`, `appends` and others.

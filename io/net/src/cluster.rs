@@ -11,6 +11,8 @@ pub struct Cluster {
     /// Drawn at random when the file system was formatted.
     pub id: u64,
     pub leases: Leases,
+    /// Whether its shards answer early, once two other servers hold their edits.
+    pub has_witnesses: bool,
     /// The store that holds file blocks.
     pub data_url: String,
     /// Rises with every change to `servers`.

@@ -43,6 +43,8 @@ pub enum Purpose {
     Peer { from: ShardId, to: ShardId },
     /// One server's heartbeats to another.
     Heartbeats,
+    /// One shard's messages to the server's witness, and the answers.
+    Witness,
     /// One [`crate::admin::Request`] and its reply.
     Admin,
     /// One block, and then one [`crate::block_proxy::Proxied`].

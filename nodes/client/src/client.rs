@@ -29,6 +29,8 @@ pub struct Options {
     pub blocks: Option<BlockCache>,
     /// No write returns before it is durable.
     pub write_through: bool,
+    /// No change of names or attributes returns before it is durable. `write_through` implies it.
+    pub dirsync: bool,
     /// In a directory that nobody else is using, creates of files, and changes to the attributes of
     /// those and of the directory, are buffered as writes are. Others still see them at once, but
     /// they are durable only after a sync, or about a second.
@@ -47,6 +49,7 @@ impl Default for Options {
             inline_bytes: 16 << 10,
             blocks: None,
             write_through: false,
+            dirsync: false,
             buffer_names: false,
             upper_cache: None,
         }

@@ -68,7 +68,8 @@ impl Drop for LinkEnd {
 
 impl Driver {
     pub fn start(host: Arc<dyn Host>, mut options: Options) -> Arc<Driver> {
-        options.buffer_names &= !options.write_through;
+        options.dirsync |= options.write_through;
+        options.buffer_names &= !options.dirsync;
         let session = host.new_session();
         let core = Core::new(Config {
             session,
@@ -77,6 +78,7 @@ impl Driver {
             dirty_bytes: options.dirty_bytes,
             inline_bytes: options.inline_bytes,
             write_through: options.write_through,
+            waits_for_store: options.dirsync && host.has_witnesses(),
             buffer_names: options.buffer_names,
             has_upper_cache: options.upper_cache.is_some(),
         });
@@ -254,6 +256,15 @@ impl Driver {
                     .upper_cache
                     .iter()
                     .for_each(|upper| upper.expired(state.core.generation()));
+            }
+            Effect::AnswersLost { shard } => {
+                let detail = format!(
+                    "shard {shard} was lost together with both of its witnesses, and with it the \
+                     last unsynced changes of names and attributes that this client had made or seen"
+                );
+                tracing::error!("{detail}");
+                let subject = self.options.name.clone();
+                self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
             }
             Effect::Lost { file, bytes, why } => tracing::error!(
                 %file,

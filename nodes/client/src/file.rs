@@ -118,9 +118,8 @@ impl File {
 
     /// `fsync`. Fails for as long as the file lacks a write that this client has lost.
     pub async fn sync(&self) -> Result<()> {
-        self.client.driver().flush_and_wait(self.id).await?;
-        self.client.driver().announce(self.id).await?;
-        self.client.driver().with(|core| core.report_loss(self.handle))
+        let durable = self.client.make_durable(self.id).await;
+        self.client.driver().with(|core| core.report_loss(self.handle)).and(durable)
     }
 
     /// For `close`: fails if a loss is already known, and waits for nothing.

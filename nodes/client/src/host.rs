@@ -25,6 +25,11 @@ pub trait Host: Send + Sync + 'static {
 
     fn leases(&self) -> Leases;
 
+    /// Whether the file system was formatted to answer early, ahead of the store.
+    fn has_witnesses(&self) -> bool {
+        false
+    }
+
     /// Random, and never zero.
     fn new_session(&self) -> SessionId;
 

@@ -33,6 +33,7 @@ mod blocks;
 mod catch_up;
 mod client;
 mod driver;
+mod durability;
 mod file;
 mod generation;
 mod host;

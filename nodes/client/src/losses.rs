@@ -12,8 +12,7 @@ use crate::{Client, Error, Result};
 impl Client {
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
-        self.driver().flush_and_wait(id).await?;
-        self.driver().announce(id).await?;
+        self.make_durable(id).await?;
         self.driver().with(|core| core.check_complete(id))
     }
 
@@ -22,7 +21,8 @@ impl Client {
         let dirty = self.driver().with(|core| core.dirty_files());
         try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
         self.driver().announce_all().await?;
-        self.driver().with(|core| core.report_any_loss())?;
+        let settled = self.settle().await;
+        self.driver().with(|core| core.report_any_loss()).and(settled)?;
         let mut last = None;
         while let Some(id) = self.driver().with(|core| core.incomplete_files(last).next()) {
             self.check_unless_removed(id).await?;
@@ -54,7 +54,8 @@ impl Client {
         if is_off(Defence::PublishingChecksForLosses) {
             return self.driver().flush_and_wait(id).await;
         }
-        self.sync_file(id).await?;
+        self.commit(id).await?;
+        self.driver().with(|core| core.check_complete(id))?;
         if !id.is_directory() {
             return Ok(());
         }

@@ -85,6 +85,10 @@ impl Host for RealHost {
         self.runtime.spawn(task);
     }
 
+    fn has_witnesses(&self) -> bool {
+        self.dialer.cluster().has_witnesses
+    }
+
     fn leases(&self) -> Leases {
         self.dialer.cluster().leases
     }

@@ -90,6 +90,10 @@ async fn serve(
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             node.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
+        Purpose::Witness => {
+            connection.send(&Welcome::Accepted { term: 0 }).await?;
+            node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
+        }
         Purpose::BlockProxy(it) => block_proxy::serve(node, connection, it).await,
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;

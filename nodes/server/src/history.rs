@@ -54,6 +54,13 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
                 history.moves.pop_front();
             }
         }
+        Event::TailRecovered { edits } => info!(%shard, edits, "took edits over from a witness"),
+        Event::FencedBlind { kept } => warn!(
+            %shard,
+            kept.term,
+            kept.lsn,
+            "reached neither witness; clients will report it if any answered change is lost"
+        ),
         Event::MoveDropped { dir, to } => {
             info!(%shard, %dir, to = node.host_name(to), reason, "dropped a move");
         }

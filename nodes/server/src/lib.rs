@@ -4,6 +4,7 @@
 //! |---|---|
 //! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
 //! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
+//! | The witness's ([`witness`]) | Holds other servers' newest edits, and must not wait for a busy shard either |
 //! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
 
 mod acceptor;
@@ -23,6 +24,7 @@ mod roster;
 mod store;
 mod superblock;
 mod sweep;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,9 +35,11 @@ use anyhow::{Context, anyhow, bail};
 use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
+use baton_protocol::witness::WitnessId;
 use baton_protocol::{ShardId, Tick};
 pub use baton_shard::Limits;
 use baton_store::Store;
+use baton_witness::Witness;
 pub use host::record_last_task;
 pub use ownership::adopt;
 use parking_lot::Mutex;
@@ -70,7 +74,7 @@ pub struct Options {
 }
 
 /// It runs until the process ends, which may be at any moment: all that it has acknowledged is in
-/// the store, and its closed port tells the others to take over.
+/// the store or with two witnesses, and its closed port tells the others to take over.
 #[derive(Clone)]
 pub struct Server(Arc<Node>);
 
@@ -96,6 +100,9 @@ struct Node {
     waits: history::Waits,
     monitor: mpsc::Sender<failover::News>,
     balancer: mpsc::Sender<balance::News>,
+    witness: Mutex<Witness>,
+    /// Connections from shards that want this server as their witness.
+    witness_callers: mpsc::Sender<baton_net::Connection>,
     /// To each other server.
     peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
 }
@@ -110,7 +117,7 @@ impl Server {
         let problems = Arc::<Problems>::default();
         let store: Arc<dyn Store> =
             Arc::new(store::Reporting { store, problems: problems.clone() });
-        let Superblock { id, leases } =
+        let Superblock { id, leases, has_witnesses } =
             wait_for_store(|| Superblock::read(&*store, &url), say).await?;
         let spare_store =
             wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
@@ -123,18 +130,23 @@ impl Server {
         let bound = listener.local_addr()?;
         let establish = || security.clone().establish(&store, &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
-        let cluster = Cluster { id, leases, data_url, ..Cluster::default() };
+        let cluster = Cluster { id, leases, has_witnesses, data_url, ..Cluster::default() };
         let dialer = Dialer::knowing(cluster, &[], credential);
         let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
         let enrol = || Roster::update(&*store, |roster| roster.enrol(&name, &address));
         let roster = wait_for_store(enrol, say).await?;
         let me = roster.servers.iter().find(|server| server.name == name);
+        let me = me.context("the roster has lost this server")?.clone();
 
         let (monitor, news) = mpsc::channel(failover::NEWS_MAX);
         let (balancer, loads) = mpsc::channel(balance::NEWS_MAX);
+        let (witness_callers, callers) = mpsc::channel(witness::CALLERS_MAX);
+        let witness = Witness::new(WitnessId { server: me.shard, incarnation: fastrand::u64(..) });
         let node = Arc::new(Node {
-            me: me.context("the roster has lost this server")?.clone(),
+            me,
+            witness: Mutex::new(witness),
+            witness_callers,
             limits,
             started: clock::tick(),
             store,
@@ -157,6 +169,10 @@ impl Server {
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
         let (shared, main) = (node.clone(), tokio::runtime::Handle::current());
         on_own_thread("failover".into(), move || failover::run(shared, main, news))?;
+        if has_witnesses {
+            let shared = node.clone();
+            on_own_thread("witness".into(), move || witness::run(shared, callers))?;
+        }
         tokio::spawn(balance::run(node.clone(), loads));
         tokio::spawn(patrol::run(node.clone()));
         tokio::spawn(sweep::run(node.clone()));

@@ -72,7 +72,7 @@ pub async fn check(store: &dyn Store, id: u64, url: &str) -> anyhow::Result<()> 
 pub async fn adopt(url: &str) -> anyhow::Result<()> {
     let store = &*baton_store::open(url).await?;
     let superblock = Superblock::find(store).await?;
-    let Superblock { id, leases } =
+    let Superblock { id, leases, .. } =
         superblock.with_context(|| format!("{url} has no superblock"))?;
     let owner = match Owner::find(store).await {
         Err(error) if error.is::<StoreError>() => return Err(error),

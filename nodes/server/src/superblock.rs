@@ -22,6 +22,8 @@ pub struct Superblock {
     /// Random, so that a client never mistakes another cluster for this one.
     pub id: u64,
     pub leases: Leases,
+    /// Whether shards answer early, once two other servers hold their edits.
+    pub has_witnesses: bool,
 }
 
 impl Superblock {
@@ -40,11 +42,11 @@ impl Superblock {
 }
 
 /// The superblock is written last, so a format that is interrupted can simply be run again.
-pub async fn format(url: &str, leases: Leases) -> anyhow::Result<Superblock> {
+pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::Result<Superblock> {
     ensure!(leases.read >= READ_LEASE_MIN, "choose a --read-lease of at least {READ_LEASE_MIN:?}");
     ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
     let store = baton_store::create(url).await?;
-    let mut superblock = Superblock { id: fastrand::u64(..), leases };
+    let mut superblock = Superblock { id: fastrand::u64(..), leases, has_witnesses };
     if Superblock::find(&*store).await?.is_none() {
         refuse_if_used(&*store, url).await?;
         baton_store::probe(&*store).await?;

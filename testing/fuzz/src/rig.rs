@@ -151,6 +151,7 @@ impl Rig {
 
     fn carry_out(&mut self, id: usize, effect: Effect) {
         match effect {
+            Effect::Witness { .. } => panic!("these shards have no witnesses"),
             Effect::Send { link, message } => {
                 self.sent.push(encode(&message));
                 self.answers.push((link, message));

@@ -73,6 +73,10 @@ pub fn hung(cluster: &Cluster) -> ! {
 /// With `cold`, every server is killed first, so that all that is read comes from the store.
 pub async fn conclude(cluster: &Cluster, cold: bool) {
     if cold {
+        if cluster.settings.witnesses {
+            // Killing every server would otherwise lose the last answers, and spoil the audit.
+            sleep(cluster.settings.leases.read).await;
+        }
         let killed: Vec<_> =
             (0..cluster.settings.servers).map(|server| cluster.kill_server(server)).collect();
         killed.into_iter().for_each(|fault| fault.heal());
@@ -101,7 +105,10 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
         panic!("the final tree is unsound: {flaw}");
     }
     let trace = &world().trace;
-    trace.add("calls checked", history.calls.len() as u64);
+    match history.lost_answers().next() {
+        Some(_) => trace.count("witnesses: runs that lost an answer"),
+        None => trace.add("calls checked", history.calls.len() as u64),
+    }
     for call in &history.calls {
         match (&call.ask, &call.told) {
             (Ask::Rename { .. } | Ask::Link { .. }, Told::Failed(baton_client::Error::Lost)) => {

@@ -54,7 +54,17 @@ impl Cluster {
     }
 
     /// Service is owed again at once, as long as most servers work.
-    fn lose_server(&self, what: &'static str, mend: impl FnOnce() + 'static) -> Fault {
+    fn lose_server(
+        &self,
+        what: &'static str,
+        number: usize,
+        mend: impl FnOnce() + 'static,
+    ) -> Fault {
+        let over = self.outage(vec![number]);
+        let mend = move || {
+            mend();
+            over();
+        };
         let works = |number: &usize| self.server(*number).is_some_and(|it| !it.pid.is_paused());
         if 2 * (0..self.settings.servers).filter(works).count() <= self.settings.servers {
             return self.fault(what, Victim::Service, mend);
@@ -67,7 +77,7 @@ impl Cluster {
     pub fn kill_server(&self, number: usize) -> Fault {
         self.server(number).inspect(|server| server.pid.kill());
         let cluster = self.clone();
-        self.lose_server("fault: server killed", move || cluster.revive(number))
+        self.lose_server("fault: server killed", number, move || cluster.revive(number))
     }
 
     /// Asks it to leave, and kills it when its time is up, whether or not it has.
@@ -79,7 +89,9 @@ impl Cluster {
 
     pub fn pause_server(&self, number: usize) -> Fault {
         let pid = self.server(number).map(|server| server.pid).inspect(|pid| pid.pause());
-        self.lose_server("fault: server paused", move || pid.into_iter().for_each(Pid::resume))
+        self.lose_server("fault: server paused", number, move || {
+            pid.into_iter().for_each(Pid::resume)
+        })
     }
 
     pub fn kill_client(&self, actor: &Actor) {
@@ -142,7 +154,13 @@ impl Cluster {
             });
         });
         let over = self.trouble(victim);
+        let is_client = |machine: &Machine| matches!(machine, Machine::Client(_));
+        let ends =
+            pairs.iter().map(|&(from, to)| [from, to]).filter(|it| !it.iter().any(is_client));
+        let server = |machine| if let Machine::Server(it) = machine { Some(it) } else { None };
+        let is_back = self.outage(ends.flatten().filter_map(server).collect());
         self.fault(what, victim, move || {
+            is_back();
             pairs.iter().for_each(|&(from, to)| world().net.mend(from, to));
             // Links that were given up on may still be breaking.
             Fault(Box::new(over)).heal_after(ms(1200));

@@ -8,7 +8,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::{Entry, Id, Leases, Lock, Name, Timestamp};
+use baton_protocol::witness::LogMark;
+use baton_protocol::{Entry, Id, Leases, Lock, Name, ShardId, Timestamp};
 
 /// The end of a call that never returned, or of a fault that never healed.
 pub const NEVER: Duration = Duration::MAX;
@@ -103,6 +104,18 @@ pub struct Trouble {
     pub during: Range<Duration>,
 }
 
+/// A reply that came to a client ahead of the store.
+#[derive(Clone, Debug)]
+pub struct EarlyAnswer {
+    pub client: usize,
+    pub shard: ShardId,
+    pub server: usize,
+    pub mark: LogMark,
+    /// When its shard first sent a reply with that mark or a later one, and when this one arrived.
+    pub sent: Duration,
+    pub at: Duration,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub leases: Leases,
@@ -117,6 +130,11 @@ pub struct History {
     pub refusals: Vec<(usize, Duration)>,
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
+    pub early_answers: Vec<EarlyAnswer>,
+    /// Each blind fence: when it was stored, and the last edit that it kept.
+    pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
+    /// When each server was dead, paused, or cut off from another or from the store.
+    pub outages: Vec<(usize, Range<Duration>)>,
 }
 
 impl Ask {
@@ -166,6 +184,16 @@ impl Call {
 }
 
 impl History {
+    /// The early answers that blind fences have cut off, each with the time of its fence.
+    pub fn lost_answers(&self) -> impl Iterator<Item = (&EarlyAnswer, Duration)> {
+        self.blind_fences.iter().flat_map(|&(fenced, shard, kept)| {
+            let of_term = self.early_answers.iter().filter(move |it| it.mark.term == kept.term);
+            of_term
+                .filter(move |it| it.shard == shard && it.mark > kept)
+                .map(move |it| (it, fenced))
+        })
+    }
+
     /// For how much of a span of time the victim was in trouble, counting overlaps twice.
     pub fn troubled(&self, victim: Victim, during: Range<Duration>) -> Duration {
         let one_of_all = matches!(victim, Victim::Client(_)).then_some(Victim::AllClients);

@@ -236,6 +236,7 @@ fn measure_shards(status: &ServerStatus, metrics: &mut Metrics) {
     add("busy_ratio", "The share of its thread's time spent on work", Gauge, &|shard| shard.busy);
     add("stalled_seconds", "Its present wait for the store", Gauge, &|s| s.stalled_ms / 1e3);
     add("subtrees", "Subtrees that it owns", Gauge, &|shard| shard.subtrees.len() as f64);
+    add("witnesses", "2 while it can answer early", Gauge, &|shard| shard.witnesses.len() as f64);
     let Some(any) = status.shards.first() else { return };
     for name in any.gauges.keys() {
         add(name, "As it is now", Gauge, &|shard| shard.gauges[name] as f64);
@@ -260,6 +261,11 @@ impl Watched for (baton_client::Client, Arc<Recorder>, Arc<Problems>) {
             ("blocks_uploaded", "Writes to the store", stats.blocks_uploaded),
             ("expiries", "Times that the mount has lost its write lease", stats.expiries),
             ("lost_writes", "Times that a file's unsynced changes were lost", stats.lost_writes),
+            (
+                "lost_answers",
+                "Times that a shard lost what it had answered early",
+                stats.lost_answers,
+            ),
         ];
         for (name, help, count) in counters {
             metrics.counter(&format!("mount_{name}"), help, count as f64);

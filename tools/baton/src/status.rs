@@ -32,9 +32,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{moves}",
             problems(&status),
             space(&status),
+            witnesses(&cluster, &status),
             orders(&cluster, &status)
         )
     });
@@ -95,6 +96,20 @@ fn space(status: &Status) -> String {
         }
     });
     lines.collect()
+}
+
+fn witnesses(cluster: &Cluster, status: &Status) -> String {
+    if !cluster.has_witnesses {
+        return String::new();
+    }
+    let shards: Vec<_> = status.servers.iter().flat_map(|server| &server.shards).collect();
+    let witnessed = shards.iter().filter(|shard| !shard.witnesses.is_empty()).count();
+    let early: u64 = shards.iter().filter_map(|shard| shard.counters.get("early_answers")).sum();
+    let blind: u64 = shards.iter().filter_map(|shard| shard.gauges.get("blind_fences")).sum();
+    format!(
+        "Shards with witnesses: {witnessed} of {}. Early answers: {early}. Blind fences: {blind}.\n",
+        shards.len()
+    )
 }
 
 fn age(at: Timestamp) -> String {

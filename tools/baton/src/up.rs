@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use tokio::time::sleep;
 
 use crate::credential;
-use crate::format::LeaseArgs;
+use crate::format::{LeaseArgs, WitnessArgs};
 use crate::local::{ADMIN, Local, MOUNTS, Process, Settings};
 use crate::output::progress;
 use crate::target::connect;
@@ -48,6 +48,8 @@ pub struct Args {
     tls: bool,
     #[command(flatten)]
     leases: LeaseArgs,
+    #[command(flatten)]
+    witnesses: WitnessArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -61,7 +63,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Err(again_with_ceph_conf(conf).into());
     }
     choose_addresses(&mut local).await?;
-    prepare_store(&local, &args.leases, is_new).await?;
+    prepare_store(&local, &args, is_new).await?;
     local.save()?;
     start_servers(&local).await?;
     start_mounts(&local).await?;
@@ -130,15 +132,21 @@ async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn prepare_store(local: &Local, leases: &LeaseArgs, is_new: bool) -> anyhow::Result<()> {
+async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Result<()> {
+    let Args { leases, witnesses, .. } = args;
     let url = local.store();
     // A store that has vanished from under a cluster must not be replaced by an empty one.
     let store =
         if is_new { baton_store::create(&url).await } else { baton_store::open(&url).await }?;
     if is_new && Superblock::find(&*store).await?.is_none() {
-        baton_server::format(&url, leases.or(Leases::default())).await?;
+        baton_server::format(&url, leases.or(Leases::default()), witnesses.or(false)).await?;
     }
-    let had = Superblock::read(&*store, &url).await?.leases;
+    let Superblock { leases: had, has_witnesses, .. } = Superblock::read(&*store, &url).await?;
+    ensure!(
+        witnesses.or(has_witnesses) == has_witnesses,
+        "{url} was formatted with --witnesses {}; to change that, use a new store",
+        if has_witnesses { "on" } else { "off" }
+    );
     let Leases { read, write } = had;
     ensure!(
         leases.or(had) == had,

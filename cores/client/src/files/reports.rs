@@ -4,8 +4,16 @@ use std::ops::Range;
 
 use baton_protocol::Id;
 
+use super::Files;
 use crate::losses::Missing;
 use crate::{Access, Core, Error, Handle};
+
+impl Files {
+    /// Makes the next `fsync` of every open file fail, after a loss that may concern any of them.
+    pub fn fail_next_syncs(&mut self, why: &Error) {
+        self.handles.values_mut().for_each(|opening| opening.fail_next_sync = Some(why.clone()));
+    }
+}
 
 impl Core {
     /// For `close`: fails if the handle's next `fsync` is already bound to.
@@ -22,8 +30,8 @@ impl Core {
         let opening = self.files.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
         if opening.access == Access::Write {
             opening.fail_next_write = None;
-            opening.fail_next_sync.take().map_or(Ok(()), Err)?;
         }
+        opening.fail_next_sync.take().map_or(Ok(()), Err)?;
         self.session.losses.check(opening.id.ok_or(Error::BadHandle)?)
     }
 

@@ -78,6 +78,7 @@ impl Story {
             dirty_bytes: 64 << 20,
             inline_bytes: 16,
             write_through: false,
+            waits_for_store: false,
             buffer_names: false,
             has_upper_cache: false,
         };
@@ -115,6 +116,7 @@ impl Story {
                 Effect::Close(_)
                 | Effect::Unlocked { .. }
                 | Effect::Expired
+                | Effect::AnswersLost { .. }
                 | Effect::Lost { .. } => {}
             }
         }
@@ -181,12 +183,18 @@ impl Story {
     }
 
     pub fn reply(&mut self, from: ShardId, to: &Request, outcome: Outcome, facts: Vec<Fact>) {
-        let reply = Reply { seq: to.seq, outcome: Ok(outcome), facts, lease: LEASE };
+        let reply = Reply { seq: to.seq, outcome: Ok(outcome), facts, lease: LEASE, early: None };
         self.hear(from, ToClient::Reply(reply));
     }
 
     pub fn refuse(&mut self, to: &Request, error: baton_protocol::Error) {
-        let reply = Reply { seq: to.seq, outcome: Err(error), facts: Vec::new(), lease: LEASE };
+        let reply = Reply {
+            seq: to.seq,
+            outcome: Err(error),
+            facts: Vec::new(),
+            lease: LEASE,
+            early: None,
+        };
         self.hear(A, ToClient::Reply(reply));
     }
 

@@ -10,7 +10,8 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, Now, Op, Tick, Timestamp};
+use baton_protocol::witness::FromWitness;
+use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 
 use crate::budget::Budget;
 use crate::format::Key;
@@ -173,6 +174,16 @@ impl Context {
         self.state.0.apply(edit, lsn, self.served);
     }
 
+    /// Something waits for the store to have the edits up to `lsn`, so their append is not put off.
+    pub fn need_store(&mut self, lsn: Lsn) {
+        self.log.0.need(lsn);
+    }
+
+    /// A reply waits for the witnesses, or else the store, to have the edits up to `lsn`.
+    pub fn need_witnesses(&mut self, lsn: Lsn) {
+        self.log.0.witnesses.want(lsn);
+    }
+
     /// The last edit that a message of a transaction may depend on.
     pub fn txn_barrier(&self) -> Lsn {
         self.txn_barrier
@@ -241,8 +252,28 @@ impl Context {
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
     }
 
-    /// Starts an append, if one is due.
+    /// Names other witnesses in the log, if one of the present pair has gone or there is no pair.
+    pub fn choose_witnesses(&mut self, candidates: &[ShardId]) {
+        self.log.0.witnesses.set_candidates(candidates);
+        if let Some(pair) = self.log.witnesses.replacement(self.now.tick, self.timing()) {
+            self.log(Edit::Witnesses(pair));
+        }
+    }
+
+    pub fn witness_said(&mut self, message: FromWitness) {
+        self.log.0.witness_said(self.now.tick, message, self.config.timing());
+    }
+
+    /// Another server has the claim, so the shard serves no more.
+    pub fn depose(&mut self) {
+        self.log.0.depose(self.now.tick);
+    }
+
+    /// Starts an append, if one is due, and sends the witnesses what replies wait for.
     pub fn poll_log(&mut self) {
+        if self.waiting.has(Wait::Log) {
+            self.need_store(self.log.latest);
+        }
         self.log.0.poll(self.now.tick, &self.config, &self.state, &mut self.io);
     }
 

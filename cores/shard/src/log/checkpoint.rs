@@ -10,7 +10,7 @@ use baton_protocol::{ShardId, Tick};
 
 use super::record_key;
 use crate::format::{Claim, Trimmed};
-use crate::interface::{Config, Event, Stop};
+use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::State;
 
@@ -52,6 +52,8 @@ pub struct Checkpoints {
     claim_read_began: Tick,
     /// While the claim is damaged the shard serves on, but names no checkpoint and trims nothing.
     pub claim_damage: Option<String>,
+    /// Another start of the shard has the claim.
+    pub is_deposed: bool,
     fences: Vec<u64>,
     phase: Phase,
     /// Until then a checkpoint is written only if it is long overdue.
@@ -103,9 +105,7 @@ impl Checkpoints {
         }
         self.claim_damage = claim.as_ref().err().cloned();
         let claim = claim.ok()?;
-        if claim.term > self.claim.term {
-            io.stop(Stop::Deposed);
-        }
+        self.is_deposed |= claim.term > self.claim.term;
         ((claim.term, claim.nonce) == (self.claim.term, self.claim.nonce))
             .then_some(self.claim_read_began)
     }
@@ -157,7 +157,7 @@ impl Checkpoints {
                 let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
                 io.report(Event::Checkpointed { position, bytes });
             }
-            (LogIo::WriteClaim, ..) => io.stop(Stop::Deposed),
+            (LogIo::WriteClaim, ..) => self.is_deposed = true,
             (LogIo::Trim, ..) => self.deleting -= 1,
             _ => {}
         }

@@ -11,10 +11,15 @@
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
+//!
+//! A shard with witnesses appends lazily: when something needs the store, when a witness is late, or
+//! shortly after the oldest edit.
 
 mod anchor;
 mod checkpoint;
 mod recovery;
+mod sealing;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +27,7 @@ use std::time::Duration;
 use baton_protocol::codec::{encode, seal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::Condition;
+use baton_protocol::witness::{FromWitness, TAIL_BYTES_MAX, Testimony};
 use baton_protocol::{ForeignTick, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,6 +37,7 @@ pub use self::anchor::anchor_key;
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::{checkpoint_key, spent_checkpoints};
 pub use self::recovery::{Recovered, Recovery};
+use self::witnesses::Witnesses;
 use crate::format::{Stored, are_counts};
 use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
@@ -45,6 +52,8 @@ const SPACING_MIN: Duration = Duration::from_millis(1);
 /// Appends do not overlap once this many edits are waiting or in flight. Under such load more
 /// appends only make the store slower, and a group that goes together comes back together.
 const OVERLAP_EDITS: u64 = 128;
+/// How long an edit waits for its append if nothing needs the store to have it.
+const LAZINESS: Duration = Duration::from_millis(20);
 /// The most that a record needs beside the bytes of its part.
 const RECORD_OVERHEAD: usize = 64;
 
@@ -130,6 +139,11 @@ pub struct Log {
     last_promise: Option<Tick>,
     open: Vec<Edit>,
     open_bytes: usize,
+    /// When the first of the open edits was seen.
+    open_since: Option<Tick>,
+    /// Something waits for the store to have the edits up to this one.
+    needed: Lsn,
+    pub witnesses: Witnesses,
     /// A long group, of which some parts have been appended.
     unfinished: Option<Group>,
     in_flight: VecDeque<Append>,
@@ -147,9 +161,85 @@ impl Log {
             Edit::Backlog { backlog: Some(backlog), .. } => 64 + 16 * backlog.entries(),
             _ => 64,
         };
-        self.open.push(edit);
         self.latest.0 += 1;
+        if let Edit::Witnesses(pair) = edit {
+            self.witnesses.name(pair, self.latest);
+        }
+        if edit.is_barrier() {
+            self.needed = self.latest;
+        }
+        self.open.push(edit);
         self.latest
+    }
+
+    pub fn need(&mut self, lsn: Lsn) {
+        self.needed = self.needed.max(lsn);
+    }
+
+    /// Whether another start of the shard has the claim.
+    pub fn is_deposed(&self) -> bool {
+        self.checkpoints.is_deposed
+    }
+
+    /// From now on the log promises nothing, and only stores what has been answered.
+    pub fn depose(&mut self, now: Tick) {
+        self.checkpoints.is_deposed = true;
+        self.promise_no_more_than(self.last_promise.map_or(now, |last| last.min(now)));
+        self.need(self.witnesses.witnessed());
+    }
+
+    /// A successor that reaches no witness counts on early answers ending with the claim's lease.
+    fn may_answer_early(&self, now: Tick) -> bool {
+        is_off(Defence::EarlyAnswersNeedTheClaim)
+            || (self.warned_until..self.unclaimed_until).contains(&now) && !self.is_deposed()
+    }
+
+    pub fn witness_said(&mut self, now: Tick, message: FromWitness, timing: Timing) {
+        if let Testimony::Holding { through } = message.testimony
+            && message.term == self.term
+        {
+            self.witnesses.heard(now, message.witness, Lsn(through));
+            if self.may_answer_early(now) {
+                self.witnesses.advance(now, timing);
+            }
+        }
+    }
+
+    /// Sends the witnesses what a reply waits for. If that cannot be done, the store is needed.
+    fn poll_witnesses(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
+        if let Some(awaited) = self.witnesses.awaited() {
+            self.close_batch(now, state);
+            if !(self.may_answer_early(now) && self.witnesses.send(now, self.term, config, io)) {
+                self.need(awaited);
+            }
+        }
+        if !self.is_deposed() {
+            self.witnesses.call_roll(now, self.term, config, io);
+        }
+    }
+
+    /// It is called only between steps, where every change is whole.
+    fn close_batch(&mut self, now: Tick, state: &State) {
+        let count = (self.latest.0 - self.witnesses.batched().0) as usize;
+        if count > 0 {
+            let edits = &self.open[self.open.len() - count..];
+            self.witnesses.add(now, (edits, self.open_bytes), state.inos_drawn);
+        }
+    }
+
+    /// Before this, nobody is any the worse for the open edits not being appended.
+    fn lazy_until(&self) -> Tick {
+        let appended = Lsn(self.latest.0 - self.open.len() as u64);
+        let is_lazy = self.witnesses.pair().is_some()
+            && self.needed <= appended
+            && self.unfinished.is_none()
+            && self.open_bytes < TAIL_BYTES_MAX / 4;
+        let Some(since) = self.open_since.filter(|_| is_lazy) else { return Tick(0) };
+        let due = self.heartbeat_due.min(since + LAZINESS);
+        match self.witnesses.awaited() {
+            Some(awaited) if awaited > appended => due.min(self.witnesses.late_at()),
+            _ => due,
+        }
     }
 
     pub fn promise_no_more_than(&mut self, until: Tick) {
@@ -189,7 +279,7 @@ impl Log {
     pub fn append_due(&self) -> Option<Tick> {
         let spacing = SPACING_MIN.max(self.latency / PIPELINE as u32);
         let is_idle = self.open.is_empty() && self.unfinished.is_none();
-        match self.in_flight.back() {
+        let earliest = match self.in_flight.back() {
             None => Some(if is_idle { self.heartbeat_due } else { Tick(0) }),
             Some(_) if is_idle || self.in_flight.len() as u64 == PIPELINE => None,
             // The parts of a long group gain nothing by waiting for one another.
@@ -198,7 +288,8 @@ impl Log {
             // A timer is a millisecond late, which a lone client would pay after each `close`.
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
             Some(last) => Some(last.started + spacing),
-        }
+        };
+        earliest.map(|earliest| earliest.max(self.lazy_until()))
     }
 
     pub fn check_invariants(&self) {
@@ -206,13 +297,20 @@ impl Log {
         assert!(self.in_flight.front().is_none_or(|first| !first.is_won));
         let appended = self.in_flight.iter().filter_map(|append| Some(append.completes?.0));
         assert!([self.durable].into_iter().chain(appended).chain([self.latest]).is_sorted());
+        self.witnesses.check_invariants(self.latest);
         assert!(self.last_promise.is_none_or(|last| self.lease_until() <= last));
     }
 
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
-        self.checkpoints.poll(now, self.stalled_for(now), config, io);
-        self.anchor.poll(now, (self.position, self.durable), config, io);
+        if !self.is_deposed() {
+            self.checkpoints.poll(now, self.stalled_for(now), config, io);
+            self.anchor.poll(now, (self.position, self.durable), config, io);
+        }
+        if !self.open.is_empty() {
+            self.open_since.get_or_insert(now);
+        }
+        self.poll_witnesses(now, config, state, io);
         if self.append_due().is_none_or(|due| now < due) {
             return;
         }
@@ -221,7 +319,7 @@ impl Log {
         let is_new = self.unfinished.is_none();
         let (mut group, edits) = match self.unfinished.take() {
             Some(group) => (group, Vec::new()),
-            None => self.close_group(state),
+            None => self.close_group(now, state),
         };
         let dated = self.date(now, group.has_imports, config.timing());
         let (term, durable_below, inos_drawn) = (self.term, self.position, state.inos_drawn);
@@ -247,14 +345,15 @@ impl Log {
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
         self.in_flight.push_back(Append { started: now, dated, completes, is_won: false });
         self.unfinished = completes.is_none().then_some(group);
-        if is_new {
+        if is_new && !self.is_deposed() {
             // Only now does the state match a whole number of groups.
             self.checkpoints.appended(now, (end, bytes), config, state, io);
         }
     }
 
-    fn close_group(&mut self, state: &State) -> (Group, Vec<Edit>) {
-        self.open_bytes = 0;
+    fn close_group(&mut self, now: Tick, state: &State) -> (Group, Vec<Edit>) {
+        self.close_batch(now, state);
+        (self.open_bytes, self.open_since) = (0, None);
         let edits = std::mem::take(&mut self.open);
         let has_imports = edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
         let (through, epoch) = (self.latest, state.epoch);
@@ -291,6 +390,7 @@ impl Log {
                     self.position += 1;
                     if let Some((through, epoch)) = append.completes {
                         (self.durable, self.durable_epoch) = (through, epoch);
+                        self.witnesses.stored(through);
                     }
                     let until = append.dated + config.leases.read;
                     self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
@@ -305,6 +405,8 @@ impl Log {
             }
             (what, answer) => self.checkpoints.answered(what, answer, io),
         }
-        self.checkpoints.advance(self.position, config, io);
+        if !self.is_deposed() {
+            self.checkpoints.advance(self.position, config, io);
+        }
     }
 }

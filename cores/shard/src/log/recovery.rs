@@ -1,4 +1,4 @@
-//! Takeover, and every other start of a shard: claim, replay, fence, confirm.
+//! Takeover, and every other start of a shard: claim, replay, seal, fence, confirm.
 //!
 //! The claim picks one of several candidates and stops the old owner from trimming. The fence stops
 //! it from committing. The claim is read again after the fence, because a candidate that slept may
@@ -13,14 +13,17 @@ use std::time::Duration;
 use baton_protocol::codec::{Damaged, decode, seal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
+use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::anchor::{anchor_key, position_in};
 use super::checkpoint::{Checkpoints, checkpoint_key};
+use super::sealing::{Preamble, Sealing};
+use super::witnesses::Witnesses;
 use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Claim, Stored, open};
-use crate::interface::{Config, Stop};
+use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, Lsn, ServiceTime, State};
 
@@ -39,8 +42,11 @@ enum Phase {
     Replaying {
         read: BTreeMap<u64, Option<Bytes>>,
     },
+    /// The log has been read to its end, and names witnesses that have yet to answer.
+    Sealing,
     Fencing {
         started: Tick,
+        fence: Option<Record>,
     },
     Confirming {
         fence_started: Tick,
@@ -76,6 +82,7 @@ pub struct Recovery {
     silences: Vec<((Id, SessionId), Duration)>,
     /// The parts so far of a group that is spread over several records.
     parts: Vec<u8>,
+    sealing: Sealing,
 }
 
 pub struct Recovered {
@@ -108,6 +115,7 @@ impl Recovery {
             resigned: false,
             silences: Vec::new(),
             parts: Vec::new(),
+            sealing: Sealing::default(),
         }
     }
 
@@ -119,6 +127,22 @@ impl Recovery {
         now - self.last_answer
     }
 
+    /// Called at every tick.
+    pub fn poll(&mut self, now: Tick, config: &Config, io: &mut Io) {
+        if matches!(self.phase, Phase::Sealing) {
+            self.seal_or_fence(now, config, io);
+        }
+    }
+
+    pub fn witness_said(&mut self, now: Tick, message: FromWitness, config: &Config, io: &mut Io) {
+        self.sealing.heard(message, &self.state);
+        if matches!(self.phase, Phase::Sealing)
+            && let Some(preamble) = self.sealing.preamble(&self.state, config)
+        {
+            self.fence(now, preamble, config, io);
+        }
+    }
+
     pub fn answered(
         &mut self,
         now: Tick,
@@ -128,6 +152,10 @@ impl Recovery {
     ) -> Result<Option<Recovered>, Stop> {
         self.last_answer = now;
         let (what, answer) = match (what, self.anchor) {
+            (LogIo::Probe, _) => {
+                self.sealing.probed(now, config);
+                return Ok(None);
+            }
             (LogIo::ReadAnchor, _) => {
                 self.anchor = Some(position_in(config.id, answer));
                 let Some(claim) = self.early_claim.take() else { return Ok(None) };
@@ -183,8 +211,15 @@ impl Recovery {
                     self.replay(now, read, config, io)?;
                 }
             }
-            (&mut Phase::Fencing { started }, _, Answer::Won(_)) => {
-                self.apply(self.fence(started));
+            (&mut Phase::Fencing { started, ref mut fence }, _, Answer::Won(_)) => {
+                let fence = fence.take().expect("a fence is won once");
+                let kept = LogMark { term: self.state.terms.current, lsn: self.state.terms.lsn };
+                match fence.edits[..] {
+                    [Edit::Fence] => {}
+                    [Edit::BlindFence, ..] => io.report(Event::FencedBlind { kept }),
+                    _ => io.report(Event::TailRecovered { edits: fence.edits.len() as u64 - 1 }),
+                }
+                self.apply(fence);
                 self.read_claim(Phase::Confirming { fence_started: started }, config, io);
             }
             (Phase::Fencing { .. }, ..) => self.read_ahead(config, io),
@@ -270,9 +305,7 @@ impl Recovery {
         let key = record_key(config.id, self.position);
         let is_behind = Some(self.position) < self.anchor;
         if !should_be_there && !is_behind {
-            self.phase = Phase::Fencing { started: now };
-            let body = seal(&key, &self.fence(now));
-            io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
+            self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.
             self.read_ahead(config, io);
@@ -283,16 +316,28 @@ impl Recovery {
         Ok(())
     }
 
-    fn fence(&self, started: Tick) -> Record {
-        let (durable_below, inos_drawn) = (self.position, self.state.inos_drawn);
-        Record {
-            term: self.claim.term,
-            dated: started.into(),
-            durable_below,
-            inos_drawn,
-            edits: vec![Edit::Fence],
-            part: None,
+    fn seal_or_fence(&mut self, now: Tick, config: &Config, io: &mut Io) {
+        match self.sealing.preamble(&self.state, config) {
+            Some(preamble) => self.fence(now, preamble, config, io),
+            None => {
+                self.phase = Phase::Sealing;
+                self.sealing.poll(now, &self.state, config, io);
+            }
         }
+    }
+
+    /// The edits from a witness go into the fence's own record, so that no log has one without the
+    /// other. If the predecessor has stored more meanwhile, the fence loses and is made anew.
+    fn fence(&mut self, now: Tick, preamble: Preamble, config: &Config, io: &mut Io) {
+        let Preamble { mut edits, inos_drawn } = preamble;
+        edits.push(Edit::Fence);
+        let (term, durable_below) = (self.claim.term, self.position);
+        let fence =
+            Record { term, dated: now.into(), durable_below, inos_drawn, edits, part: None };
+        let key = record_key(config.id, self.position);
+        let body = seal(&key, &fence);
+        io.put(Purpose::Log(LogIo::Append(self.position)), key, body, Condition::Absent);
+        self.phase = Phase::Fencing { started: now, fence: Some(fence) };
     }
 
     /// Gives the record with a group's last part all of the group's edits.
@@ -308,7 +353,8 @@ impl Recovery {
     fn apply(&mut self, record: Record) {
         self.state.inos_drawn = record.inos_drawn;
         for edit in record.edits {
-            if matches!(edit, Edit::Fence) {
+            let is_fence = matches!(edit, Edit::Fence);
+            if is_fence {
                 // The writer of an unfinished group acknowledged none of it.
                 self.parts.clear();
                 self.fences.push(self.position);
@@ -316,9 +362,12 @@ impl Recovery {
                 self.resigned &= record.term == self.claim.term;
             }
             self.resigned |= matches!(edit, Edit::Resign);
-            match edit {
-                Edit::Silences(silences) => self.silences = silences,
-                edit => self.state.apply(edit, Lsn::default(), ServiceTime::START),
+            if let Edit::Silences(silences) = &edit {
+                self.silences = silences.clone();
+            }
+            self.state.apply(edit, Lsn::default(), ServiceTime::START);
+            if is_fence {
+                self.state.terms.begin(record.term);
             }
         }
         self.position += 1;
@@ -341,6 +390,7 @@ impl Recovery {
             dated: started,
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
+            witnesses: Witnesses::new(state.inos_drawn),
             ..Log::default()
         };
         let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);

@@ -9,6 +9,7 @@ mod steps;
 mod window;
 
 use baton_protocol::message::Cap;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
     XattrMode,
@@ -21,7 +22,7 @@ pub use self::draft::{Change, Draft};
 pub use self::steps::{Plan, plan};
 pub use self::window::{Wear, Written, window_range};
 use crate::format::{Key, are_counts};
-use crate::state::{Edit, Step};
+use crate::state::{Edit, NUMBERS_AT_RISK, Step};
 use crate::waiting::Halt;
 
 const SYMLINK_MAX: usize = 4095;
@@ -29,6 +30,8 @@ const SYMLINK_MAX: usize = 4095;
 #[derive(Default, Serialize, Deserialize)]
 struct DirAllocator {
     subdirectories: u64,
+    /// The count of blind fences that `subdirectories` allows for.
+    blind_fences: u64,
 }
 
 impl Draft<'_> {
@@ -53,6 +56,11 @@ impl Draft<'_> {
         if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
             self.put(birthplace, Key::child(id), Some(&()));
             self.remove(id, Key::AllDirty);
+            if self.blind_fences > 0 {
+                // No fence has lost a subdirectory of a new directory, so its ids may stay short.
+                let allocator = DirAllocator { subdirectories: 0, blind_fences: self.blind_fences };
+                self.put(id, Key::DirAllocator, Some(&allocator));
+            }
         }
         Ok(entry)
     }
@@ -62,14 +70,25 @@ impl Draft<'_> {
             // Past the depth cap, directories are numbered by their inodes.
             return Ok(dir.subdirectory(0, ino));
         }
-        let mut allocator: DirAllocator = self.get(dir, Key::DirAllocator)?.unwrap_or_default();
-        if !are_counts([allocator.subdirectories]) {
-            return Err(Error::Corrupt.into());
-        }
+        let mut allocator = self.dir_allocator(dir)?;
         allocator.subdirectories += 1;
         let id = dir.subdirectory(allocator.subdirectories, ino);
         self.put(dir, Key::DirAllocator, Some(&allocator));
         Ok(id)
+    }
+
+    /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator
+    /// skips ahead for every one that it has not allowed for yet.
+    fn dir_allocator(&self, dir: Id) -> Result<DirAllocator, Halt> {
+        let stored: DirAllocator = self.get(dir, Key::DirAllocator)?.unwrap_or_default();
+        let blind_fences = self.blind_fences.max(stored.blind_fences);
+        let skip = if is_off(Defence::BlindFencesSkipDirectoryIds) { 0 } else { NUMBERS_AT_RISK };
+        let skipped = (blind_fences - stored.blind_fences).saturating_mul(skip);
+        let subdirectories = stored.subdirectories.saturating_add(skipped);
+        if !are_counts([subdirectories]) {
+            return Err(Error::Corrupt.into());
+        }
+        Ok(DirAllocator { subdirectories, blind_fences })
     }
 
     pub fn set_attr(&mut self, id: Id, change: &AttrChange) -> Result<Written, Halt> {

@@ -2,7 +2,7 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
-use baton_protocol::{Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
+use baton_protocol::{AttrChange, Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
 
 use super::{Handler, Response};
 use crate::ids::ClientId;
@@ -61,6 +61,10 @@ impl Handler<'_> {
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+        if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
+        {
+            self.clients.sessions.contents_changed(self.cx, id);
+        }
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
             self.note_new_inode(op, outcome, admitted.client);

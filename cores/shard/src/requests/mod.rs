@@ -17,6 +17,7 @@ use crate::maintenance::Compaction;
 use crate::migration::Exporter;
 use crate::namespace::Draft;
 use crate::routing::Routing;
+use crate::sessions::Keeper;
 use crate::state::{Lsn, Ownership};
 use crate::storage::{Cache, WriteBack};
 use crate::txn::Transactions;
@@ -113,8 +114,16 @@ impl Handler<'_> {
             Err(Halt::Refuse(error)) => self.after_all_edits(Err(error)),
             Err(Halt::Wait(wait)) => return Err(wait),
         };
-        let reply = Reply { seq, outcome, facts, lease: Duration::ZERO };
-        self.clients.sessions.reply(self.cx, admitted.client, reply, after);
+        let reply = Reply { seq, outcome, facts, lease: Duration::ZERO, early: None };
+        let keeper = if op.may_be_answered_early() { Keeper::Witnesses } else { Keeper::Store };
+        if keeper == Keeper::Witnesses
+            && self.cx.log.witnesses.is_named()
+            && let Some(client) = self.clients.sessions.get_mut(admitted.client)
+        {
+            // This reply may overtake one that waits for the store, and that grants what it ends.
+            admitted.request.handled.iter().for_each(|cap| client.withdraw(*cap));
+        }
+        self.clients.sessions.reply(self.cx, admitted.client, reply, (keeper, after));
         Ok(())
     }
 

@@ -30,6 +30,7 @@ impl Handler<'_> {
                 shard: self.cx.config.id,
                 subtree: self.cx.state.ownership.boundary(id),
             },
+            Op::Sync { .. } => Outcome::Done,
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))

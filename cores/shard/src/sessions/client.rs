@@ -6,6 +6,7 @@ use baton_protocol::message::{Cap, Deadline, Fact, Reply, Request, Rights, ToCli
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Seq, SessionId, ShardId, Tick};
 
+use super::replies::{EarlyReplies, Keeper};
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
@@ -40,7 +41,8 @@ pub struct ClientSession {
     /// The last deadline that its present link has carried.
     pub(super) deadline: Option<Deadline>,
     /// Replies that wait for the log, each with the last edit that it depends on.
-    pub(super) parked: Vec<(Lsn, Reply)>,
+    pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
+    pub(super) early: EarlyReplies,
     requests: u64,
     slow_revocations: u64,
 }
@@ -60,6 +62,7 @@ impl ClientSession {
             window: FlowWindow::default(),
             deadline: None,
             parked: Vec::new(),
+            early: EarlyReplies::default(),
             requests: 0,
             slow_revocations: 0,
         }
@@ -176,6 +179,11 @@ impl ClientSession {
         self.window.complete(seq);
     }
 
+    /// On its present link, the client wants every reply to wait for the store.
+    pub fn refuse_early_replies(&mut self) {
+        self.early.is_refused = true;
+    }
+
     pub fn mark_visiting(&mut self) {
         self.is_visiting = true;
     }
@@ -194,7 +202,8 @@ impl ClientSession {
         cx.log.lease_until() - cx.now()
     }
 
-    /// A revocation overtakes the replies that wait for the log, so they must not grant `cap` again.
+    /// A revocation or an early reply overtakes the replies that wait for the log, so those must not
+    /// grant `cap` again.
     pub fn withdraw(&mut self, cap: Cap) {
         let home = cap.home();
         for fact in self.parked.iter_mut().flat_map(|(_, reply)| &mut reply.facts) {

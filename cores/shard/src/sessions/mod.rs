@@ -8,16 +8,18 @@ mod client;
 mod replies;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{MoveId, Region, SessionId, ShardId, Tick};
+use baton_protocol::{Id, MoveId, Region, SessionId, ShardId, Tick};
 use rustc_hash::FxHashMap;
 
 pub use self::client::ClientSession;
 use self::client::Link;
+pub use self::replies::Keeper;
+use self::replies::{EarlyReplies, tell_what_is_stored};
 use self::window::FlowWindow;
 use crate::context::Context;
 use crate::ids::ClientId;
@@ -32,7 +34,11 @@ pub struct Sessions {
     by_link: FxHashMap<LinkId, ClientId>,
     by_session: FxHashMap<SessionId, ClientId>,
     /// Who has a parked reply, in the order in which they may leave.
-    parked: BTreeSet<(Lsn, ClientId)>,
+    parked: BTreeSet<((Keeper, Lsn), ClientId)>,
+    /// Who waits to hear what has become of an early reply.
+    inquiring: BTreeSet<ClientId>,
+    /// The files whose contents have been changed by edits that the store does not have yet.
+    unstored_contents: BTreeMap<Id, Lsn>,
 }
 
 impl Sessions {
@@ -125,12 +131,19 @@ impl Sessions {
         }
     }
 
+    pub fn close_all(&mut self, cx: &mut Context) {
+        for link in self.by_link.keys().copied().collect::<Vec<_>>() {
+            cx.io.effects.push(Effect::Close(link));
+            self.unlink(link);
+        }
+    }
+
     /// The link is gone, and its requests with it. The client will send them again.
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
             (client.link, client.owed_renewal, client.deadline) = (Link::Broken, None, None);
             client.parked.clear();
-            client.window = FlowWindow::default();
+            (client.window, client.early) = (FlowWindow::default(), EarlyReplies::default());
         }
     }
 
@@ -149,6 +162,7 @@ impl Sessions {
         let Some(client) = self.all.get_mut(&id) else { return };
         client.owed_renewal = (cx.log.lease_until() <= cx.now()).then_some(nonce);
         if client.owed_renewal.is_none() {
+            tell_what_is_stored(cx, client);
             let lease = client.extend_lease(cx);
             client.send(ToClient::Renewed { nonce, lease }, &mut cx.io);
         }
@@ -261,8 +275,9 @@ mod tests {
             outcome,
             facts: Vec::new(),
             lease: Duration::ZERO,
+            early: None,
         };
-        sessions.reply(&mut cx, client, reply, after);
+        sessions.reply(&mut cx, client, reply, (Keeper::Store, after));
         sessions.release_replies(&mut cx);
         sessions.check_invariants(&cx);
         assert_eq!(sent(&mut cx).len(), 0);

@@ -1,9 +1,13 @@
 //! When a reply may leave. Every reply to a request passes through here.
 //!
-//! A reply comes with the last edit that it depends on. It leaves once no failure can undo that edit,
-//! and is parked with its client until then.
+//! A reply comes with the last edit that it depends on. It leaves once that edit is in the store or,
+//! if the reply may be early, once both witnesses hold it. It is parked with its client until then.
+//! A client that has had an early reply is later told what became of it.
 
-use baton_protocol::message::{Reply, ToClient};
+use baton_protocol::Id;
+use baton_protocol::message::{Fact, Reply, ToClient};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::witness::LogMark;
 
 use super::Sessions;
 use super::client::ClientSession;
@@ -11,54 +15,163 @@ use crate::context::Context;
 use crate::ids::ClientId;
 use crate::state::Lsn;
 
+/// Who must have an edit before a reply may show it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Keeper {
+    Store,
+    /// Both witnesses or the store, whichever is first.
+    Witnesses,
+}
+
 /// The one rule for replies: whether a client may be shown the edits up to `lsn`.
 ///
 /// Pages, deletions and messages to other shards do not ask here. They wait for the log itself.
-fn may_reveal(cx: &Context, lsn: Lsn) -> bool {
-    lsn <= cx.log.durable
+fn may_reveal(cx: &Context, (keeper, lsn): (Keeper, Lsn)) -> bool {
+    lsn <= cx.log.durable || keeper == Keeper::Witnesses && lsn <= cx.log.witnesses.witnessed()
 }
 
 impl Sessions {
     /// Sends a reply that depends on the edits up to `after`, now or as soon as it may leave.
-    pub fn reply(&mut self, cx: &mut Context, id: ClientId, reply: Reply, after: Lsn) {
+    pub fn reply(
+        &mut self,
+        cx: &mut Context,
+        id: ClientId,
+        reply: Reply,
+        (keeper, after): (Keeper, Lsn),
+    ) {
+        let shows_contents = reply.facts.iter().any(|fact| self.shows_unstored_contents(fact));
         let Some(client) = self.all.get_mut(&id) else { return };
         client.window.reply_made(reply.bulk_bytes());
-        if may_reveal(cx, after) {
-            send(cx, client, reply);
-        } else {
-            client.parked.push((after, reply));
-            self.parked.insert((after, id));
+        let keeper = if client.early.is_refused || shows_contents { Keeper::Store } else { keeper };
+        if may_reveal(cx, (keeper, after)) {
+            return send(cx, client, reply, after);
+        }
+        match keeper {
+            Keeper::Store => cx.need_store(after),
+            Keeper::Witnesses => cx.need_witnesses(after),
+        }
+        client.parked.push(((keeper, after), reply));
+        self.parked.insert(((keeper, after), id));
+    }
+
+    /// The latest edits have changed the bytes or the size of a file. No reply shows those early,
+    /// because kernels keep pages and sizes by the file's version, which therefore must never go back.
+    pub fn contents_changed(&mut self, cx: &Context, file: Id) {
+        if cx.log.witnesses.is_named() && !is_off(Defence::ContentsWaitForTheStore) {
+            self.unstored_contents.insert(file, cx.log.latest);
         }
     }
 
-    /// Sends the parked replies that may leave now.
+    fn shows_unstored_contents(&self, fact: &Fact) -> bool {
+        match fact {
+            Fact::Name { .. } => false,
+            Fact::Inode { id, .. } => self.unstored_contents.contains_key(id),
+            Fact::Listing { dir, .. } => {
+                let files = self.unstored_contents.range(*dir..).map(|(file, _)| file);
+                files.take_while(|file| file.is_under(dir)).any(|file| file.home() == *dir)
+            }
+        }
+    }
+
+    /// Sends the parked replies that may leave now, and answers the questions about early ones.
     pub fn release_replies(&mut self, cx: &mut Context) {
-        while let Some(&(after, id)) = self.parked.first()
-            && may_reveal(cx, after)
-        {
-            self.parked.pop_first();
-            let Some(client) = self.all.get_mut(&id) else { continue };
-            while let Some(at) = client.parked.iter().position(|it| may_reveal(cx, it.0)) {
-                let (_, reply) = client.parked.remove(at);
-                send(cx, client, reply);
+        self.unstored_contents.retain(|_, lsn| *lsn > cx.log.durable);
+        for id in std::mem::take(&mut self.inquiring) {
+            self.answer_inquiry(cx, id);
+        }
+        for keeper in [Keeper::Store, Keeper::Witnesses] {
+            while let Some(&(awaited, id)) =
+                self.parked.range(((keeper, Lsn(0)), ClientId(0))..).next()
+                && may_reveal(cx, awaited)
+            {
+                self.parked.remove(&(awaited, id));
+                let Some(client) = self.all.get_mut(&id) else { continue };
+                while let Some(at) = client.parked.iter().position(|it| may_reveal(cx, it.0)) {
+                    let ((_, after), reply) = client.parked.remove(at);
+                    send(cx, client, reply, after);
+                }
+            }
+        }
+    }
+
+    /// The client wants to know what has become of the edits up to `mark`.
+    pub fn inquire(&mut self, cx: &mut Context, id: ClientId, mark: LogMark) {
+        let Some(client) = self.all.get_mut(&id) else { return };
+        client.early.inquiry = Some(mark);
+        self.answer_inquiry(cx, id);
+    }
+
+    /// An inquiry about an earlier term is answered before any reply of this term leaves.
+    fn answer_inquiry(&mut self, cx: &mut Context, id: ClientId) {
+        let Some(client) = self.all.get_mut(&id) else { return };
+        let Some(mark) = client.early.inquiry else { return };
+        let latest = LogMark { term: cx.log.term, lsn: cx.log.latest.0 };
+        if latest.term == 0 {
+            // The log is still being replayed.
+            self.inquiring.insert(id);
+        } else if mark > latest {
+            // The client has met a successor, so it has no more use for this start of the shard.
+            let session = client.session;
+            self.close(cx, session);
+        } else if mark.term < latest.term {
+            let kept = LogMark { lsn: cx.state.terms.kept_of(mark.term), ..mark };
+            client.send(ToClient::Settled { kept, is_final: true }, &mut cx.io);
+            client.early.inquiry = None;
+        } else {
+            client.early.shown = client.early.shown.max(Lsn(mark.lsn));
+            tell_what_is_stored(cx, client);
+            if mark.lsn <= cx.log.durable.0 {
+                client.early.inquiry = None;
+            } else {
+                cx.need_store(Lsn(mark.lsn));
+                self.inquiring.insert(id);
             }
         }
     }
 
     pub(super) fn check_replies(&self, cx: &Context) {
         for (id, client) in &self.all {
-            for (after, _) in &client.parked {
-                assert!(!may_reveal(cx, *after), "a reply that may leave is still parked");
-                assert!(*after <= cx.log.latest && self.parked.contains(&(*after, *id)));
+            for (awaited, _) in &client.parked {
+                assert!(!may_reveal(cx, *awaited), "a reply that may leave is still parked");
+                assert!(awaited.1 <= cx.log.latest && self.parked.contains(&(*awaited, *id)));
             }
+            assert!(client.early.inquiry.is_none() || self.inquiring.contains(id));
         }
     }
 }
 
+/// What one link knows of early replies.
+#[derive(Default)]
+pub(super) struct EarlyReplies {
+    /// The client wants none.
+    pub is_refused: bool,
+    /// The last edit that an early reply has shown the client.
+    shown: Lsn,
+    /// The client has been told that the store has the edits up to this one.
+    told: Lsn,
+    inquiry: Option<LogMark>,
+}
+
+/// Says how far the store has come, if that is news about an early reply. It goes along with other
+/// messages, so that most syncs have nothing left to ask.
+pub(super) fn tell_what_is_stored(cx: &mut Context, client: &mut ClientSession) {
+    if client.early.told < client.early.shown.min(cx.log.durable) {
+        client.early.told = cx.log.durable;
+        let kept = LogMark { term: cx.log.term, lsn: cx.log.durable.0 };
+        client.send(ToClient::Settled { kept, is_final: false }, &mut cx.io);
+    }
+}
+
 /// A reply also renews its client's lease, as of the moment at which it leaves.
-fn send(cx: &mut Context, client: &mut ClientSession, mut reply: Reply) {
+fn send(cx: &mut Context, client: &mut ClientSession, mut reply: Reply, after: Lsn) {
     client.complete_request(reply.seq);
     if client.is_linked() {
+        tell_what_is_stored(cx, client);
+        if after > cx.log.durable {
+            reply.early = Some(LogMark { term: cx.log.term, lsn: after.0 });
+            client.early.shown = client.early.shown.max(after);
+            cx.io.counters.early_answers += 1;
+        }
         reply.lease = client.extend_lease(cx);
         let unacknowledged = client.window.reply_sent(reply.bulk_bytes());
         client.send(ToClient::Reply(reply), &mut cx.io);

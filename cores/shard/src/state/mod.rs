@@ -11,12 +11,14 @@ mod gaps;
 mod hold;
 mod ownership;
 mod precopy;
+mod terms;
 mod txn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
 };
@@ -31,11 +33,13 @@ pub use self::hold::Hold;
 pub use self::ownership::{Ownership, longest_prefix};
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
+use self::terms::Terms;
+pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
 pub use self::txn::{Intent, Step, Transaction};
 use crate::format::{Key, Stored, are_counts};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves
-/// before the log is durable up to its LSN.
+/// before the store, or both witnesses, have the log up to its LSN.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lsn(pub u64);
 
@@ -99,11 +103,32 @@ pub enum Edit {
         from: ShardId,
         chunk: Option<(PrecopyCursor, Arc<Dirty>)>,
     },
+    /// Names the witnesses that a successor must ask for the edits which follow.
+    Witnesses(Option<WitnessPair>),
+    /// Precedes a fence whose writer could reach neither witness, so that answered edits may be lost.
+    BlindFence,
     Fence,
     /// The shard that logged this serves no more, and every lease that it knew of has run out.
     Resign,
     /// For how long each hold had gone unrenewed when its shard resigned.
     Silences(Vec<((Id, SessionId), Duration)>),
+}
+
+impl Edit {
+    /// Whether no reply may depend on this edit, or on any after it, until the store has it. That is
+    /// so for all that concerns other shards, operators, or the log itself.
+    pub fn is_barrier(&self) -> bool {
+        match self {
+            Edit::Put { .. }
+            | Edit::Hold { .. }
+            | Edit::Completed { .. }
+            | Edit::Orphan { .. }
+            | Edit::Backlog { .. }
+            | Edit::Garbage { .. } => false,
+            Edit::Witnesses(_) => !is_off(Defence::NewWitnessesWaitForTheLog),
+            _ => true,
+        }
+    }
 }
 
 /// Nanoseconds in which the shard could have taken a renewal. An outage does not count, so it
@@ -147,6 +172,7 @@ pub struct SubtreeState {
 pub struct ExportedState {
     pub region: Region,
     pub epoch: u64,
+    pub blind_fences: u64,
     pub served: ServiceTime,
     pub subtree: SubtreeState,
 }
@@ -159,6 +185,10 @@ pub struct State {
     /// with every takeover and import.
     pub epoch: u64,
     pub inos_drawn: u64,
+    pub terms: Terms,
+    /// Rises with each blind fence, and with each import to at least the exporter's count. So it never
+    /// falls for any directory, wherever that moves.
+    pub blind_fences: u64,
     /// Blocks to delete. They leave without an edit, since deleting twice does no harm.
     pub garbage: BTreeSet<(Id, BlockId)>,
     /// How many moves this shard has committed.
@@ -222,12 +252,13 @@ impl State {
                 self.ownership.assign(&region, false);
                 self.exports += 1;
                 let subtree = own.split_off(&region);
-                let exported = ExportedState { region, epoch: self.epoch, served: now, subtree };
+                let (epoch, blind_fences) = (self.epoch, self.blind_fences);
+                let exported = ExportedState { region, epoch, blind_fences, served: now, subtree };
                 self.outbox.insert(to, (self.exports, Arc::new(exported)));
             }
             Edit::Delivered { to } => _ = self.outbox.remove(&to),
             Edit::Import { id, exported, with_precopy } => {
-                let ExportedState { region, epoch, served, mut subtree } =
+                let ExportedState { region, epoch, blind_fences, served, mut subtree } =
                     Arc::unwrap_or_clone(exported);
                 if let Some(precopy) =
                     self.precopy_buffers.remove(&id.exporter).filter(|_| with_precopy)
@@ -237,6 +268,7 @@ impl State {
                 }
                 self.ownership.assign(&region, true);
                 self.epoch = self.epoch.max(epoch) + 1;
+                self.blind_fences = self.blind_fences.max(blind_fences);
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
                 own.absorb(subtree, lsn, now);
@@ -246,14 +278,21 @@ impl State {
             }
             Edit::PrecopyBuffer { from, chunk: None } => _ = self.precopy_buffers.remove(&from),
             Edit::Fence => self.epoch += 1,
-            Edit::Resign | Edit::Silences(_) => {}
+            Edit::Witnesses(pair) => self.terms.witnesses = pair,
+            Edit::BlindFence => {
+                self.terms.cut();
+                self.blind_fences += 1;
+            }
+            Edit::Resign => self.terms.witnesses = None,
+            Edit::Silences(_) => {}
         }
+        self.terms.lsn += 1;
     }
 }
 
 impl Stored for State {
     fn is_sound(&self) -> bool {
-        are_counts([self.epoch, self.inos_drawn, self.exports])
+        are_counts([self.epoch, self.inos_drawn, self.exports, self.blind_fences, self.terms.lsn])
             && self.own.backlogs.values().all(Backlog::is_sound)
             && self.outbox.values().all(|(_, exported)| exported.is_sound())
     }
@@ -261,7 +300,8 @@ impl Stored for State {
 
 impl Stored for ExportedState {
     fn is_sound(&self) -> bool {
-        are_counts([self.epoch]) && self.subtree.backlogs.values().all(Backlog::is_sound)
+        are_counts([self.epoch, self.blind_fences])
+            && self.subtree.backlogs.values().all(Backlog::is_sound)
     }
 }
 

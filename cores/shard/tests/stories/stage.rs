@@ -116,6 +116,7 @@ impl Stage {
 
     fn carry_out(&mut self, at: usize, effect: Effect) {
         match effect {
+            Effect::Witness { .. } => panic!("these shards have no witnesses"),
             Effect::Send { link, message: ToClient::AckRequest { bytes } }
                 if !self.behind.contains(&self.links[link.0 as usize].0) =>
             {

@@ -128,7 +128,9 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
     let needs =
         |what| Err(Error::Refused(format!("this takes {what} credential, and yours is {role}")));
     match hello.purpose {
-        Purpose::Peer { .. } | Purpose::Heartbeats if role != Role::Server => needs("a server's"),
+        Purpose::Peer { .. } | Purpose::Heartbeats | Purpose::Witness if role != Role::Server => {
+            needs("a server's")
+        }
         Purpose::Admin if !rights.admin => needs("an admin's"),
         Purpose::BlockProxy(it) if it.read.is_none() && !rights.write => needs("a writer's"),
         _ if let Some(session) = hello.purpose.session()
@@ -140,6 +142,7 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Link { .. }
         | Purpose::Peer { .. }
         | Purpose::Heartbeats
+        | Purpose::Witness
         | Purpose::BlockProxy(_)
         | Purpose::Report
         | Purpose::Admin => Ok(rights),

@@ -17,6 +17,7 @@ use baton_net::problems::Kind;
 use baton_net::{Error, Sender, clock};
 use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
+use baton_protocol::witness::ToWitness;
 use baton_protocol::{Op, Seq, ShardId, Tick};
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Stop, Task};
 use futures::future::BoxFuture;
@@ -31,7 +32,7 @@ use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
 use super::{Command, peer, watchdog};
 use crate::failover::News;
-use crate::{Node, history, objects};
+use crate::{Node, history, objects, witness};
 
 /// The messages that a link may hand over in one visit.
 const SHARE: usize = 8;
@@ -59,6 +60,7 @@ pub struct Driver {
     inboxes: FuturesUnordered<Waiting>,
     unflushed: Vec<LinkId>,
     peers: FxHashMap<ShardId, peer::Outbox>,
+    witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
     shards_known: usize,
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
@@ -101,6 +103,7 @@ impl Driver {
             inboxes: FuturesUnordered::new(),
             unflushed: Vec::new(),
             peers: FxHashMap::default(),
+            witnesses: FxHashMap::default(),
             shards_known: 0,
             stores: FuturesUnordered::new(),
             commands,
@@ -290,6 +293,10 @@ impl Driver {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
                     self.peers.entry(to).or_insert_with(speak).send(message);
                 }
+                Effect::Witness { to, message } => {
+                    let speak = || witness::speak_to(self.node.clone(), to, self.commands.clone());
+                    let _ = self.witnesses.entry(to).or_insert_with(speak).try_send(message);
+                }
                 Effect::Store { ticket, op } => {
                     let node = self.node.clone();
                     let is_append =
@@ -359,6 +366,9 @@ impl Driver {
         let cluster = self.node.dialer.cluster();
         if std::mem::replace(&mut self.shards_known, cluster.servers.len()) < self.shards_known {
             let shards = cluster.servers.iter().map(|server| server.shard);
+            if cluster.has_witnesses {
+                self.shard.use_witnesses(shards.clone().collect(), self.node.me.shard);
+            }
             self.shard.set_peers(shards.filter(|&other| other != shard).collect());
         }
     }

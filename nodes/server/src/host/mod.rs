@@ -74,15 +74,17 @@ impl Hosted {
         let hosted = Hosted { nonce: config.nonce, commands, reading, stop: Arc::default() };
         let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
         crate::on_own_thread(format!("shard-{id}"), async move || {
-            let driver = driver::Driver::new(node, config, commands, publish);
-            tokio::select! {
-                () = driver.run(inbox) => {}
-                () = stop.notified() => {}
-            }
+            let driver = driver::Driver::new(node, config, commands.clone(), publish);
+            tokio::spawn(async move {
+                stop.notified().await;
+                commands.send(Command::Input(Input::Deposed)).await.is_ok()
+            });
+            driver.run(inbox).await;
         })?;
         Ok(hosted)
     }
 
+    /// Another server has the shard. It ends as soon as it has stored what it has answered early.
     pub fn stop(&self) {
         self.stop.notify_one();
     }

@@ -9,9 +9,11 @@
 //! | A lost write is hidden from no sync, rename or link | [`contents`], which `vouchers` tells what must be there |
 //! | 5, every sync finishes in a bounded time | [`progress`] |
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
+//! | An early answer is lost only with three servers, and is then reported | [`early`] |
 
 pub mod attributes;
 pub mod contents;
+pub mod early;
 pub mod expiry;
 mod file;
 pub mod locks;
@@ -38,6 +40,11 @@ fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>
 }
 
 pub fn all(history: &History) -> Verdict {
+    early::check(history)?;
+    if history.lost_answers().next().is_some() {
+        // The other checkers know no way for an answer to be taken back.
+        return Ok(());
+    }
     answers(history)?;
     losses::check(history)?;
     progress::check(history)?;

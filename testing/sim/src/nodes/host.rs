@@ -10,13 +10,14 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 
-use super::Cluster;
+use super::{Cluster, Settings};
 use crate::world::{Pid, Store, moment, world};
 
 pub struct SimulatedHost {
     number: usize,
     pid: Pid,
     leases: Leases,
+    has_witnesses: bool,
     /// The cluster is not `Send`, so a task of the client's dials on its behalf.
     dials: mpsc::UnboundedSender<(ShardId, oneshot::Sender<Link>)>,
 }
@@ -29,7 +30,8 @@ pub fn session_of(client: usize) -> SessionId {
 impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
-        let (cluster, leases) = (cluster.clone(), cluster.settings.leases);
+        let Settings { leases, witnesses: has_witnesses, .. } = cluster.settings;
+        let cluster = cluster.clone();
         pid.detach(async move {
             while let Some((shard, answer)) = wanted.next().await {
                 let cluster = cluster.clone();
@@ -40,7 +42,7 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost { number, pid, leases, dials })
+        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, dials })
     }
 }
 
@@ -63,6 +65,10 @@ impl Host for SimulatedHost {
 
     fn leases(&self) -> Leases {
         self.leases
+    }
+
+    fn has_witnesses(&self) -> bool {
+        self.has_witnesses
     }
 
     fn new_session(&self) -> SessionId {

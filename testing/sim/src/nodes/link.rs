@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::Link;
-use baton_protocol::message::{Rights, ToClient, ToShard};
+use baton_protocol::message::{Reply, Rights, ToClient, ToShard};
+use baton_protocol::witness::LogMark;
 use baton_protocol::{Error, ShardId};
 use baton_shard::{Input, LinkId};
 use futures::StreamExt;
@@ -15,6 +16,7 @@ use futures::future::AbortHandle;
 use super::Cluster;
 use super::host::session_of;
 use super::shard::Running;
+use crate::history::EarlyAnswer;
 use crate::trace;
 use crate::world::{Inlet, Machine, Net, Pid, Traffic, moment, ms, secs, sleep, within, world};
 
@@ -79,6 +81,25 @@ pub async fn dial(cluster: &Cluster, client: usize, pid: Pid, shard: ShardId) ->
     Some(connect(cluster, client, pid, &host))
 }
 
+/// The cluster is not `Send`, so a link reaches the history through a channel.
+fn record_early_answers(
+    cluster: &Cluster,
+    client: usize,
+    host: &Running,
+) -> mpsc::UnboundedSender<(LogMark, Duration)> {
+    let (sender, mut arrivals) = mpsc::unbounded();
+    let (cluster, first_shown) = (cluster.clone(), host.first_shown.clone());
+    let (shard, server) = (host.id, host.server);
+    Pid::DIRECTOR.detach(async move {
+        while let Some((mark, at)) = arrivals.next().await {
+            let sent = *first_shown.borrow().range(mark..).next().expect("it was sent").1;
+            let answer = EarlyAnswer { client, shard, server, mark, sent, at };
+            cluster.history.borrow_mut().early_answers.push(answer);
+        }
+    });
+    sender
+}
+
 fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let (shard, link) = (host.id, LinkId(cluster.serial().into()));
     trace!(pid.machine(), "linked to s{shard} on {:?} as {link:?}", host.pid.machine());
@@ -101,7 +122,11 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
             up.send(message, verdict)
         }
     };
+    let early_answers = record_early_answers(cluster, client, host);
     let receive = receive.inspect(move |message| {
+        if let ToClient::Reply(Reply { early: Some(mark), .. }) = *message {
+            drop(early_answers.unbounded_send((mark, moment())));
+        }
         trace!(pid.machine(), "<- s{shard} {message:?}");
         if matches!(message, ToClient::Reply(reply) if reply.outcome == Err(Error::NoSpace)) {
             world().store.refusals.borrow_mut().push((client, moment()));

@@ -39,6 +39,8 @@ pub struct Settings {
     /// The bytes in a cell of a file: a multiple of eight.
     pub cell: u64,
     pub buffer_names: bool,
+    /// Shards answer early, once two other servers hold their edits.
+    pub witnesses: bool,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -57,6 +59,7 @@ impl Default for Settings {
             mounts: 0.0,
             cell: 8,
             buffer_names: false,
+            witnesses: false,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -255,6 +258,17 @@ impl Cluster {
         let (cluster, index) = (self.clone(), troubles.len());
         troubles.push(Trouble { victim, during: now()..NEVER });
         move || cluster.history.borrow_mut().troubles[index].during.end = now()
+    }
+
+    /// Tells the checkers that these servers are lost, until the function returned is called.
+    pub fn outage(&self, servers: Vec<usize>) -> impl FnOnce() + use<> {
+        let outages = &mut self.history.borrow_mut().outages;
+        let (cluster, first) = (self.clone(), outages.len());
+        outages.extend(servers.into_iter().map(|server| (server, now()..NEVER)));
+        let added = first..outages.len();
+        move || {
+            cluster.history.borrow_mut().outages[added].iter_mut().for_each(|it| it.1.end = now())
+        }
     }
 
     pub fn count_events(&self, which: impl Fn(&Event) -> bool) -> usize {

@@ -1,15 +1,18 @@
 //! A server: the real failover monitor, and the shards that it decides to run.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
 use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
+use baton_protocol::witness::{ToWitness, WitnessId};
 use baton_protocol::{ShardId, Sighting, codec};
 use baton_shard::Claim;
+use baton_witness::Witness;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::{AbortHandle, abortable};
+use futures::future::AbortHandle;
 use serde::de::DeserializeOwned;
 
 use super::Cluster;
@@ -21,6 +24,7 @@ use crate::world::{Machine, Net, Pid, Store, Verdict, now, within, world};
 pub struct Server {
     pub pid: Pid,
     inbox: mpsc::UnboundedSender<Input>,
+    witness: Rc<RefCell<Witness>>,
 }
 
 struct Driver {
@@ -33,7 +37,10 @@ struct Driver {
 impl Server {
     pub(super) fn start(cluster: &Cluster, number: usize, drift: u64) -> Server {
         let (inbox, inputs) = mpsc::unbounded();
-        let me = Server { pid: Pid::start(Machine::Server(number), drift), inbox };
+        let incarnation = cluster.history.borrow().outages.len() as u64;
+        let witness = Witness::new(WitnessId { server: ShardId(number as u16), incarnation });
+        let (pid, witness) = (Pid::start(Machine::Server(number), drift), Rc::new(witness.into()));
+        let me = Server { pid, inbox, witness };
         trace!(me.pid.machine(), "STARTED");
         me.tell(Input::Servers(cluster.shards().collect()));
         let driver =
@@ -45,6 +52,20 @@ impl Server {
     /// Resigns its shards, as it does when it is told to stop.
     pub fn leave(&self) {
         self.tell(Input::Leave);
+    }
+
+    /// Hands a message to its witness, as soon as the process runs, and sends the answer back.
+    pub(super) fn testify(
+        &self,
+        message: ToWitness,
+        (there, shard): (Machine, mpsc::UnboundedSender<baton_shard::Input>),
+    ) {
+        let (here, witness) = (self.pid.machine(), self.witness.clone());
+        self.pid.detach(async move {
+            let Some(answer) = witness.borrow_mut().step(message) else { return };
+            let deliver = move || drop(shard.unbounded_send(baton_shard::Input::Witness(answer)));
+            Net::datagram(here, there, Verdict::Pass, deliver);
+        });
     }
 
     fn tell(&self, input: Input) {
@@ -160,7 +181,10 @@ impl Driver {
             }
             Effect::Stop(shard) => {
                 trace!(here, "gives up s{shard}");
-                self.shards.remove(&shard).into_iter().for_each(|(_, task)| task.abort());
+                if let Some((running, watcher)) = self.shards.remove(&shard) {
+                    watcher.abort();
+                    running.tell(baton_shard::Input::Deposed);
+                }
             }
         }
     }
@@ -177,14 +201,13 @@ impl Driver {
             limits: settings.limits,
         };
         let (running, driving) = Running::start(&self.cluster, self.number, self.me.pid, config);
-        let ((driving, task), me) = (abortable(driving), self.me.clone());
-        self.shards.insert(shard, (running, task));
+        let ((watcher, _), me) = (AbortHandle::new_pair(), self.me.clone());
+        self.shards.insert(shard, (running, watcher.clone()));
         self.me.pid.detach(async move {
-            if let Ok(stop) = driving.await {
-                me.tell(Input::Stopped {
-                    shard,
-                    damaged: matches!(stop, baton_shard::Stop::Damaged { .. }),
-                });
+            let damaged = matches!(driving.await, baton_shard::Stop::Damaged { .. });
+            // The monitor expects no word of a shard that it has given up.
+            if !watcher.is_aborted() {
+                me.tell(Input::Stopped { shard, damaged });
             }
         });
     }

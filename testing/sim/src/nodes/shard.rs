@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::ShardId;
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Reply, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
+use baton_protocol::witness::LogMark;
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -15,7 +16,7 @@ use futures::channel::mpsc;
 use super::Cluster;
 use super::link::LinkEnd;
 use crate::trace;
-use crate::world::{Net, Pid, Room, Store, Traffic, now, sleep, within, world};
+use crate::world::{Machine, Net, Pid, Room, Store, Traffic, now, sleep, within, world};
 
 /// A shard with at most this many clients, capabilities, holds and dirty KiB is always checked.
 const ALWAYS_CHECKED: u64 = 500;
@@ -30,6 +31,8 @@ pub struct Running {
     pub(super) is_shunned: Cell<bool>,
     /// The links that have brought a deadline.
     pub(super) dated_links: RefCell<BTreeSet<LinkId>>,
+    /// When its early replies first reached each mark.
+    pub(super) first_shown: Rc<RefCell<BTreeMap<LogMark, Duration>>>,
     core: RefCell<Shard>,
     /// How many more steps go by before its invariants are checked again.
     unchecked_steps: Cell<u64>,
@@ -57,6 +60,9 @@ impl Running {
         trace!(pid.machine(), "s{id} STARTS, succeeding {:?}", config.succeeds);
         let mut core = Shard::new(config);
         core.set_peers((0..cluster.settings.servers as u16).map(ShardId).collect());
+        if cluster.settings.witnesses {
+            core.use_witnesses(cluster.shards().collect(), ShardId(server as u16));
+        }
         let running = Rc::new(Running {
             id,
             server,
@@ -65,6 +71,7 @@ impl Running {
             links: RefCell::default(),
             is_shunned: Cell::new(false),
             dated_links: RefCell::default(),
+            first_shown: Rc::default(),
             core: core.into(),
             unchecked_steps: Cell::new(0),
         });
@@ -151,6 +158,13 @@ impl Running {
                 let links = self.links.borrow();
                 let LinkEnd { client, down, .. } = links.get(&link)?;
                 trace!(machine, "s{shard} -> c{client} {message:?}");
+                if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
+                    world().trace.count("witnesses: early answers");
+                    let mut first_shown = self.first_shown.borrow_mut();
+                    if first_shown.last_key_value().is_none_or(|(last, _)| *last < mark) {
+                        first_shown.insert(mark, now());
+                    }
+                }
                 let verdict = world().rules.judge(Traffic::Down {
                     client: *client,
                     shard,
@@ -169,6 +183,15 @@ impl Running {
                     let deliver = move || host.tell(Input::Peer { from: shard, message });
                     Net::datagram(machine, there, verdict.clone(), deliver);
                 }
+            }
+            Effect::Witness { to, message } => {
+                let there = Machine::Server(to.0.into());
+                trace!(machine, "s{shard} -> witness {to} {message:?}");
+                let traffic = Traffic::ToWitness { by: machine, to: there, message: &message };
+                let (cluster, inbox) = (cluster.clone(), self.inbox.clone());
+                Net::datagram(machine, there, world().rules.judge(traffic), move || {
+                    cluster.server(to.0.into()).inspect(|it| it.testify(message, (machine, inbox)));
+                });
             }
             Effect::Store { ticket, op } => {
                 if let StoreOp::Put { key, body, .. } = &op
@@ -208,6 +231,11 @@ impl Running {
             Event::Serving { term, .. } => {
                 cluster.break_links_to_predecessors(self, *term);
                 if *term > 1 { "shard: takeovers and restarts" } else { "shard: first starts" }
+            }
+            Event::TailRecovered { .. } => "witnesses: tails recovered",
+            Event::FencedBlind { kept } => {
+                cluster.history.borrow_mut().blind_fences.push((now(), self.id, *kept));
+                "witnesses: blind fences"
             }
             Event::MoveDropped { .. } => "move: dropped before the export",
             Event::Exported { .. } => "move: exported",

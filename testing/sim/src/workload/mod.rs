@@ -49,6 +49,7 @@ fn settings(buffer_names: bool) -> Settings {
         mounts: dice.pick(&[0.0, 0.5]),
         cell,
         buffer_names,
+        witnesses: world().seed % 2 == 1,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),

@@ -27,6 +27,7 @@ pub use store::{Refusing, Room, Store};
 pub use trace::{Counts, Trace};
 
 pub struct World {
+    pub seed: u64,
     pub dice: Dice,
     pub net: Net,
     pub store: Store,
@@ -89,6 +90,7 @@ pub fn simulate<T: 'static>(
     story: impl Future<Output = T> + 'static,
 ) -> Ending<T> {
     let world = Rc::new(World {
+        seed,
         dice: Dice::new(seed),
         net: Net::default(),
         store: Store::default(),

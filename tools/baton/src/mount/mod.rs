@@ -61,6 +61,9 @@ pub struct Args {
     /// Like writes, they are then seen at once, and durable only after a sync or about a second
     #[arg(long)]
     buffer_names: bool,
+    /// Make every change of names or attributes wait until it is durable, even with witnesses
+    #[arg(long)]
+    dirsync: bool,
     /// Refuse all changes [-o ro]
     #[arg(long)]
     read_only: bool,
@@ -195,6 +198,7 @@ impl Args {
                 name,
                 blocks: Some(blocks),
                 buffer_names: self.buffer_names,
+                dirsync: self.dirsync,
                 ..Default::default()
             },
             sync_close: self.sync_close,

@@ -27,6 +27,8 @@ enum Kind {
     /// Kills or pauses a server between two effects, soon after something delicate.
     Ambush,
     KillAllServers,
+    /// Just after an early answer, its server is lost, and none, one or both of its witnesses.
+    LoseWitnesses,
     CutPeers,
     /// A shard hears no other, while the failover monitors notice nothing.
     DeafenShard,
@@ -106,8 +108,11 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
     ];
     let share = dice.pick(&[0.05, 0.2, 0.2, 0.6]);
     let is_used = |(kind, _): &_| dice.chance(if *kind == StallLink { 0.5 } else { share });
-    let kinds: Vec<_> = all.into_iter().filter(is_used).collect();
+    let mut kinds: Vec<_> = all.into_iter().filter(is_used).collect();
     let settings = &farm.cluster.settings;
+    if settings.witnesses && dice.chance(0.5) {
+        kinds.push((LoseWitnesses, 6));
+    }
     let is_risky = settings.strands_clients() || kinds.iter().any(|it| it.0.can_cost_a_buffer());
     farm.cluster.history.borrow_mut().names_at_risk |= settings.buffer_names && is_risky;
     let overheard = Rc::new(RefCell::new(Vec::new()));
@@ -167,6 +172,7 @@ fn is_delicate(effect: &Effect) -> bool {
         }
         Effect::Store { op: StoreOp::Put { key, .. }, .. } => !key.starts_with("log/"),
         Effect::Store { op, .. } => matches!(op, StoreOp::Delete { .. }),
+        Effect::Witness { .. } => world().dice.chance(0.05),
         Effect::Peer { .. } => world().dice.chance(0.3),
         Effect::Send { .. } | Effect::Close(_) | Effect::Stop(_) => world().dice.chance(0.02),
     }
@@ -193,6 +199,7 @@ impl Nemesis {
         self.in_force.borrow_mut().push(kind);
         let actor = self.victim().await;
         let fault = match kind {
+            Kind::LoseWitnesses => self.lose_witnesses().await,
             Kind::Ambush => self.ambush().await,
             Kind::StopServer => {
                 let (number, notice) =
@@ -363,7 +370,9 @@ impl Nemesis {
                 );
                 world.trace.count("fault: wall clock jumped");
             }
-            Kind::Ambush | Kind::StopServer => unreachable!("these take time to begin"),
+            Kind::Ambush | Kind::LoseWitnesses | Kind::StopServer => {
+                unreachable!("these take time to begin")
+            }
         }
         None
     }
@@ -415,6 +424,43 @@ impl Nemesis {
         });
         sleep(ms(300)).await;
         sprung.take()
+    }
+
+    async fn lose_witnesses(&self) -> Option<Fault> {
+        let (dice, cluster) = (&world().dice, &self.cluster);
+        let (early, answered) = (Rc::new(Cell::new(None)), Gate::default());
+        let (seen, gate) = (early.clone(), answered.clone());
+        let watching = Rule::watch(move |traffic| {
+            if let Traffic::Down { shard, message: ToClient::Reply(reply), .. } = traffic
+                && reply.early.is_some()
+            {
+                seen.set(Some(shard));
+                gate.hold();
+            }
+        });
+        within(secs(1), answered.reached()).await?;
+        drop(watching);
+        sleep(dice.spread(Duration::from_micros(100), ms(20))).await;
+        let owner = cluster.hosts(early.get()?).pop()?;
+        let spared = dice.weighted(&[(0, 1), (1, 4), (2, 1)]);
+        let mut victims: Vec<usize> =
+            owner.status().witnesses.iter().map(|it| it.0.into()).collect();
+        if dice.chance(0.5) {
+            victims.reverse();
+        }
+        let lose = |number| match dice.below(4) {
+            0 => cluster.pause_server(number),
+            1 => {
+                let ways = some_ways(Machine::Server(number), cluster.servers().collect());
+                cluster.cut("fault: server cut from peers", Victim::Service, ways)
+            }
+            2 => {
+                cluster.kill_server(number).heal();
+                Fault::all([])
+            }
+            _ => cluster.kill_server(number),
+        };
+        Some(Fault::all(victims.into_iter().skip(spared).chain([owner.server]).map(lose)))
     }
 
     /// Sends a few old changes again, each on a link of the session that first sent it.

@@ -1,0 +1,196 @@
+//! The early replies whose fate this client does not know yet.
+//!
+//! A shard with witnesses replies before the store has what the reply depends on. That is lost only
+//! if three servers are, but a sync must be sure. So the client keeps the last early mark of each
+//! shard until that shard says that the mark is stored, or that it is lost. The shard that gave the
+//! mark is the one to ask, wherever the files have moved since.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_protocol::message::ToShard;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::witness::LogMark;
+use baton_protocol::{Id, Name, Op, Outcome, Seq, ShardId};
+
+use crate::interface::Turn;
+use crate::links::Links;
+use crate::losses::Missing;
+use crate::{Answer, Core, Effect, Error, LinkId, Ticket};
+
+const FLUSHES_KEPT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Unsettled {
+    shards: BTreeMap<ShardId, EarlyReplies>,
+    /// Each sync that waits, with the marks that it waits for.
+    syncs: BTreeMap<Ticket, BTreeMap<ShardId, LogMark>>,
+    /// The last few flushes that were committed.
+    flushes: VecDeque<(Id, Seq)>,
+}
+
+struct EarlyReplies {
+    last: LogMark,
+    /// This client's own changes, each with its LSN. The shard bounds them, because it answers early
+    /// only so far ahead of the store, and says how far the store has come.
+    changes: Vec<(u64, Change)>,
+}
+
+/// A change to one file or directory, and what would be missing without it.
+struct Change {
+    id: Id,
+    missing: Missing,
+    kind: ChangeKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ChangeKind {
+    AddsName,
+    RemovesName,
+    Other,
+}
+
+/// Where a sync began among this client's requests.
+#[derive(Clone, Copy, Debug)]
+pub struct SyncStart(Seq);
+
+impl Core {
+    pub fn begin_sync(&self) -> SyncStart {
+        SyncStart(self.session.requests.last())
+    }
+
+    /// Whether the file's owner has stored all that it had done when the sync began. It has if it has
+    /// committed a flush that was asked for since then.
+    pub fn owner_has_stored(&self, id: Id, SyncStart(began): SyncStart) -> bool {
+        self.session.unsettled.flushes.iter().any(|(file, seq)| *file == id && *seq > began)
+    }
+
+    /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
+    pub fn settle(&mut self, ticket: Ticket) {
+        let session = &mut self.session;
+        let Unsettled { shards, syncs, .. } = &mut session.unsettled;
+        if shards.is_empty() || is_off(Defence::SyncsSettleEveryShard) {
+            return session.turn.done(ticket, Ok(Answer::at(0)));
+        }
+        syncs.insert(ticket, shards.iter().map(|(shard, it)| (*shard, it.last)).collect());
+        for (shard, early) in &*shards {
+            session.links.use_shard(&mut session.turn, *shard);
+            if let Some(link) = session.links.current(*shard) {
+                session.turn.send(link, ToShard::Settle(early.last));
+            }
+        }
+        session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
+    }
+
+    /// The shard has stored its edits up to `kept`. If that `is_final`, the rest of the term is lost.
+    pub(crate) fn settled(&mut self, shard: ShardId, kept: LogMark, is_final: bool) {
+        let session = &mut self.session;
+        let Unsettled { shards, syncs, .. } = &mut session.unsettled;
+        let Some(early) = shards.get_mut(&shard).filter(|it| it.last.term == kept.term) else {
+            return;
+        };
+        early.changes.retain(|(lsn, _)| *lsn > kept.lsn);
+        syncs.retain(|ticket, marks| {
+            let is_lost = is_final && marks.get(&shard).is_some_and(|mark| *mark > kept);
+            marks.retain(|of, mark| *of != shard || *mark > kept);
+            if is_lost || marks.is_empty() {
+                session
+                    .turn
+                    .done(*ticket, if is_lost { Err(Error::Lost) } else { Ok(Answer::at(0)) });
+            }
+            !is_lost && !marks.is_empty()
+        });
+        if early.last <= kept {
+            shards.remove(&shard);
+        } else if is_final {
+            let changes = std::mem::take(&mut early.changes);
+            shards.remove(&shard);
+            self.lose_early_replies(shard, changes);
+        }
+    }
+
+    /// A hold that was lost with them is found to have expired when it is next used.
+    fn lose_early_replies(&mut self, shard: ShardId, mut changes: Vec<(u64, Change)>) {
+        let session = &mut self.session;
+        session.turn.stats.lost_answers += 1;
+        session.turn.effects.push(Effect::AnswersLost { shard });
+        session.cache.clear();
+        session.losses.record_unplaced(&Error::Lost);
+        self.files.fail_next_syncs(&Error::Lost);
+
+        changes.sort_by_key(|(lsn, change)| (change.id, change.missing.name(), *lsn));
+        for run in changes.chunk_by(|(_, a), (_, b)| a.id == b.id && a.missing == b.missing) {
+            let ((_, first), (_, last)) = (&run[0], &run[run.len() - 1]);
+            // A name that was made and then removed again is rightly absent.
+            if (first.kind, last.kind) != (ChangeKind::AddsName, ChangeKind::RemovesName) {
+                session.losses.record(first.id, &Error::Lost, [first.missing.clone()]);
+            }
+        }
+    }
+}
+
+impl Unsettled {
+    /// A new link may lead to a successor, which then answers this before anything else.
+    pub fn relinked(&self, turn: &mut Turn, link: LinkId) {
+        if let Some(early) = self.shards.get(&link.shard)
+            && !is_off(Defence::NewLinksSettleFirst)
+        {
+            turn.send(link, ToShard::Settle(early.last));
+        }
+    }
+
+    /// A reply has shown this client the shard's edits up to `mark`.
+    pub fn shown(&mut self, shard: ShardId, mark: LogMark) {
+        let fresh = || EarlyReplies { last: mark, changes: Vec::new() };
+        let early = self.shards.entry(shard).or_insert_with(fresh);
+        early.last = early.last.max(mark);
+    }
+
+    /// Notes a request that has succeeded.
+    pub fn made(
+        &mut self,
+        (shard, early): (ShardId, Option<LogMark>),
+        (seq, op): (Seq, &Op),
+        outcome: &Outcome,
+    ) {
+        if let Op::Flush(flush) = op {
+            self.flushes.truncate(FLUSHES_KEPT - 1);
+            self.flushes.push_front((flush.id, seq));
+        }
+        if let (Some(mark), Some(early)) = (early, self.shards.get_mut(&shard)) {
+            early.changes.extend(lost_without(op, outcome).into_iter().map(|it| (mark.lsn, it)));
+        }
+    }
+
+    /// Keeps the shards that syncs wait for linked. A renewal also shows whether a link is alive.
+    pub fn poll(&self, turn: &mut Turn, links: &mut Links) {
+        for shard in self.syncs.values().flat_map(BTreeMap::keys) {
+            links.use_shard(turn, *shard);
+            links.renew(turn, *shard);
+        }
+    }
+}
+
+/// What would be missing if this change, which was answered early, were lost.
+fn lost_without(op: &Op, outcome: &Outcome) -> Vec<Change> {
+    use ChangeKind::{AddsName, Other, RemovesName};
+    let naming = |id, name: &Name, kind| Change { id, missing: Missing::Name(name.hashed()), kind };
+    let mut changes = match op {
+        Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => {
+            vec![naming(*dir, name, AddsName)]
+        }
+        Op::Register(create) => vec![naming(create.dir, &create.name, AddsName)],
+        Op::Unlink { dir, name, .. } => vec![naming(*dir, name, RemovesName)],
+        Op::Rename(it) => vec![
+            naming(it.from_dir, &it.from_name, if it.exchange { Other } else { RemovesName }),
+            naming(it.to_dir, &it.to_name, if it.replaced.is_some() { Other } else { AddsName }),
+        ],
+        Op::SetAttr { id, .. } => {
+            vec![Change { id: *id, missing: Missing::Attributes, kind: Other }]
+        }
+        _ => Vec::new(),
+    };
+    if let Outcome::Created { entry, .. } = outcome {
+        changes.push(Change { id: entry.id, missing: Missing::EVERYTHING, kind: Other });
+    }
+    changes
+}

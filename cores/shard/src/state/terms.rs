@@ -1,0 +1,54 @@
+//! What the log says of its own writers: whose witnesses a successor must ask, and where a fence has
+//! cut off edits that may have been answered.
+
+use std::collections::VecDeque;
+
+use baton_protocol::witness::WitnessId;
+use serde::{Deserialize, Serialize};
+
+/// The most inode numbers that a shard draws ahead of the store while it answers early. A directory
+/// takes an inode number too, so this also bounds the serial numbers of subdirectories. A blind
+/// fence skips this many of both.
+pub const NUMBERS_AT_RISK: u64 = 1 << 18;
+const CUTS_KEPT: usize = 64;
+
+pub type WitnessPair = [WitnessId; 2];
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// The term of the last fence.
+    pub current: u64,
+    /// The LSN of the last edit of that term.
+    pub lsn: u64,
+    pub witnesses: Option<WitnessPair>,
+    /// The terms that blind fences have ended, each with its last edit that was kept.
+    cuts: VecDeque<(u64, u64)>,
+    /// Blind fences that ended terms up to this one have been forgotten.
+    forgotten_through: u64,
+}
+
+impl Terms {
+    /// A fence has ended the current term.
+    pub fn begin(&mut self, term: u64) {
+        (self.current, self.lsn, self.witnesses) = (term, 0, None);
+    }
+
+    /// The current term is being ended without word from its witnesses.
+    pub(super) fn cut(&mut self) {
+        self.cuts.push_back((self.current, self.lsn));
+        if self.cuts.len() > CUTS_KEPT {
+            self.forgotten_through = self.cuts.pop_front().map_or(0, |(term, _)| term);
+        }
+    }
+
+    /// The last edit of an earlier term that is known to be in the log, among those that were
+    /// answered. Unless a blind fence ended the term, all of them are.
+    pub fn kept_of(&self, term: u64) -> u64 {
+        let unlisted = if term <= self.forgotten_through { 0 } else { u64::MAX };
+        self.cuts.iter().find(|(cut, _)| *cut == term).map_or(unlisted, |(_, lsn)| *lsn)
+    }
+
+    pub fn blind_fences_remembered(&self) -> usize {
+        self.cuts.len()
+    }
+}

@@ -1,0 +1,40 @@
+//! What a sync adds when the servers answer early: making sure that the store has it all.
+
+use baton_client_core::SyncStart;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Id, Op};
+use futures::future::try_join;
+
+use crate::{Client, Result};
+
+impl Client {
+    /// Commits what this client has written to the file, and tells those who have it open.
+    pub(crate) async fn commit(&self, id: Id) -> Result<()> {
+        self.driver().flush_and_wait(id).await?;
+        self.driver().announce(id).await
+    }
+
+    /// The part of `fsync` that waits. The store then has this client's writes to the file, whatever
+    /// anybody had done to the file, and all that this client has been answered early.
+    pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
+        let began = self.driver().with(|core| core.begin_sync());
+        self.commit(id).await?;
+        if self.driver().host.has_witnesses() {
+            try_join(self.have_owner_store(id, began), self.settle()).await?;
+        }
+        Ok(())
+    }
+
+    async fn have_owner_store(&self, id: Id, began: SyncStart) -> Result<()> {
+        let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
+        if !has_stored && !is_off(Defence::SyncsAskTheOwner) {
+            self.driver().ask(Op::Sync { id }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the store has all that this client has been answered early.
+    pub(crate) async fn settle(&self) -> Result<()> {
+        self.driver().begin(|core, ticket| core.settle(ticket)).1.await.map(drop)
+    }
+}

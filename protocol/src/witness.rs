@@ -1,0 +1,74 @@
+//! The contract between a shard and its witnesses.
+//!
+//! A **witness** is another server that keeps a shard's newest edits in memory until the store has
+//! them. Once both of its witnesses hold an edit, the shard may answer **early**, ahead of the store.
+//! A successor **seals** one of them, and puts what that witness holds into its fence.
+//!
+//! Any of these messages may be lost, repeated or overtaken. Edits are never sent twice: whatever a
+//! witness has missed soon reaches the store, and the witness then carries on from there.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ShardId;
+
+/// The most bytes of edits that a shard has with its witnesses and not in the store.
+pub const TAIL_BYTES_MAX: usize = 1 << 20;
+
+/// One start of one server. A server that has restarted has forgotten what it held, and so is
+/// another witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessId {
+    /// The server, known by its own shard.
+    pub server: ShardId,
+    pub incarnation: u64,
+}
+
+/// A place in a shard's log: after the edit numbered `lsn` of the start that has `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogMark {
+    pub term: u64,
+    pub lsn: u64,
+}
+
+/// The edits that follow the LSN `after`, up to and including `through`. A batch ends only where a
+/// change is whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub after: u64,
+    pub through: u64,
+    /// Only a shard can read them.
+    pub edits: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToWitness {
+    pub shard: ShardId,
+    /// The term whose edits are meant. A successor names its predecessor's.
+    pub term: u64,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Keep these batches, and drop those up to `stored`, which the store has. Without batches it
+    /// asks whether the witness is there. Answered by [`Testimony::Holding`].
+    Hold { stored: u64, batches: Vec<Batch> },
+    /// Acknowledge nothing more of this term. Answered by [`Testimony::Sealed`].
+    Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FromWitness {
+    pub witness: WitnessId,
+    pub term: u64,
+    pub testimony: Testimony,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// Every edit up to `through` is with this witness or in the store.
+    Holding { through: u64 },
+    /// All that the witness holds of the term, in order. There may be gaps.
+    Sealed { tail: Vec<Batch> },
+}
