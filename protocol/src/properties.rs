@@ -3,7 +3,7 @@
 //! It is one match with no wildcard, and a change has no defaults. So a new operation does not compile
 //! until somebody has said who may ask for it, and whether it is refused when the store is full.
 
-use crate::{AttrChange, LockMode, NewInode, Op, Source, Token};
+use crate::{AttrChange, Kind, LockMode, NewInode, Op, Source, Token};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Properties<'a> {
@@ -43,7 +43,8 @@ impl Op {
     ///
     /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
     /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
-    /// a lock. Those replies, and any that is not listed here, wait for the store.
+    /// a lock, and makes files by itself under a delegation. Those replies, and any that is not
+    /// listed here, wait for the store.
     pub fn may_be_answered_early(&self) -> bool {
         match self {
             Op::Lookup { .. }
@@ -56,13 +57,13 @@ impl Op {
             | Op::AwaitRecall { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
-            | Op::Create { .. }
             | Op::Register(_)
             | Op::Link { .. }
             | Op::Unlink { .. }
             | Op::Rename(_)
-            | Op::Acquire { .. }
             | Op::Release { .. } => true,
+            Op::Create { new, write, .. } => !(*write && new.kind == Kind::Directory),
+            Op::Acquire { id, write_to, .. } => !(id.is_directory() && write_to.is_some()),
             Op::SetAttr { change, .. } => change.size.is_none(),
             _ => false,
         }

@@ -73,6 +73,18 @@ impl Server {
     }
 }
 
+impl Cluster {
+    /// Has a server take a shard at once, although no failover monitor has seen a reason.
+    pub fn start_rival(&self, shard: ShardId, number: usize) {
+        let me = self.server(number).expect("it is alive");
+        Driver { cluster: self.clone(), number, me, shards: BTreeMap::new() }.start(
+            shard,
+            u64::MAX,
+            None,
+        );
+    }
+}
+
 fn unsealed<T: DeserializeOwned>(key: &str, result: StoreResult) -> Result<Option<T>, NoAnswer> {
     match result.map_err(|_| NoAnswer)? {
         StoreReply::Found { body, .. } => {

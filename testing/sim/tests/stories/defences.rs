@@ -15,7 +15,7 @@ use baton_sim::world::{Gate, Rule, Traffic, ms, secs, sleep, world};
 use crate::stage::*;
 use crate::traps;
 
-fn needs_with(
+pub fn needs_with(
     settings: Settings,
     defence: Defence,
     symptom: &str,

@@ -15,3 +15,4 @@ mod stage;
 mod takeovers;
 mod traps;
 mod turns;
+mod witnesses;

@@ -26,6 +26,8 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "shard: pages split",
         "transaction: aborted",
         "transaction: committed",
+        "witnesses: blind fences",
+        "witnesses: tails recovered",
     ];
     for path in rare {
         assert!(campaign.counts.get(path).is_some_and(|count| *count > 0), "never reached: {path}");

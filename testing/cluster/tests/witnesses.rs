@@ -1,0 +1,104 @@
+//! Early answers on real processes: what survives the loss of two servers, and of all of them.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use baton_net::admin::ShardReport;
+use baton_protocol::ShardId;
+use baton_testing::{Clients, Cluster, eventually, syncfs};
+
+const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
+
+/// Returns once the shard that owns everything answers early.
+fn cluster(mounts: usize) -> Cluster {
+    let cluster = Cluster::builder().mounts(mounts).option("--witnesses", "on").start();
+    eventually("it has witnesses", || !first_shard(&cluster).witnesses.is_empty());
+    cluster
+}
+
+fn first_shard(cluster: &Cluster) -> ShardReport {
+    let shards = cluster.status().servers.into_iter().flat_map(|server| server.shards);
+    shards.filter(|shard| shard.id == ShardId(0)).max_by_key(|shard| shard.term).unwrap()
+}
+
+/// Until it is dropped, no record can be added to the first shard's log. Reads still work.
+struct StalledLog(PathBuf);
+
+impl StalledLog {
+    fn of(cluster: &Cluster) -> StalledLog {
+        let log = cluster.dir().join("store/log/0");
+        let bound = Command::new("mount").args(["-o", "bind,ro"]).args([&log, &log]).status();
+        assert!(bound.unwrap().success());
+        StalledLog(log)
+    }
+}
+
+impl Drop for StalledLog {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+/// Makes a directory that the store cannot have, and returns its path. A busy machine may keep the
+/// shard from answering early just then, in which case the store is let in and another is made.
+fn mkdir_ahead_of_the_store(
+    cluster: &Cluster,
+    mkdir: impl Fn(&str) + Sync,
+) -> (String, StalledLog) {
+    for path in (0..50).map(|number| format!("early{number}")) {
+        let stalled = std::thread::scope(|scope| {
+            let stalled = StalledLog::of(cluster);
+            let making = scope.spawn(|| mkdir(&path));
+            std::thread::sleep(Duration::from_millis(200));
+            making.is_finished().then_some(stalled)
+        });
+        if let Some(stalled) = stalled {
+            return (path, stalled);
+        }
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    panic!("nothing was answered early");
+}
+
+#[test]
+fn losing_the_owner_and_a_witness_while_the_store_is_stalled_changes_no_answer() {
+    let cluster = cluster(0);
+    let clients = Clients::of(&cluster);
+    let client = clients.client();
+    let mkdir = |path: &str| _ = clients.run(client.paths().mkdir(format!("/{path}")));
+    let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
+
+    cluster.kill("server-0");
+    cluster.kill("server-1");
+    drop(stalled);
+    assert!(clients.run(clients.client().paths().exists(format!("/{path}"))));
+    clients.run(client.sync_all());
+    assert!(cluster.log("server-2").contains("took edits over from a witness"));
+}
+
+#[test]
+fn losing_every_server_loses_nothing_synced_and_the_mount_reports_the_rest() {
+    let cluster = cluster(2);
+    let (mount, other) = (cluster.mount(0), cluster.mount(1));
+    fs::create_dir(mount.join("synced")).unwrap();
+    fs::File::open(&mount).unwrap().sync_all().unwrap();
+    let mkdir = |path: &str| fs::create_dir(mount.join(path)).unwrap();
+    let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
+
+    SERVERS.iter().for_each(|server| cluster.kill(server));
+    drop(stalled);
+    cluster.up();
+    assert!(other.join("synced").is_dir() && !other.join(&path).exists());
+    assert_eq!(syncfs(&mount).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert!(!mount.join(&path).exists());
+    assert!(fs::File::open(&mount).unwrap().sync_all().is_err());
+    assert!(cluster.log("mount-0").contains("both of its witnesses"));
+    assert_eq!(first_shard(&cluster).gauges["blind_fences"], 1);
+    assert!(cluster.baton(&["status"]).contains("Blind fences: "));
+
+    mkdir(&path);
+    syncfs(&mount).and(syncfs(&other)).unwrap();
+    cluster.baton(&["fsck"]);
+}

@@ -1,0 +1,379 @@
+//! Early answers. Most stories are told twice: as they stand, and with the rule that they are about
+//! switched off, when an answer must go wrong.
+
+#![cfg(debug_assertions)]
+
+use baton_client::{Access, Error};
+use baton_protocol::sabotage::Defence;
+use baton_protocol::store::StoreOp;
+use baton_protocol::witness::Order;
+use baton_protocol::{Entry, Kind};
+use baton_shard::{Event, Input};
+use baton_sim::faults::Fault;
+use baton_sim::history::Victim;
+use baton_sim::nodes::{Actor, Settings, name};
+use baton_sim::world::{Gate, Machine, Rule, Task, Traffic, ms, secs, sleep, within};
+
+use crate::defences::needs_with;
+use crate::stage::*;
+
+/// The servers that run shard [`A`], that witness it, and that have nothing to do with it.
+const OWNER: usize = 1;
+const WITNESSES: [usize; 2] = [2, 3];
+const SPARE: usize = 4;
+const GONE: &str = "an answered change is gone";
+
+fn five_servers() -> Settings {
+    Settings { servers: 5, witnesses: true, ..Settings::default() }
+}
+
+fn needs(defence: Defence, symptom: &str, story: impl AsyncFnOnce(Stage) + Clone + 'static) {
+    needs_with(five_servers(), defence, symptom, story);
+}
+
+fn witnesses(stage: &Stage) -> Vec<usize> {
+    stage.cluster.host(A).status().witnesses.iter().map(|it| it.0.into()).collect()
+}
+
+fn is_append_by(server: usize) -> impl Fn(Traffic) -> bool + Copy {
+    move |traffic| {
+        matches!(traffic, Traffic::Store { by, op: StoreOp::Put { key, .. } }
+            if by == Machine::Server(server) && key.starts_with("log/1/"))
+    }
+}
+
+fn is_from_owner_to(servers: &'static [usize]) -> impl Fn(Traffic) -> bool {
+    move |traffic| {
+        matches!(traffic, Traffic::ToWitness { by: Machine::Server(OWNER), to: Machine::Server(to), .. }
+            if servers.contains(&to))
+    }
+}
+
+/// A client that is linked to shard [`A`] already. The story's faults may keep it waiting.
+async fn client(stage: &Stage) -> Actor {
+    assert_eq!((stage.server_of(A), witnesses(stage)), (OWNER, WITNESSES.into()));
+    drop(stage.cluster.trouble(Victim::Service));
+    let client = stage.cluster.client();
+    client.stat(stage.file).await.unwrap();
+    client
+}
+
+/// Makes a name in the shot, which must be answered although no append of the owner's gets through.
+async fn make_early(stage: &Stage, client: &Actor, kind: Kind) -> (Entry, Rule) {
+    let (no_appends, new) = (Rule::lose(is_append_by(OWNER)), name("new"));
+    let made = within(ms(10), client.create(stage.shot, &new, kind)).await;
+    (made.expect("the answer waited for the store").unwrap(), no_appends)
+}
+
+/// Gives the owner a moment in which it might answer a create that it should not.
+async fn begin_to_make(stage: &Stage, client: &Actor) -> Task<()> {
+    let shot = stage.shot;
+    let making = client.spawn(async move |client| {
+        client.create(shot, &name("new"), Kind::File).await.unwrap();
+    });
+    sleep(ms(10)).await;
+    making
+}
+
+async fn assert_it_survives(stage: &Stage) {
+    sleep(secs(5)).await;
+    let found = stage.cluster.client().lookup(stage.shot, &name("new")).await.unwrap();
+    assert!(found.is_some(), "{GONE}");
+}
+
+fn kill(stage: &Stage, servers: impl IntoIterator<Item = usize>) -> Fault {
+    Fault::all(servers.into_iter().map(|server| stage.cluster.kill_server(server)))
+}
+
+/// Returns once the shot is served again, with witnesses.
+async fn lose_all_three(stage: &Stage, no_appends: Rule) {
+    kill(stage, [OWNER, WITNESSES[0], WITNESSES[1]]).heal();
+    drop(no_appends);
+    sleep(secs(8)).await;
+    assert_eq!((stage.cluster.host(A).status().blind_fences, witnesses(stage).len()), (1, 2));
+}
+
+#[test]
+fn losing_the_owner_and_either_witness_changes_no_answer() {
+    for witness in WITNESSES {
+        needs(Defence::SuccessorSeals, GONE, async move |stage| {
+            let client = client(&stage).await;
+            let (_, no_appends) = make_early(&stage, &client, Kind::Directory).await;
+            kill(&stage, [OWNER, witness]).heal_after(secs(4));
+            drop(no_appends);
+            assert_it_survives(&stage).await;
+            client.sync_all().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn one_witness_is_not_enough() {
+    needs(Defence::BothWitnessesHold, GONE, async |stage| {
+        let client = client(&stage).await;
+        let deaf = [Rule::lose(is_append_by(OWNER)), Rule::lose(is_from_owner_to(&WITNESSES[..1]))];
+        let making = begin_to_make(&stage, &client).await;
+        kill(&stage, [OWNER, WITNESSES[1]]).heal_after(secs(4));
+        drop(deaf);
+        making.await;
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn a_witness_that_has_restarted_empty_cannot_be_sealed() {
+    needs(Defence::RestartedWitnessesDoNotCount, GONE, async |stage| {
+        let (client, slow) = (client(&stage).await, Gate::default());
+        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
+        kill(&stage, [WITNESSES[0]]).heal();
+        kill(&stage, [OWNER]).heal_after(secs(4));
+        drop(no_appends);
+        let _the_other_is_slow = Rule::hold(&slow, |traffic| {
+            matches!(traffic, Traffic::ToWitness { to, message, .. }
+                if to == Machine::Server(WITNESSES[1]) && message.order == Order::Seal)
+        });
+        slow.reached().await;
+        sleep(ms(200)).await;
+        slow.open();
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn new_witnesses_count_only_once_the_log_names_them() {
+    needs(Defence::NewWitnessesWaitForTheLog, GONE, async |stage| {
+        let (client, watched) = (client(&stage).await, stage.clone());
+        let cut = Rule::lose(is_from_owner_to(&WITNESSES));
+        let unnamed =
+            Rule::lose(move |it| is_append_by(OWNER)(it) && witnesses(&watched) != WITNESSES);
+        while witnesses(&stage) == WITNESSES {
+            sleep(ms(1)).await;
+        }
+        let making = begin_to_make(&stage, &client).await;
+        drop((cut, unnamed));
+        kill(&stage, [OWNER]).heal_after(secs(4));
+        making.await;
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn a_sealed_witness_lets_the_old_owner_answer_nothing_more() {
+    needs(Defence::SealedWitnessesRefuse, GONE, async |stage| {
+        let (client, fence) = (client(&stage).await, Gate::default());
+        let by_owner =
+            |it: Traffic| matches!(it, Traffic::Store { by: Machine::Server(OWNER), .. });
+        let (unaware, _slow) = (Rule::lose(by_owner), Rule::hold(&fence, is_append_by(SPARE)));
+        stage.cluster.start_rival(A, SPARE);
+        fence.reached().await;
+        let making = begin_to_make(&stage, &client).await;
+        fence.open();
+        sleep(ms(100)).await;
+        drop(unaware);
+        making.await;
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn a_successor_without_witnesses_gives_a_live_owner_time_to_store_its_answers() {
+    needs(Defence::BlindFencesWait, GONE, async |stage| {
+        let (client, appends) = (client(&stage).await, Gate::default());
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        drop(make_early(&stage, &client, Kind::File).await);
+        kill(&stage, WITNESSES).heal_after(secs(4));
+        stage.cluster.start_rival(A, SPARE);
+        sleep(ms(1500)).await;
+        appends.open();
+        assert_it_survives(&stage).await;
+        client.sync_all().await.unwrap();
+    });
+}
+
+#[test]
+fn a_deposed_owner_stores_its_answers_before_it_stops() {
+    needs(Defence::DeposedOwnersStoreTheirTail, GONE, async |stage| {
+        let (client, owner) = (client(&stage).await, stage.cluster.host(A));
+        drop(make_early(&stage, &client, Kind::File).await);
+        kill(&stage, WITNESSES).heal_after(secs(4));
+        stage.cluster.start_rival(A, SPARE);
+        owner.tell(Input::Deposed);
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn early_answers_end_with_the_lease_from_the_claim() {
+    needs(Defence::EarlyAnswersNeedTheClaim, GONE, async |stage| {
+        let (client, fence) = (client(&stage).await, Gate::default());
+        let unaware = Rule::lose(|traffic| match traffic {
+            Traffic::Store { by, op } => by == Machine::Server(OWNER) && op.key() == "shard/1",
+            Traffic::ToWitness { by, .. } => by == Machine::Server(SPARE),
+            _ => false,
+        });
+        let _slow = Rule::hold(&fence, is_append_by(SPARE));
+        stage.cluster.start_rival(A, SPARE);
+        fence.reached().await;
+        let no_appends = Rule::lose(is_append_by(OWNER));
+        let making = begin_to_make(&stage, &client).await;
+        fence.open();
+        sleep(ms(100)).await;
+        drop((unaware, no_appends));
+        making.await;
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn early_answers_stop_while_the_store_is_far_behind() {
+    needs(Defence::EarlyAnswersStayRecent, "answered early", async |stage| {
+        let (client, appends, late) = (client(&stage).await, Gate::default(), name("late"));
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        drop(make_early(&stage, &client, Kind::File).await);
+        sleep(READ_LEASE / 4).await;
+        let made = within(ms(50), client.create(stage.shot, &late, Kind::File)).await;
+        assert!(made.is_none(), "it was answered early");
+        appends.open();
+    });
+}
+
+#[test]
+fn the_contents_of_a_file_are_never_shown_ahead_of_the_store() {
+    needs(Defence::ContentsWaitForTheStore, "answered early", async |stage| {
+        let (client, appends, file) = (client(&stage).await, Gate::default(), stage.file);
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        let cutting = client.spawn(async move |client| client.truncate(file, 1).await.unwrap());
+        sleep(ms(10)).await;
+        let seen = within(ms(50), stage.operator.stat(file)).await;
+        assert!(seen.is_none(), "it was answered early");
+        appends.open();
+        cutting.await;
+    });
+}
+
+#[test]
+fn a_blind_fence_lets_no_inode_number_be_drawn_again() {
+    needs(Defence::BlindFencesSkipInodeNumbers, "inode number was given out", async |stage| {
+        let client = client(&stage).await;
+        lose_all_three(&stage, make_early(&stage, &client, Kind::File).await.1).await;
+        client.create(stage.shot, &name("other"), Kind::File).await.unwrap();
+    });
+}
+
+#[test]
+fn nor_the_id_of_a_directory_even_after_a_move() {
+    needs(Defence::BlindFencesSkipDirectoryIds, "id was given out twice", async |stage| {
+        let client = client(&stage).await;
+        lose_all_three(&stage, make_early(&stage, &client, Kind::Directory).await.1).await;
+        stage.move_to(ROOT).await;
+        assert_eq!(stage.cluster.host(ROOT).status().blind_fences, 0);
+        let other = client.create(stage.shot, &name("other"), Kind::Directory).await.unwrap();
+        let below = client.create(other.id, &name("below"), Kind::Directory).await.unwrap();
+        assert_eq!(below.id, other.id.subdirectory(1, below.ino), "new directories skip nothing");
+    });
+}
+
+#[test]
+fn a_sync_of_any_file_stores_what_its_client_was_answered_at_other_shards() {
+    for is_syncfs in [true, false] {
+        needs(Defence::SyncsSettleEveryShard, GONE, async move |stage| {
+            let client = client(&stage).await;
+            let elsewhere = client.create(stage.anchors[0], &name("log"), Kind::File).await;
+            let elsewhere = client.open(elsewhere.unwrap().id, Access::Read);
+            drop(make_early(&stage, &client, Kind::File).await);
+            if is_syncfs { client.sync_all().await } else { elsewhere.sync().await }.unwrap();
+            kill(&stage, 0..5).heal();
+            assert_it_survives(&stage).await;
+        });
+    }
+}
+
+#[test]
+fn a_sync_of_a_directory_stores_what_other_clients_have_done_in_it() {
+    needs(Defence::SyncsAskTheOwner, GONE, async |stage| {
+        let (client, syncer) = (client(&stage).await, client(&stage).await);
+        drop(make_early(&stage, &client, Kind::File).await);
+        syncer.client.sync_file(stage.shot).await.unwrap();
+        kill(&stage, 0..5).heal();
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn a_later_early_answer_does_not_hide_a_lost_one() {
+    needs(Defence::NewLinksSettleFirst, "a sync hid a lost answer", async |stage| {
+        let client = client(&stage).await;
+        lose_all_three(&stage, make_early(&stage, &client, Kind::File).await.1).await;
+        client.create(stage.shot, &name("other"), Kind::File).await.unwrap();
+        drop(client.sync_all().await);
+    });
+}
+
+#[test]
+fn a_lost_name_fails_every_sync_of_its_directory_until_it_is_made_again() {
+    tell_with(five_servers(), async |stage| {
+        let (client, bystander) = (client(&stage).await, client(&stage).await);
+        let open = client.open(stage.file, Access::Read);
+        lose_all_three(&stage, make_early(&stage, &client, Kind::File).await.1).await;
+        stage.move_to(ROOT).await;
+        for _ in 0..2 {
+            assert_eq!(client.client.sync_file(stage.shot).await, Err(Error::Lost));
+            assert_eq!(client.sync_all().await, Err(Error::Lost));
+        }
+        assert_eq!((open.sync().await, open.sync().await), (Err(Error::Lost), Ok(())));
+        client.create(stage.shot, &name("new"), Kind::File).await.unwrap();
+        client.sync_all().await.and(bystander.sync_all().await).unwrap();
+        assert_eq!(client.client.stats().lost_answers, 1);
+    });
+}
+
+#[test]
+fn a_client_that_cannot_be_told_to_sync_gets_no_early_answer() {
+    tell_with(five_servers(), async |stage| {
+        let client = stage.cluster.client_with(0, |options| options.write_through = true);
+        client.create(stage.shot, &name("new"), Kind::File).await.unwrap();
+        kill(&stage, 0..5).heal();
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn a_dead_witness_costs_each_change_only_its_append_and_is_replaced() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        let dead = kill(&stage, [WITNESSES[0]]);
+        for number in 0..5 {
+            let took =
+                timed(client.create(stage.shot, &name(&format!("f{number}")), Kind::File)).await;
+            assert!(took < ms(10), "a create took {took:?}");
+        }
+        sleep(READ_LEASE).await;
+        assert_eq!(witnesses(&stage), [WITNESSES[1], SPARE]);
+        drop(make_early(&stage, &client, Kind::File).await);
+        dead.heal();
+    });
+}
+
+#[test]
+fn changes_in_a_row_share_their_appends() {
+    tell_with(five_servers(), async |stage| {
+        let (client, appends) = (client(&stage).await, Tally::of(is_append_by(OWNER)));
+        for number in 0..100 {
+            client.create(stage.shot, &name(&format!("f{number}")), Kind::File).await.unwrap();
+        }
+        assert!(appends.get() <= 10, "{} appends", appends.get());
+    });
+}
+
+#[test]
+fn an_owner_that_resigns_leaves_nothing_to_seal() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        drop(make_early(&stage, &client, Kind::File).await);
+        let is_seal = |it: Traffic| matches!(it, Traffic::ToWitness { message, .. } if message.order == Order::Seal);
+        let _unheard = Rule::lose(is_seal);
+        stage.cluster.stop_server(OWNER, secs(3)).await.heal();
+        assert_it_survives(&stage).await;
+        assert_eq!(stage.cluster.count_events(|it| matches!(it, Event::FencedBlind { .. })), 0);
+    });
+}
