@@ -81,8 +81,9 @@ impl<'a> Cluster<'a> {
         let lease = |lease| humantime::format_duration(lease).to_string();
         let (read, write) = (lease(options.leases.read_lease), lease(options.leases.write_lease));
         let url = cluster.store.url();
-        cluster
-            .baton(PATIENCE, &["format", &url, "--read-lease", &read, "--write-lease", &write])?;
+        let mut format = vec!["format", &url, "--read-lease", &read, "--write-lease", &write];
+        format.extend(options.witnesses.then_some("--witnesses=on"));
+        cluster.baton(PATIENCE, &format)?;
         cluster.issue(&cluster.operator, "admin")?;
         cluster.seats.iter().try_for_each(|seat| cluster.issue(seat, "read-write"))?;
         Ok(cluster)

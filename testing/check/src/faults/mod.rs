@@ -73,6 +73,9 @@ pub struct Options {
     libraries: Seat,
     #[command(flatten)]
     pub leases: Leases,
+    /// Format the file system to answer early. The judge still counts every lost answer as a failure
+    #[arg(long)]
+    witnesses: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,
