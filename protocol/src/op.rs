@@ -104,6 +104,8 @@ pub enum Op {
         #[serde(deserialize_with = "at_most::<_, _, GARBAGE_BLOCKS_MAX>")]
         blocks: Vec<BlockId>,
         offset: u64,
+        /// Also finds the blocks that no extent uses yet, and that a flush could still commit.
+        ignore_holds: bool,
     },
     /// Answered once the store has every edit that the owner of `id` has made so far.
     Sync {

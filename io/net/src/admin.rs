@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{Id, SessionId, ShardId, Timestamp, stretch_for_drift};
+use baton_protocol::{BlockId, Id, SessionId, ShardId, Timestamp, stretch_for_drift};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::greeting::Purpose;
 use crate::latency::Latencies;
 use crate::problems::Problem;
-use crate::{Dialer, Error, Server};
+use crate::{Dialer, Error, Gateway, Server};
 
 /// A server that takes longer than this to tell of itself is shown as down.
 const REPORT: Duration = Duration::from_secs(2);
@@ -23,6 +23,11 @@ const ORDER: Duration = Duration::from_secs(20);
 const EVICTION: Duration = Duration::from_secs(5);
 const EVICTION_GAP: Duration = Duration::from_millis(100);
 
+/// The most uploads in one [`Request::Settle`].
+pub const SETTLE_MAX: usize = 2048;
+/// What a server has not settled in this time is left for the gateway's next question.
+pub const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     Status,
@@ -30,6 +35,17 @@ pub enum Request {
     /// At every shard of the server that is asked. The time tells one order from the next.
     Evict(SessionId, baton_protocol::Timestamp),
     Order(Order),
+    /// From a gateway. Any server answers for all.
+    Settle(Vec<Unsettled>),
+}
+
+/// A block that a gateway has created, and does not know to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsettled {
+    pub file: Id,
+    pub block: BlockId,
+    /// Its session has said that it will never commit it.
+    pub is_discarded: bool,
 }
 
 /// Any server takes it for all, and it lasts across restarts.
@@ -45,6 +61,8 @@ pub enum Order {
     Balancer(bool),
     /// The requests a second below which the balancer leaves a server alone.
     BusyAbove(u32),
+    /// Replaces any gateway of the same name or address.
+    AddGateway(Gateway),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +71,9 @@ pub enum Reply {
     Clients(Vec<ClientReport>),
     /// The shards that have logged it, and for how long none of the session's holds had left each.
     Evicted(Vec<(ShardId, Duration)>),
+    GatewayStatus(Box<GatewayStatus>),
+    /// The blocks that are committed, or are not in the store any more.
+    Settled(Vec<(Id, BlockId)>),
     Done,
     Failed(String),
 }
@@ -78,7 +99,8 @@ pub struct Orders {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub servers: Vec<ServerStatus>,
-    /// Those of all servers, each once, errors first.
+    pub gateways: Vec<GatewayStatus>,
+    /// Those of all servers and gateways, each once, errors first.
     pub problems: Vec<ClusterProblem>,
     /// By the servers that are up, since each of them started.
     pub moves_completed: u64,
@@ -99,7 +121,7 @@ pub struct ClusterProblem {
     /// As told by the server that has known of it longest.
     #[serde(flatten)]
     pub problem: Problem,
-    /// The names of the servers that report it.
+    /// The names of the servers and gateways that report it.
     pub servers: Vec<String>,
 }
 
@@ -118,6 +140,11 @@ pub struct ServerStatus {
     pub requests_per_s: f64,
     pub moves_completed: u64,
     pub takeovers: u64,
+    /// Metadata and blocks together, since the process started.
+    pub store_read_bytes: u64,
+    pub store_writes: u64,
+    /// Of the gateway inside it.
+    pub blocks: BlockTraffic,
     /// From taking a request to its reply, for one request at a time on each link.
     pub request_latency: Latencies,
     pub append_latency: Latencies,
@@ -131,6 +158,41 @@ pub struct ServerStatus {
     /// The revision of the roster that it has read, and the orders in it.
     pub revision: u64,
     pub orders: Orders,
+}
+
+/// Of a gateway that is down, only the name and address are known.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub name: String,
+    pub address: String,
+    pub up: bool,
+    pub pid: u32,
+    pub uptime_s: f64,
+    pub cpu_s: f64,
+    pub memory_bytes: u64,
+    pub store_read_bytes: u64,
+    pub store_writes: u64,
+    pub blocks: BlockTraffic,
+    pub problems: Vec<Problem>,
+}
+
+/// What a gateway has done for clients since it started, and then what it holds for them now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlockTraffic {
+    pub reads: u64,
+    pub read_bytes: u64,
+    /// The part of what was read that the cache did not have.
+    pub fetched_bytes: u64,
+    pub writes: u64,
+    pub written_bytes: u64,
+    /// Calls that the caller had no right to make.
+    pub denied: u64,
+    /// Calls that met a limit.
+    pub throttled: u64,
+    pub links: u64,
+    pub cache_bytes: u64,
+    pub buffer_bytes: u64,
+    pub uncommitted_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -191,13 +253,15 @@ impl Status {
     }
 }
 
-fn merge_problems(servers: &[ServerStatus]) -> Vec<ClusterProblem> {
+fn merge_problems(status: &Status) -> Vec<ClusterProblem> {
     let mut merged = BTreeMap::new();
-    for server in servers {
-        for problem in &server.problems {
+    let servers = status.servers.iter().map(|it| (&it.name, &it.problems));
+    for (name, problems) in servers.chain(status.gateways.iter().map(|it| (&it.name, &it.problems)))
+    {
+        for problem in problems {
             let first = || ClusterProblem { problem: problem.clone(), servers: Vec::new() };
             let known = merged.entry((problem.kind, &problem.subject)).or_insert_with(first);
-            known.servers.push(server.name.clone());
+            known.servers.push(name.clone());
             if problem.since < known.problem.since {
                 known.problem = problem.clone();
             }
@@ -208,9 +272,17 @@ fn merge_problems(servers: &[ServerStatus]) -> Vec<ClusterProblem> {
 
 impl Dialer {
     pub async fn ask(&self, server: &Server, request: &Request) -> Result<Reply, Error> {
-        let patience = if let Request::Order(_) = request { ORDER } else { REPORT };
+        self.ask_at(&server.address, request).await
+    }
+
+    async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
+        let patience = match request {
+            Request::Order(_) => ORDER,
+            Request::Settle(_) => SETTLE_PATIENCE + REPORT,
+            _ => REPORT,
+        };
         let exchange = async {
-            let mut connection = self.call(server, Purpose::Admin).await?;
+            let mut connection = self.call_at(address, Purpose::Admin).await?;
             connection.send(request).await?;
             match connection.recv().await? {
                 Reply::Failed(why) => Err(Error::Refused(why)),
@@ -222,8 +294,9 @@ impl Dialer {
 
     /// Fails only if a server refuses the question.
     pub async fn status(&self) -> Result<Status, Error> {
-        let mut status = Status::default();
-        for (Server { name, address, .. }, reply) in self.ask_all(&Request::Status).await? {
+        let (servers, gateways) = tokio::join!(self.ask_all(&Request::Status), self.gateways());
+        let mut status = Status { gateways, ..Status::default() };
+        for (Server { name, address, .. }, reply) in servers? {
             status.servers.push(match reply {
                 Some(Reply::Status(server)) => *server,
                 _ => ServerStatus { name, address, ..ServerStatus::default() },
@@ -233,12 +306,22 @@ impl Dialer {
             status.moves_completed += server.moves_completed;
             status.moves.append(&mut server.moves);
         }
-        status.problems = merge_problems(&status.servers);
+        status.problems = merge_problems(&status);
         status.moves.sort_by_key(|report| report.at);
         if let Some(latest) = status.servers.iter().max_by_key(|server| server.revision) {
             status.orders = latest.orders.clone();
         }
         Ok(status)
+    }
+
+    async fn gateways(&self) -> Vec<GatewayStatus> {
+        self.refresh().await;
+        let ask =
+            async |Gateway { name, address }| match self.ask_at(&address, &Request::Status).await {
+                Ok(Reply::GatewayStatus(status)) => *status,
+                _ => GatewayStatus { name, address, ..GatewayStatus::default() },
+            };
+        join_all(self.cluster().gateways.clone().into_iter().map(ask)).await
     }
 
     pub async fn clients(&self) -> Result<Vec<ClientReport>, Error> {

@@ -15,9 +15,12 @@ pub struct Cluster {
     pub has_witnesses: bool,
     /// The store that holds file blocks.
     pub data_url: String,
-    /// Rises with every change to `servers`.
+    /// The servers have been told that clients hold no keys to that store.
+    pub keyless: bool,
+    /// Rises with every change to `servers` or `gateways`.
     pub revision: u64,
     pub servers: Vec<Server>,
+    pub gateways: Vec<Gateway>,
     pub hosts: BTreeMap<ShardId, Host>,
 }
 
@@ -29,7 +32,18 @@ pub struct Server {
     pub address: String,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gateway {
+    pub name: String,
+    pub address: String,
+}
+
 impl Cluster {
+    /// Whether a client opens the store itself, unless it is told otherwise.
+    pub fn clients_open_the_store(&self) -> bool {
+        !self.keyless && self.gateways.is_empty()
+    }
+
     pub fn server(&self, own_shard: ShardId) -> Option<&Server> {
         self.servers.iter().find(|server| server.shard == own_shard)
     }
@@ -51,6 +65,7 @@ impl Cluster {
     pub(crate) fn merge(&mut self, other: Cluster) {
         if other.revision > self.revision {
             (self.revision, self.servers) = (other.revision, other.servers);
+            self.gateways = other.gateways;
         }
         for (shard, host) in other.hosts {
             if host.term > self.term_of(shard) {

@@ -109,6 +109,12 @@ impl Connection {
         (Sender(shared.clone(), PhantomData), Receiver(shared, PhantomData))
     }
 
+    /// Fails if the other end has sent what has not been asked for.
+    pub(crate) fn into_transport(self) -> Result<Box<dyn Transport>, Error> {
+        let is_idle = self.inbox.unread().is_empty() && self.outbox.unread().is_empty();
+        self.transport.filter(|_| is_idle).ok_or(Error::Junk)
+    }
+
     fn queue<T: Serialize>(&mut self, message: &T) {
         if self.outbox.unread().len() > BACKLOG_MAX {
             let now = clock::tick();

@@ -145,6 +145,11 @@ impl Dialer {
         secret.session()
     }
 
+    /// What proves that one of this dialer's sessions is its own.
+    pub fn secret_of(&self, session: SessionId) -> Option<SessionSecret> {
+        self.0.sessions.lock().get(&session).copied()
+    }
+
     /// Forgets the session's secret.
     pub fn end_session(&self, session: SessionId) {
         self.0.sessions.lock().remove(&session);
@@ -187,7 +192,12 @@ impl Dialer {
 
     /// A connection straight to one server, whatever it runs.
     pub async fn call(&self, server: &Server, purpose: Purpose) -> Result<Connection, Error> {
-        let stream = timeout(CONNECT, TcpStream::connect(&server.address)).await??;
+        self.call_at(&server.address, purpose).await
+    }
+
+    /// The same, for a gateway too.
+    pub async fn call_at(&self, address: &str, purpose: Purpose) -> Result<Connection, Error> {
+        let stream = timeout(CONNECT, TcpStream::connect(address)).await??;
         match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             _ => Err(Error::Junk),
@@ -285,7 +295,7 @@ impl Dialer {
     }
 
     fn hello(&self, purpose: Purpose) -> Hello {
-        let secret = purpose.session().and_then(|it| self.0.sessions.lock().get(&it).copied());
+        let secret = purpose.session().and_then(|session| self.secret_of(session));
         Hello { cluster: Some(self.cluster().id), purpose, secret }
     }
 

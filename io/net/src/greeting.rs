@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
-use crate::block_proxy::BlockProxy;
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
 use crate::{Cluster, Connection, Error};
@@ -47,8 +46,8 @@ pub enum Purpose {
     Witness,
     /// One [`crate::admin::Request`] and its reply.
     Admin,
-    /// One block, and then one [`crate::block_proxy::Proxied`].
-    BlockProxy(BlockProxy),
+    /// A client's link for blocks, to a gateway or a server. See [`crate::blocks`].
+    Blocks,
     /// One [`crate::problems::Report`] from a client.
     Report,
 }
@@ -58,7 +57,6 @@ impl Purpose {
     pub(crate) fn session(&self) -> Option<SessionId> {
         match *self {
             Purpose::Link { session, .. } => Some(session),
-            Purpose::BlockProxy(BlockProxy { block, read: None, .. }) => Some(block.session),
             _ => None,
         }
     }
@@ -80,7 +78,13 @@ pub enum Welcome {
 /// What a server finds on a new connection.
 #[allow(clippy::large_enum_variant, reason = "it is taken apart as soon as it is made")]
 pub enum Arrival {
-    Caller { connection: Connection, hello: Hello, rights: Rights },
+    /// `credential` is the serial of the caller's credential, or zero if it has no issued one.
+    Caller {
+        connection: Connection,
+        hello: Hello,
+        rights: Rights,
+        credential: u64,
+    },
     Relay(Relay),
 }
 

@@ -16,7 +16,7 @@
 
 pub mod admin;
 mod admin_client;
-pub mod block_proxy;
+pub mod blocks;
 pub mod clock;
 mod cluster;
 mod connection;
@@ -30,7 +30,7 @@ mod transport;
 pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;
 use baton_protocol::codec::WIRE_VERSION;
-pub use cluster::{Cluster, Server};
+pub use cluster::{Cluster, Gateway, Server};
 pub use connection::{Connection, Receiver, Sender};
 pub use dialer::{Dialer, Link};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

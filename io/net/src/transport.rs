@@ -85,6 +85,18 @@ impl AsyncWrite for Socket {
         self.stream()?.poll_write(cx, bytes)
     }
 
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Ready<usize> {
+        self.stream()?.poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Ready<()> {
         self.stream()?.poll_flush(cx)
     }

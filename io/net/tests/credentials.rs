@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::block_proxy::BlockProxy;
 use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::security::{Authority, Credential, Gate, Role};
 use baton_net::{Cluster, Connection, Dialer, Error, Server, clock};
 use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
-use baton_protocol::{BlockId, Id, SessionId, ShardId, Timestamp, Token};
+use baton_protocol::{SessionId, ShardId, Timestamp};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -121,25 +120,6 @@ async fn nobody_can_link_as_another_session_even_with_the_same_credential() {
     let (victim, thief) = (holding(&farm), holding(&farm));
     let refusal = studio.refusal(&thief, link(victim.new_session())).await;
     assert!(refusal.contains("belongs to another client"), "{refusal}");
-}
-
-#[tokio::test]
-async fn a_server_stores_a_block_only_for_a_writer_whose_session_it_names() {
-    let mut studio = Studio::open().await;
-    let [writer, reader] = [Role::ReadWrite, Role::ReadOnly].map(|it| studio.issue("farm", it, 1));
-    let (owner, rival, reader) = (holding(&writer), holding(&writer), holding(&reader));
-    let block_proxy = |session, read| {
-        let block = BlockId { session, token: Token(1), number: 1 };
-        Purpose::BlockProxy(BlockProxy { file: Id::ROOT, block, read })
-    };
-    let session = owner.new_session();
-    studio.call(&owner, block_proxy(session, None)).await.unwrap();
-    studio.call(&reader, block_proxy(session, Some((0, 1)))).await.unwrap();
-
-    let refusal = studio.refusal(&rival, block_proxy(session, None)).await;
-    assert!(refusal.contains("belongs to another client"), "{refusal}");
-    let refusal = studio.refusal(&reader, block_proxy(reader.new_session(), None)).await;
-    assert!(refusal.contains("a writer's credential"), "{refusal}");
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ mod probe;
 mod rados;
 mod s3;
 mod split;
+mod traffic;
 mod url;
 
 use std::sync::Arc;
@@ -35,8 +36,9 @@ use async_trait::async_trait;
 pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use futures::stream::BoxStream;
 
-pub use crate::probe::probe;
+pub use crate::probe::{answers, probe};
 pub use crate::rados::exit;
+pub use crate::traffic::Counted;
 use crate::url::{Place, StoreUrl};
 
 /// An object store. One handle serves any number of tasks, and bounds its own work in flight.

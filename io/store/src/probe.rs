@@ -79,3 +79,11 @@ fn not_writable(error: StoreError) -> OpenError {
         "cannot write to the store ({error}): check its health and our permissions"
     ))
 }
+
+/// Whether the store that holds the blocks answers a tiny read. The key is chosen at random, and
+/// need not exist, so that one frozen daemon holds up few of these reads.
+pub async fn answers(store: &dyn Store) -> bool {
+    let key = format!("data/probe.{}", fastrand::u8(..));
+    let read = store.execute(StoreOp::GetRange { key, offset: 0, len: 1 }).await;
+    !matches!(read, Err(StoreError::Unavailable(_)))
+}

@@ -32,7 +32,12 @@ impl Client {
         }
         let mut offset = 0;
         loop {
-            match self.driver().ask(Op::FindGarbage { id, blocks, offset }).await?.outcome {
+            match self
+                .driver()
+                .ask(Op::FindGarbage { id, blocks, offset, ignore_holds: false })
+                .await?
+                .outcome
+            {
                 Outcome::Garbage { blocks, resume_at: None } => return Ok(blocks),
                 Outcome::Garbage { blocks: left, resume_at: Some(at) } => {
                     (blocks, offset) = (left, at)

@@ -47,6 +47,11 @@ pub trait Host: Send + Sync + 'static {
     /// Only ever for file blocks.
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 
+    /// Like [`Host::store`], for a read that no cache on the way may answer.
+    fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        self.store(op)
+    }
+
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>>;
 
     /// Tells the operators of a failure that no server can see. It may be called at every failure.

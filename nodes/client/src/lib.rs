@@ -40,10 +40,11 @@ mod host;
 mod losses;
 mod names;
 mod paths;
-mod proxy_fallback;
 mod read;
 mod real;
+mod real_routes;
 mod reporter;
+pub mod routing;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
 pub use blocks::BlockCache;

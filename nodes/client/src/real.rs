@@ -12,15 +12,15 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 
-use crate::proxy_fallback::ProxyFallback;
+use crate::real_routes::RealRoutes;
 use crate::reporter::Reporter;
+use crate::routing::Routes;
 use crate::{Host, Link, Space};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
     dialer: Dialer,
-    store: Arc<dyn Store>,
-    proxy_fallback: Arc<ProxyFallback>,
+    routes: Arc<RealRoutes>,
     reporter: Reporter,
     runtime: Handle,
 }
@@ -29,30 +29,43 @@ pub struct RealHost {
 pub enum ConnectError {
     #[error(transparent)]
     Cluster(#[from] baton_net::Error),
-    #[error("clients read and write file data in the store themselves, but: {0}")]
+    #[error("without gateways or --keyless, a client opens the store itself, but: {0}")]
     Store(baton_store::OpenError),
 }
 
 impl RealHost {
-    /// Finds the cluster through any of the `addresses`, each `HOST:PORT`, and opens its store.
+    /// Finds the cluster through any of the `addresses`, each `HOST:PORT`. It opens the store only if
+    /// the cluster has no gateways, and expects its clients to hold keys.
     pub async fn connect(addresses: &[String]) -> Result<Arc<RealHost>, ConnectError> {
         RealHost::through(Dialer::connect(addresses).await?).await
     }
 
     /// For a dialer with a credential other than the one that `BATON_CREDENTIAL` names.
     pub async fn through(dialer: Dialer) -> Result<Arc<RealHost>, ConnectError> {
+        if !dialer.cluster().clients_open_the_store() {
+            return Ok(RealHost::keyless(dialer));
+        }
         let store =
             baton_store::open(&dialer.cluster().data_url).await.map_err(ConnectError::Store)?;
         Ok(RealHost::new(dialer, store))
     }
 
-    /// Its clients' tasks run on the calling runtime.
+    /// Blocks go straight to `store`, and by a gateway or a server when that fails. Its clients'
+    /// tasks run on the calling runtime.
     pub fn new(dialer: Dialer, store: Arc<dyn Store>) -> Arc<RealHost> {
+        RealHost::with(dialer, Some(store))
+    }
+
+    /// Blocks go by the gateways, and by the servers when no gateway works.
+    pub fn keyless(dialer: Dialer) -> Arc<RealHost> {
+        RealHost::with(dialer, None)
+    }
+
+    fn with(dialer: Dialer, store: Option<Arc<dyn Store>>) -> Arc<RealHost> {
         Arc::new(RealHost {
             reporter: Reporter::new(dialer.clone()),
+            routes: RealRoutes::new(dialer.clone(), store),
             dialer,
-            store,
-            proxy_fallback: Arc::new(ProxyFallback::new()),
             runtime: Handle::current(),
         })
     }
@@ -60,6 +73,11 @@ impl RealHost {
     /// What has lately gone wrong for the clients of this process.
     pub fn problems(&self) -> Arc<Problems> {
         self.reporter.problems.clone()
+    }
+
+    /// How many blocks were asked for or sent, and how many of those by two routes at once.
+    pub fn routing_stats(&self) -> baton_router::Stats {
+        self.routes.router().lock().stats()
     }
 
     pub fn dialer(&self) -> &Dialer {
@@ -122,9 +140,11 @@ impl Host for RealHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        let (store, dialer, proxy_fallback) =
-            (self.store.clone(), self.dialer.clone(), self.proxy_fallback.clone());
-        Box::pin(async move { proxy_fallback.execute(&*store, &dialer, op).await })
+        self.routes.clone().execute(op, false).boxed()
+    }
+
+    fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        self.routes.clone().execute(op, true).boxed()
     }
 
     fn report(&self, report: Report) {
@@ -132,10 +152,6 @@ impl Host for RealHost {
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
-        let store = self.store.clone();
-        Box::pin(async move {
-            let usage = store.usage().await?;
-            Ok(Space { total: usage.total, available: usage.available })
-        })
+        self.routes.clone().space().boxed()
     }
 }

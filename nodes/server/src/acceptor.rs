@@ -3,36 +3,49 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
 use baton_net::{Cluster, Connection, Error};
-use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId, Timestamp};
 use futures::future::join_all;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::News;
 use crate::host::{Command, Hosted};
-use crate::{Node, Roster, block_proxy};
+use crate::{Node, Roster, settlement};
 
 /// Connections that have yet to say what they want. More wait in the kernel's queue.
 const GREETINGS_MAX: usize = 4096;
-const GREETING: Duration = Duration::from_secs(5);
+pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
 const EVICTION: Duration = Duration::from_millis(1500);
 const CLIENT_NAME_MAX: usize = 255;
 
 pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
+    greet_callers(gate, listener, move |arrival, place| admit(node.clone(), arrival, place)).await;
+}
+
+/// Runs `admit` in a task of its own for each caller that passes the gate. It is given the caller's
+/// place among the greetings, which it must give up before it waits for long.
+pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
+    gate: Arc<Gate>,
+    listener: TcpListener,
+    admit: impl Fn(Arrival, OwnedSemaphorePermit) -> F + Clone + Send + Sync + 'static,
+) {
     let greetings = Arc::new(Semaphore::new(GREETINGS_MAX));
     while let Ok(place) = greetings.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let (node, gate) = (node.clone(), gate.clone());
+                let (admit, gate) = (admit.clone(), gate.clone());
                 tokio::spawn(async move {
-                    match admit(&node, &gate, stream, place).await {
+                    let greet = async {
+                        admit(timeout(GREETING, gate.accept(stream)).await??, place).await
+                    };
+                    match greet.await {
                         Ok(()) | Err(Error::Io(_) | Error::Closed) => {}
                         Err(error) => tracing::warn!(%from, %error, "turned a caller away"),
                     }
@@ -47,15 +60,13 @@ pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
 }
 
 async fn admit(
-    node: &Node,
-    gate: &Gate,
-    stream: TcpStream,
+    node: Arc<Node>,
+    arrival: Arrival,
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
-    let arrival = timeout(GREETING, gate.accept(stream)).await??;
     match arrival {
-        Arrival::Caller { connection, hello, rights } => {
-            serve(node, connection, hello, rights).await
+        Arrival::Caller { connection, hello, rights, credential } => {
+            serve(&node, connection, hello, Caller { rights, credential }, place).await
         }
         Arrival::Relay(relay) => {
             drop(place);
@@ -69,9 +80,10 @@ async fn serve(
     node: &Node,
     mut connection: Connection,
     hello: Hello,
-    rights: Rights,
+    caller: Caller,
+    place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
-    let cluster = node.dialer.cluster();
+    let (cluster, rights) = (node.dialer.cluster(), caller.rights);
     let astray = hello.cluster.is_some_and(|id| id != cluster.id);
     match hello.purpose {
         _ if astray => direct(node, connection).await,
@@ -94,7 +106,10 @@ async fn serve(
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
         }
-        Purpose::BlockProxy(it) => block_proxy::serve(node, connection, it).await,
+        Purpose::Blocks => {
+            drop(place);
+            node.gateway.serve(connection, caller).await
+        }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             node.problems.record(&timeout(GREETING, connection.recv()).await??);
@@ -115,7 +130,7 @@ async fn direct(node: &Node, mut connection: Connection) -> Result<(), Error> {
     timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
 }
 
-async fn refuse(mut connection: Connection, why: &str) -> Result<(), Error> {
+pub async fn refuse(mut connection: Connection, why: &str) -> Result<(), Error> {
     connection.send(&Welcome::Refused(why.into())).await?;
     Err(Error::Refused(why.into()))
 }
@@ -149,6 +164,9 @@ async fn answer(node: &Node, request: Request) -> Reply {
             let answers =
                 join_all(node.hosted().into_iter().map(|it| evict(it, session, ordered))).await;
             Reply::Evicted(answers.into_iter().flatten().collect())
+        }
+        Request::Settle(uploads) => {
+            Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {

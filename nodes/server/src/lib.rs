@@ -5,13 +5,13 @@
 //! | One for each shard ([`host`]) | The core and its links' sockets: a request crosses no thread |
 //! | The failover monitor's ([`failover`]) | Heartbeats and takeovers, which must not wait for a busy shard |
 //! | The witness's ([`witness`]) | Holds other servers' newest edits, and must not wait for a busy shard either |
-//! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, [`balance`] and [`mod@sweep`] |
+//! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, blocks for clients, [`balance`] and [`mod@sweep`] |
 
 mod acceptor;
 mod balance;
-mod block_proxy;
 pub mod credentials;
 mod failover;
+mod gateway;
 mod gossip;
 mod history;
 mod host;
@@ -21,6 +21,7 @@ mod patrol;
 mod quarantine;
 mod room;
 mod roster;
+mod settlement;
 mod store;
 mod superblock;
 mod sweep;
@@ -32,14 +33,17 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use baton_gateway::Gateway;
+pub use baton_gateway::Limits as GatewayLimits;
 use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::witness::WitnessId;
 use baton_protocol::{ShardId, Tick};
 pub use baton_shard::Limits;
-use baton_store::Store;
+use baton_store::{Counted, Store};
 use baton_witness::Witness;
+pub use gateway::{GatewayOptions, GatewayProcess};
 pub use host::record_last_task;
 pub use ownership::adopt;
 use parking_lot::Mutex;
@@ -49,7 +53,7 @@ pub use roster::Roster;
 pub use store::wait_for_store;
 pub use superblock::{Superblock, format};
 pub use sweep::{Swept, sweep};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use crate::credentials::Security;
 use crate::gossip::Gossip;
@@ -70,6 +74,10 @@ pub struct Options {
     pub advertise: Option<String>,
     /// For each shard that it runs.
     pub limits: Limits,
+    /// For the gateway inside it, which carries blocks when no other gateway does.
+    pub gateway_limits: GatewayLimits,
+    /// Tells clients not to open the store, even while there is no gateway.
+    pub keyless: bool,
     pub security: Security,
 }
 
@@ -89,7 +97,9 @@ struct Node {
     main: tokio::runtime::Handle,
     /// Bytes that the store can still take for metadata, short of its reserve.
     room: AtomicU64,
-    block_proxies: Semaphore,
+    /// The same store, for its figures.
+    counted: Arc<Counted>,
+    gateway: Arc<Gateway>,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
@@ -111,12 +121,14 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, limits, security } = options;
+        let Options { url, name, listen, advertise, limits, gateway_limits, keyless, security } =
+            options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let problems = Arc::<Problems>::default();
-        let store: Arc<dyn Store> =
-            Arc::new(store::Reporting { store, problems: problems.clone() });
+        let counted =
+            Counted::new(Arc::new(store::Reporting { store, problems: problems.clone() }));
+        let store: Arc<dyn Store> = counted.clone();
         let Superblock { id, leases, has_witnesses } =
             wait_for_store(|| Superblock::read(&*store, &url), say).await?;
         let spare_store =
@@ -130,7 +142,8 @@ impl Server {
         let bound = listener.local_addr()?;
         let establish = || security.clone().establish(&store, &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
-        let cluster = Cluster { id, leases, has_witnesses, data_url, ..Cluster::default() };
+        let cluster =
+            Cluster { id, leases, has_witnesses, data_url, keyless, ..Cluster::default() };
         let dialer = Dialer::knowing(cluster, &[], credential);
         let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
@@ -149,11 +162,12 @@ impl Server {
             witness_callers,
             limits,
             started: clock::tick(),
+            gateway: Gateway::start(store.clone(), dialer.clone(), gateway_limits),
             store,
             spare_store,
             main: tokio::runtime::Handle::current(),
             room: AtomicU64::new(u64::MAX),
-            block_proxies: Semaphore::new(block_proxy::PROXIED_MAX),
+            counted,
             dialer,
             roster: Default::default(),
             shards: Mutex::default(),
@@ -205,8 +219,8 @@ impl Server {
 
 impl Node {
     fn adopt_roster(&self, roster: Roster) {
-        let (revision, servers) = (roster.revision, roster.servers.clone());
-        self.dialer.learn(Cluster { revision, servers, ..Cluster::default() });
+        let Roster { revision, servers, gateways, .. } = roster.clone();
+        self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
         self.roster.send_if_modified(|known| {
             let newer = revision > known.revision;
             if newer {
@@ -256,6 +270,9 @@ impl Node {
             requests_per_s: readings.iter().fold(0.0, |sum, reading| sum + reading.requests_per_s),
             moves_completed: history.moves_completed,
             takeovers: history.takeovers,
+            store_read_bytes: self.counted.read_bytes(),
+            store_writes: self.counted.writes(),
+            blocks: self.gateway.traffic(),
             request_latency: self.waits.requests.read(),
             append_latency: self.waits.appends.read(),
             move_pauses: self.waits.moves.read(),

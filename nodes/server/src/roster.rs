@@ -1,10 +1,10 @@
-//! Every server that has ever joined, and the operators' standing orders: one object in the store.
+//! Every server that has ever joined, the gateways, and the operators' standing orders: one object in the store.
 
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use baton_net::Server;
 use baton_net::admin::{Order, Orders};
+use baton_net::{Gateway, Server};
 use baton_protocol::ShardId;
 use baton_store::{Condition, Store, StoreError, Version};
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,14 @@ pub(crate) const KEY: &str = "roster";
 const ATTEMPTS: u64 = 200;
 /// The roster travels in one message.
 const PINNED_MAX: usize = 10_000;
+const GATEWAYS_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub revision: u64,
     /// In order of shard, from zero.
     pub servers: Vec<Server>,
+    pub gateways: Vec<Gateway>,
     pub orders: Orders,
 }
 
@@ -84,6 +86,26 @@ impl Roster {
         Ok(())
     }
 
+    /// It replaces any gateway of the same name or address.
+    pub fn enrol_gateway(&mut self, gateway: &Gateway) -> anyhow::Result<()> {
+        let Gateway { name, address } = gateway;
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:[]".contains(&byte);
+        for text in [name, address] {
+            ensure!(
+                (1..=255).contains(&text.len()) && text.bytes().all(plain),
+                "{text:?} cannot name a gateway: use letters, digits, dots, dashes and colons"
+            );
+        }
+        self.gateways.retain(|other| other.name != *name && other.address != *address);
+        ensure!(
+            self.gateways.len() < GATEWAYS_MAX,
+            "there are too many gateways; remove some with `baton gateway URL --forget NAME`"
+        );
+        self.gateways.push(gateway.clone());
+        self.gateways.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(())
+    }
+
     pub(crate) fn obey(&mut self, order: &Order) -> anyhow::Result<()> {
         let Roster { servers, orders, .. } = self;
         let name = |shard: ShardId| match servers.get(usize::from(shard.0)) {
@@ -113,6 +135,7 @@ impl Roster {
                 }
             }
             Order::BusyAbove(rate) => orders.busy_above = Some(*rate),
+            Order::AddGateway(gateway) => self.enrol_gateway(gateway)?,
             Order::Balancer(on) => orders.balancer_off = !on,
         }
         Ok(())

@@ -95,7 +95,10 @@ async fn sweep_leftovers(
     let leftovers = match suspects.leftovers(judge.as_deref()) {
         Ok(Leftovers::Certain(keys)) => keys,
         Ok(Leftovers::IfDead(id, keys)) => {
-            match admin_client.ask(Op::FindGarbage { id, blocks: Vec::new(), offset: 0 }).await {
+            match admin_client
+                .ask(Op::FindGarbage { id, blocks: Vec::new(), offset: 0, ignore_holds: false })
+                .await
+            {
                 Ok(_) => keys,
                 Err(AdminError::Refused(_)) => Vec::new(),
                 Err(error) => bail!("cannot ask whether {id} has been removed: {error}"),
@@ -118,7 +121,8 @@ async fn sweep_files(
     for (id, sizes) in files {
         for blocks in Vec::from_iter(sizes.keys().copied()).chunks(BLOCKS_PER_QUESTION) {
             swept.blocks_seen += blocks.len() as u64;
-            let garbage = match find_garbage(admin_client, *id, blocks.into()).await {
+            let garbage = match find_garbage(admin_client, *id, blocks.into(), Holds::Respect).await
+            {
                 Ok(garbage) => garbage,
                 Err(AdminError::Refused(Error::Corrupt)) => {
                     swept.blocks_in_doubt += blocks.len() as u64;
@@ -137,15 +141,23 @@ async fn sweep_files(
     Ok(swept)
 }
 
+/// Whether a block that a flush could still commit is left out of the garbage.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Holds {
+    Respect,
+    Ignore,
+}
+
 /// A shard searches a large file a part at a time.
-async fn find_garbage(
+pub(crate) async fn find_garbage(
     admin_client: &mut AdminClient,
     id: Id,
     mut blocks: Vec<BlockId>,
+    holds: Holds,
 ) -> Result<Vec<BlockId>, AdminError> {
-    let mut offset = 0;
+    let (mut offset, ignore_holds) = (0, holds == Holds::Ignore);
     loop {
-        match admin_client.ask(Op::FindGarbage { id, blocks, offset }).await?.0 {
+        match admin_client.ask(Op::FindGarbage { id, blocks, offset, ignore_holds }).await?.0 {
             Outcome::Garbage { blocks, resume_at: None } => return Ok(blocks),
             Outcome::Garbage { blocks: left, resume_at: Some(at) } => (blocks, offset) = (left, at),
             _ => return Err(baton_net::Error::Junk.into()),

@@ -52,6 +52,11 @@ impl Builder {
         Builder { mounts, ..self }
     }
 
+    /// With any, its mounts never open the store.
+    pub fn gateways(self, gateways: usize) -> Builder {
+        self.option("--gateways", &gateways.to_string())
+    }
+
     pub fn leases(self, read: Duration, write: Duration) -> Builder {
         let shown = |lease: Duration| format!("{}ms", lease.as_millis());
         self.option("--read-lease", &shown(read)).option("--write-lease", &shown(write))
@@ -80,7 +85,8 @@ impl Builder {
         Builder { time_limit, ..self }
     }
 
-    pub fn start(self) -> Cluster {
+    /// An empty directory, for a test that starts the processes by hand with [`Cluster::spawn`].
+    pub fn prepare(&self) -> Cluster {
         binary();
         let dir = tempfile::Builder::new().prefix("baton-test-").tempdir().unwrap();
         let dir = dir.keep().canonicalize().unwrap();
@@ -88,8 +94,11 @@ impl Builder {
         reaper.args(["-c", include_str!("reaper.sh"), "reaper"]).arg(&dir);
         reaper.arg(self.time_limit.as_secs().to_string()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-        let cluster = Cluster { dir, environment: self.environment, reaper };
+        Cluster { dir, environment: self.environment.clone(), reaper }
+    }
 
+    pub fn start(self) -> Cluster {
+        let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
         let mut up = vec!["up", cluster.dir.to_str().unwrap()];
         up.extend(sizes.iter().chain(&self.options).map(String::as_str));
@@ -98,7 +107,7 @@ impl Builder {
     }
 }
 
-/// Its processes are called `server-0`, `server-1`, ..., `mount-0`, ...
+/// Its processes are called `server-0`, `server-1`, ..., `gateway-0`, ..., `mount-0`, ...
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
@@ -178,6 +187,15 @@ impl Cluster {
     #[track_caller]
     pub fn down(&self) {
         self.baton(&["down", self.dir.to_str().unwrap()]);
+    }
+
+    /// Starts a process that has a log under this name, and ends with the cluster.
+    #[allow(clippy::zombie_processes, reason = "the reaper kills it, and the test then ends")]
+    pub fn spawn(&self, process: &str, mut command: Command) {
+        ["run", "log"].iter().for_each(|it| fs::create_dir_all(self.dir.join(it)).unwrap());
+        let log = fs::File::create(self.dir.join(format!("log/{process}.log"))).unwrap();
+        let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        fs::write(self.pid_file(process), child.id().to_string()).unwrap();
     }
 
     pub fn pid(&self, process: &str) -> i32 {

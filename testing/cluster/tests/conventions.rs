@@ -31,7 +31,7 @@ fn commands() -> Vec<String> {
 fn every_command_has_an_example_and_every_report_has_json() {
     // They run until they are stopped, or do one thing and say that it is done.
     let report_nothing =
-        "up down format server mount web completions unpin drain balancer credential";
+        "up down format server gateway mount web completions unpin drain balancer credential";
     assert!(commands().len() >= 20);
     for name in commands() {
         let help = stdout(&mut command(&[&name, "--help"]));
@@ -75,7 +75,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
     assert!(root.join("usr/share/bash-completion/completions/baton").is_file());
 
     let units: Vec<_> = fs::read_dir(root.join("lib/systemd/system")).unwrap().collect();
-    assert_eq!(units.len(), 3);
+    assert_eq!(units.len(), 4);
     for unit in units {
         let unit = fs::read_to_string(unit.unwrap().path()).unwrap();
         let setting = |name| unit.lines().find_map(|line| line.strip_prefix(name)).unwrap();
@@ -83,7 +83,7 @@ fn the_package_holds_a_binary_that_runs_and_units_that_it_understands() {
         let mut start = Command::new("sh");
         start.args(["-c", &format!("{}{}", root.display(), setting("ExecStart="))]);
         // The port that it names may be in use on this machine.
-        let settings = settings.replace(":7421", ":0");
+        let settings = settings.replace(":7421", ":0").replace(":7431", ":0");
         start
             .envs(settings.lines().filter_map(|line| line.split_once('=')))
             .env("BATON_LOG", "warn");

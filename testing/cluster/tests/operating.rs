@@ -319,3 +319,47 @@ fn the_web_page_shows_it_too_in_a_real_browser() {
         missing.inspect(|missing| println!("not yet: {missing:?}")).is_none()
     });
 }
+
+#[test]
+fn the_web_page_answers_only_to_its_own_names_and_can_want_a_password() {
+    let cluster = Cluster::builder().servers(1).mounts(0).start();
+    let file = cluster.dir().join("password");
+    std::fs::write(&file, "open: sesame\n").unwrap();
+    let mut web = cluster.command(&["web", "--listen=127.0.0.1:0", "--host=farm.example"]);
+    web.arg("--password-file").arg(file);
+    let (_web, url) = Running::until_it_speaks(web);
+    for (host, login, expected) in [
+        ("evil.example:7480", "ops:open: sesame", "421"),
+        ("localhost.evil.example", "ops:open: sesame", "421"),
+        ("FARM.example:7480", "ops:open: sesame", "200"),
+        ("[::1]:7480", ":open: sesame", "200"),
+        ("localhost", "ops:open", "401"),
+        ("127.0.0.1", "ops:", "401"),
+    ] {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}", "-u", login]);
+        curl.args(["-H", &format!("Host: {host}"), &format!("{}snapshot.json", url.trim())]);
+        assert_eq!(curl.output().unwrap().stdout, expected.as_bytes(), "{host} {login}");
+    }
+}
+
+#[test]
+fn a_gateway_shows_in_the_status_and_has_metrics_and_health() {
+    let cluster = Cluster::builder().servers(1).gateways(1).env("BATON_LOG_FORMAT", "json");
+    let cluster = cluster.env("BATON_METRICS", "127.0.0.1:0").start();
+    std::fs::write(cluster.mount(0).join("plate"), vec![7; 100_000]).unwrap();
+    std::fs::read(cluster.mount(1).join("plate")).unwrap();
+    assert_eq!(get(&cluster, "gateway-0", "/health"), (200, "ok\n".into()));
+    assert_eq!(metric(&cluster, "gateway-0", "baton_gateway_writes_total"), 1.0);
+    assert!(metric(&cluster, "gateway-0", "baton_gateway_read_bytes_total") >= 100_000.0);
+
+    let row = || {
+        cluster.baton(&["status"]).lines().find(|it| it.starts_with("gateway-0")).map(String::from)
+    };
+    assert!(row().unwrap().trim().ends_with(" up"));
+    cluster.kill("gateway-0");
+    assert!(row().unwrap().trim().ends_with(" DOWN"));
+    let store = cluster.dir().join("store");
+    cluster.baton(&["gateway", store.to_str().unwrap(), "--forget", "gateway-0"]);
+    eventually("it is off the list", || row().is_none());
+}

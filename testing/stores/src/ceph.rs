@@ -19,12 +19,23 @@ pub struct LocalCeph {
 
 impl LocalCeph {
     pub fn start() -> Self {
+        Self::start_with("3", "none")
+    }
+
+    /// With cephx, and only one daemon. [`LocalCeph::new_user`] makes keys.
+    pub fn with_authentication() -> Self {
+        Self::start_with("1", "cephx")
+    }
+
+    fn start_with(daemons: &str, authentication: &str) -> Self {
         let dir = tempfile::Builder::new().prefix("baton-ceph-").tempdir().unwrap().keep();
         let mut guard = Command::new(SCRIPT);
         guard.arg("guard").arg(&dir);
         guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let ceph = Self { guard: guard.spawn().unwrap(), dir, gateway: Once::new() };
-        ceph.script("up", &["3", &free_port()]);
+        let mut up = Command::new("timeout");
+        up.args(["300", SCRIPT, "up"]).arg(&ceph.dir).args([daemons, &free_port()]);
+        run(up.env("CEPH_AUTH", authentication));
         std::thread::scope(|scope| {
             scope.spawn(|| ceph.script("pool", &["metadata"]));
             scope.spawn(|| ceph.script("pool", &["blocks"]));
@@ -41,6 +52,40 @@ impl LocalCeph {
     pub fn s3_url(&self, place: &str) -> String {
         self.gateway.call_once(|| self.script("s3", &[&free_port(), "metadata", "blocks"]));
         format!("s3://{place}?conf={}/s3.env", self.dir.display())
+    }
+
+    /// Makes a cephx user, whom `CEPH_ID=NAME` then chooses.
+    pub fn new_user(&self, name: &str, osd_caps: &str) {
+        let user = format!("client.{name}");
+        let keyring = format!("{}/{user}.keyring", self.dir.display());
+        let caps = ["mon", "allow r", "osd", osd_caps, "-o", &keyring];
+        self.tool("ceph", &[&["auth", "get-or-create", &user], &caps[..]].concat());
+    }
+
+    /// Makes an S3 user who owns nothing, and returns the variables that choose that user.
+    pub fn new_s3_user(&self, name: &str) -> Vec<(&'static str, String)> {
+        let endpoint = self.s3_endpoint();
+        let user = ["--uid", name, "--display-name", name, "--access-key", name, "--secret", name];
+        self.tool("radosgw-admin", &[&["user", "create"], &user[..]].concat());
+        vec![
+            ("AWS_ACCESS_KEY_ID", name.into()),
+            ("AWS_SECRET_ACCESS_KEY", name.into()),
+            ("AWS_ENDPOINT", endpoint),
+            ("AWS_ALLOW_HTTP", "true".into()),
+        ]
+    }
+
+    pub fn set_bucket_policy(&self, bucket: &str, policy: &str) {
+        let mut curl = Command::new("curl");
+        curl.args(["-fsS", "--noproxy", "*", "-X", "PUT", "--data-binary", policy]);
+        curl.args(["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "baton:local"]);
+        curl.args([
+            "-H",
+            "content-type: text/plain",
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+        ]);
+        run(curl.arg(format!("{}/{bucket}?policy=", self.s3_endpoint())));
     }
 
     /// Returns its URL.

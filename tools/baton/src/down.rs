@@ -21,7 +21,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let local = Local::open(&args.dir)?;
     let _lock = Local::lock(&local.dir)?;
     let (servers, mounts) = (local.servers(), local.mounts());
-    servers.iter().chain(&mounts).for_each(|process| process.signal(Signal::CONT));
+    let gateways = local.gateways();
+    servers.iter().chain(&gateways).chain(&mounts).for_each(|process| process.signal(Signal::CONT));
     if mounts.iter().any(Process::is_running) && !servers.iter().any(Process::is_running) {
         eprintln!("Starting the servers, so that the mounts can sync.");
         if let Err(error) = crate::up::start_servers(&local).await {
@@ -32,6 +33,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     progress("syncing and unmounting");
     let unsynced = stop(&mounts, SYNC).await;
     progress("stopping the servers");
+    stop(&gateways, STOP).await;
     stop(&servers, STOP).await;
     progress("");
     (0..mounts.len()).try_for_each(|number| local.detach(number))?;

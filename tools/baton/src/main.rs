@@ -11,6 +11,7 @@ mod down;
 mod drain;
 mod format;
 mod fsck;
+mod gateway;
 mod gc;
 mod local;
 mod locate;
@@ -46,6 +47,7 @@ enum Command {
     Down(down::Args),
     Format(format::Args),
     Server(server::Args),
+    Gateway(gateway::Args),
     Mount(mount::Args),
     Credential(credential::Args),
     Status(status::Args),
@@ -76,6 +78,7 @@ impl Command {
             Command::Down(args) => down::run(args).await,
             Command::Format(args) => format::run(args).await,
             Command::Server(args) => server::run(args).await,
+            Command::Gateway(args) => gateway::run(args).await,
             Command::Mount(args) => mount::run(args).await,
             Command::Credential(args) => credential::run(args).await,
             Command::Status(args) => status::run(args).await,
@@ -104,7 +107,7 @@ impl Command {
     fn workers(&self) -> usize {
         match self {
             Command::Server(_) | Command::Mount(_) => 4,
-            Command::Bench(_) => 16,
+            Command::Bench(_) | Command::Gateway(_) => 16,
             _ => 2,
         }
     }
@@ -114,6 +117,7 @@ fn main() -> ! {
     let command = Command::parse_from(mount::arguments());
     logging::start(match &command {
         Command::Server(args) => args.watching.log_format,
+        Command::Gateway(args) => args.watching.log_format,
         Command::Mount(args) => args.watching.log_format,
         _ => logging::Format::Text,
     });

@@ -1,4 +1,4 @@
-//! `/metrics` for Prometheus and `/health` for whatever restarts things, on servers and mounts.
+//! `/metrics` for Prometheus and `/health` for whatever restarts things, on servers, gateways and mounts.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use baton_net::admin::{ServerStatus, ShardReport, Space};
+use baton_net::admin::{BlockTraffic, ServerStatus, ShardReport, Space};
 use baton_net::latency::{Latencies, Recorder};
 use baton_net::problems::{DATA_STORE, Kind, METADATA_STORE, Problem, Problems, Severity};
 use baton_protocol::Id;
@@ -187,6 +187,7 @@ impl Watched for baton_server::Server {
         for (name, help, waits) in waits {
             metrics.waits(&format!("server_{name}_seconds"), help, waits.clone());
         }
+        measure_blocks(status.blocks, metrics);
         measure_shards(&status, metrics);
         measure_space(&status, metrics);
     }
@@ -206,6 +207,49 @@ impl Watched for baton_server::Server {
             None => Ok(()),
         };
         Box::pin(std::future::ready(health))
+    }
+}
+
+impl Watched for Arc<baton_server::GatewayProcess> {
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.status();
+        metrics.gauge("gateway_uptime_seconds", "Since the process started", status.uptime_s);
+        metrics.counter("gateway_cpu_seconds", "CPU time of the process", status.cpu_s);
+        metrics.gauge("gateway_memory_bytes", "Resident memory", status.memory_bytes as f64);
+        measure_blocks(status.blocks, metrics);
+    }
+
+    fn problems(&self) -> Vec<Problem> {
+        self.status().problems
+    }
+
+    fn health(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            self.reaches_the_store().await.then_some(()).ok_or("the store does not answer".into())
+        })
+    }
+}
+
+/// A server has these too, for the gateway inside it.
+fn measure_blocks(blocks: BlockTraffic, metrics: &mut Metrics) {
+    for (name, help, count) in [
+        ("reads", "Reads of blocks by clients", blocks.reads),
+        ("read_bytes", "What those reads returned", blocks.read_bytes),
+        ("fetched_bytes", "What was read from the store for them", blocks.fetched_bytes),
+        ("writes", "Blocks created", blocks.writes),
+        ("written_bytes", "The size of those blocks", blocks.written_bytes),
+        ("denied", "Calls that the caller had no right to make", blocks.denied),
+        ("throttled", "Calls that met a limit", blocks.throttled),
+    ] {
+        metrics.counter(&format!("gateway_{name}"), help, count as f64);
+    }
+    for (name, help, value) in [
+        ("links", "Connections from clients", blocks.links),
+        ("cache_bytes", "Hot blocks in memory", blocks.cache_bytes),
+        ("buffer_bytes", "Memory held by calls under way", blocks.buffer_bytes),
+        ("uncommitted_bytes", "Uploads not known to be committed", blocks.uncommitted_bytes),
+    ] {
+        metrics.gauge(&format!("gateway_{name}"), help, value as f64);
     }
 }
 

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use signal_hook::consts::SIGABRT;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::gateway::LimitArgs;
 use crate::metrics::{Endpoint, Watching};
 
 /// Run a metadata server. It keeps nothing on its own disk, and may be killed at any time.
@@ -29,14 +30,36 @@ pub struct Args {
     /// Memory for directories, for each shard that it runs
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     cache: ByteSize,
+    /// Mounts hold no keys to the store: while there is no gateway, the servers carry their blocks.
+    /// Give it to all servers or to none
+    #[arg(long)]
+    keyless: bool,
+    /// Memory for hot blocks that it carries
+    #[arg(long, default_value = "256MiB", value_name = "SIZE")]
+    block_cache: ByteSize,
+    #[command(flatten)]
+    gateway: LimitArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    pub watching: Watching,
+}
+
+#[derive(clap::Args)]
+pub struct SecurityArgs {
     /// Whether callers must use TLS and show a credential. `auto`: unless it listens on loopback
     #[arg(long, env = "BATON_TLS", default_value = "auto")]
     tls: Tls,
     /// One issued with --role server [default: it signs one for itself]
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
-    #[command(flatten)]
-    pub watching: Watching,
+}
+
+impl SecurityArgs {
+    pub fn read(&self) -> anyhow::Result<Security> {
+        let credential = self.credential.as_deref().map(Credential::read).transpose()?;
+        Ok(Security { tls: (self.tls != Tls::Auto).then_some(self.tls == Tls::On), credential })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -64,12 +87,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     #[allow(unsafe_code)]
     unsafe { signal_hook::low_level::register(SIGABRT, last_words) }?;
 
-    let Args { url, name, listen, advertise, cache, tls, credential, watching } = args;
+    let Args {
+        url,
+        name,
+        listen,
+        advertise,
+        cache,
+        keyless,
+        block_cache,
+        gateway,
+        security,
+        watching,
+    } = args;
     let endpoint = Endpoint::bind(&watching).await?;
-    let credential = credential.as_deref().map(Credential::read).transpose()?;
-    let security = Security { tls: (tls != Tls::Auto).then_some(tls == Tls::On), credential };
+    let (security, gateway_limits) = (security.read()?, gateway.with_cache(block_cache));
     let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
-    let server = Server::start(Options { url, name, listen, advertise, limits, security }).await?;
+    let options =
+        Options { url, name, listen, advertise, limits, gateway_limits, keyless, security };
+    let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

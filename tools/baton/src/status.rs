@@ -13,7 +13,7 @@ const MOVES_SHOWN: usize = 5;
 /// The status must come even when the directories' servers are down.
 const NAMING: Duration = Duration::from_millis(500);
 
-/// Show the servers, their load, any problems, and the latest moves
+/// Show the servers and gateways, their load, any problems, and the latest moves
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton status --cluster 10.0.0.1:7420 --json")]
 pub struct Args {
@@ -32,7 +32,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let heading = ["SERVER", "ADDRESS", "SUBTREES", "CLIENTS", "REQUESTS/S", "MEMORY", "STATE"];
         let servers = table(heading, status.servers.iter().map(|s| row(&cluster, &status, s)));
         format!(
-            "{servers}\n{}{}{}{}{moves}",
+            "{servers}\n{}{}{}{}{}{moves}",
+            gateways(&status),
             problems(&status),
             space(&status),
             witnesses(&cluster, &status),
@@ -75,6 +76,27 @@ fn state(cluster: &Cluster, status: &Status, server: &ServerStatus) -> String {
     words.extend(errors.map(|problem| problem.kind.name().replace('_', " ").to_uppercase()));
     words.dedup();
     words.join(", ")
+}
+
+fn gateways(status: &Status) -> String {
+    let rows = status.gateways.iter().map(|gateway| {
+        let (blocks, figure) =
+            (gateway.blocks, |it: String| if gateway.up { it } else { "-".into() });
+        let hit_bytes = blocks.read_bytes.saturating_sub(blocks.fetched_bytes);
+        [
+            gateway.name.clone(),
+            gateway.address.clone(),
+            figure(blocks.links.to_string()),
+            figure(ByteSize(blocks.read_bytes).to_string()),
+            figure(format!("{}%", 100 * hit_bytes / blocks.read_bytes.max(1))),
+            figure(ByteSize(blocks.written_bytes).to_string()),
+            figure(ByteSize(gateway.memory_bytes).to_string()),
+            if gateway.up { "up" } else { "DOWN" }.into(),
+        ]
+    });
+    let heading =
+        ["GATEWAY", "ADDRESS", "CLIENTS", "READ", "FROM CACHE", "WRITTEN", "MEMORY", "STATE"];
+    if status.gateways.is_empty() { String::new() } else { table(heading, rows) + "\n" }
 }
 
 fn problems(status: &Status) -> String {

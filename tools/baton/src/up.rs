@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use baton_net::Dialer;
 use baton_net::admin::{ServerStatus, Status};
 use baton_net::security::Role;
+use baton_net::{Dialer, Gateway};
 use baton_protocol::Leases;
 use baton_server::{Roster, Superblock, credentials};
 use bytesize::ByteSize;
@@ -31,6 +31,9 @@ pub struct Args {
     /// How many metadata servers [default: 3, or as many as before]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     servers: Option<u16>,
+    /// How many gateways. With any, mounts never open the store [default: 0, or as many as before]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=256))]
+    gateways: Option<u16>,
     /// How many mounts [default: 2, or as many as before]
     #[arg(long)]
     mounts: Option<usize>,
@@ -66,6 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     prepare_store(&local, &args, is_new).await?;
     local.save()?;
     start_servers(&local).await?;
+    start_gateways(&local).await?;
     start_mounts(&local).await?;
     progress("");
     print!("{}", what_to_try(&local));
@@ -88,6 +92,12 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
     while local.settings.servers.len() < servers {
         local.settings.servers.push(local.free_address()?);
     }
+    let had = local.settings.gateways.len();
+    let gateways = args.gateways.map_or(had, usize::from);
+    ensure!(gateways >= had, "{dir} has {had} gateways; for fewer, choose another DIR");
+    while local.settings.gateways.len() < gateways {
+        local.settings.gateways.push(local.free_address()?);
+    }
     let mounts = args.mounts.unwrap_or(local.settings.mounts);
     if let Some(extra) = local.mounts().iter().skip(mounts).find(|mount| mount.is_running()) {
         bail!("{} is running; for fewer mounts, first run `baton down {dir}`", extra.name);
@@ -97,7 +107,8 @@ fn settle(args: &Args) -> anyhow::Result<(Local, bool)> {
         local.settings.mount_options = Some(list.clone());
     }
     if args.tls && !local.settings.tls {
-        let is_idle = local.servers().iter().chain(&local.mounts()).all(|it| !it.is_running());
+        let all = [local.servers(), local.gateways(), local.mounts()];
+        let is_idle = all.iter().flatten().all(|it| !it.is_running());
         ensure!(is_idle, "{dir} is running without TLS; first run `baton down {dir}`");
         local.settings.tls = true;
     }
@@ -117,18 +128,21 @@ fn again_with_ceph_conf(conf: &Path) -> std::io::Error {
     again.args(std::env::args_os().skip(1)).env("CEPH_CONF", conf).exec()
 }
 
-/// A server keeps its port if it can, because the running mounts know it.
+/// A server or gateway keeps its port if it can, because the running mounts know it.
 async fn choose_addresses(local: &mut Local) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(3);
-    for (number, server) in local.servers().iter().enumerate() {
-        while !server.is_running() && TcpListener::bind(&local.settings.servers[number]).is_err() {
+    let mut settings = local.settings.clone();
+    let addresses = settings.servers.iter_mut().chain(&mut settings.gateways);
+    for (process, address) in local.servers().iter().chain(&local.gateways()).zip(addresses) {
+        while !process.is_running() && TcpListener::bind(&*address).is_err() {
             // Its last life may still be closing its sockets.
             sleep(GLANCE).await;
             if Instant::now() > deadline {
-                local.settings.servers[number] = local.free_address()?;
+                *address = local.free_address()?;
             }
         }
     }
+    local.settings = settings;
     Ok(())
 }
 
@@ -167,6 +181,9 @@ async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Resu
     }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.
     let enrol = |roster: &mut Roster| {
+        for (gateway, address) in local.gateways().into_iter().zip(&local.settings.gateways) {
+            roster.enrol_gateway(&Gateway { name: gateway.name, address: address.clone() })?;
+        }
         let mut servers = local.servers().into_iter().zip(&local.settings.servers);
         servers.try_for_each(|(server, address)| roster.enrol(&server.name, address))
     };
@@ -211,6 +228,29 @@ fn unready<'a>(dialer: &Dialer, status: &Status, servers: &'a [Process]) -> Vec<
     servers.iter().filter(|server| ready.iter().all(|ready| ready.name != server.name)).collect()
 }
 
+/// Returns once each gateway answers, and every server knows of it.
+async fn start_gateways(local: &Local) -> anyhow::Result<()> {
+    let mut gateways = local.gateways();
+    gateways.iter_mut().filter(|gateway| !gateway.is_running()).try_for_each(Process::start)?;
+    let deadline = Instant::now() + PATIENCE;
+    while !gateways.is_empty() {
+        gateways.iter_mut().try_for_each(Process::check)?;
+        let dialer = connect(&local.settings.servers, local.credential(ADMIN).as_deref()).await?;
+        let (status, revision) = (dialer.status().await?, dialer.cluster().revision);
+        if status.servers.iter().all(|server| !server.up || server.revision == revision) {
+            gateways.retain(|gateway| {
+                !status.gateways.iter().any(|it| it.up && it.name == gateway.name)
+            });
+        }
+        if let Some(Process { name, log, .. }) = gateways.first() {
+            ensure!(Instant::now() < deadline, "{name} does not answer; see {}", log.display());
+            progress(&format!("waiting for {name}"));
+            sleep(GLANCE).await;
+        }
+    }
+    Ok(())
+}
+
 async fn start_mounts(local: &Local) -> anyhow::Result<()> {
     let mut mounts = local.mounts();
     for (number, mount) in mounts.iter_mut().enumerate().filter(|(_, mount)| !mount.is_running()) {
@@ -234,7 +274,7 @@ async fn start_mounts(local: &Local) -> anyhow::Result<()> {
 }
 
 fn what_to_try(local: &Local) -> String {
-    let Settings { servers, mounts, .. } = &local.settings;
+    let Settings { servers, gateways, mounts, .. } = &local.settings;
     let dir = local.dir.display();
     let exe = std::env::args().next().unwrap_or_else(|| "baton".into());
     let mut lines = vec![format!("export BATON_CLUSTER={dir}")];
@@ -246,5 +286,9 @@ fn what_to_try(local: &Local) -> String {
     }
     lines.extend([format!("{exe} status"), format!("{exe} down {dir}")]);
     let steps: String = lines.iter().map(|line| format!("  {line}\n")).collect();
-    format!("Running, with servers: {}, mounts: {mounts}. Try:\n\n{steps}", servers.len())
+    let gateways = match gateways.len() {
+        0 => String::new(),
+        count => format!(" gateways: {count},"),
+    };
+    format!("Running, with servers: {},{gateways} mounts: {mounts}. Try:\n\n{steps}", servers.len())
 }

@@ -20,7 +20,7 @@ use crate::meter::Meter;
 use crate::night::Night;
 use crate::operator::Operator;
 use crate::rate::Rate;
-use crate::record::{Count, Record};
+use crate::record::{Count, Phase, Record};
 use crate::report::Report;
 use crate::run::{Run, Settings, Workload};
 use crate::syncing::Syncing;
@@ -90,9 +90,18 @@ impl Launch {
         let dialer = self.operator.dialer().ok();
         let dialer =
             dialer.context("name a cluster with --cluster, or any file system with --mounts")?;
-        let store = baton_store::open(&dialer.cluster().data_url).await?;
+        let store = match dialer.cluster().clients_open_the_store() {
+            true => Some(baton_store::Counted::new(
+                baton_store::open(&dialer.cluster().data_url).await?,
+            )),
+            false => None,
+        };
         let library = Library {
-            host: RealHost::new(dialer.clone(), store),
+            host: match &store {
+                Some(store) => RealHost::new(dialer.clone(), store.clone()),
+                None => RealHost::keyless(dialer.clone()),
+            },
+            store,
             cache_bytes: self.common.client_cache_mib << 20,
             directory: self.directory.as_str().into(),
         };
@@ -176,7 +185,12 @@ impl Launch {
 
         let run = Run::new(self.settings, start);
         let conducts = self.common.share.is_none_or(|share| share.index == 0);
-        let mut meter = Meter::new(conducts.then_some(&self.operator));
+        let mut meter = Meter::new(conducts.then_some(&self.operator), driver.store());
+        let is_keyless =
+            self.operator.dialer().is_ok_and(|it| !it.cluster().clients_open_the_store());
+        if !self.common.mounts.is_empty() && !is_keyless {
+            run.record().count(Phase::Measured, Count::UncountedStoreUsers, 1);
+        }
         meter.watch(Count::ServerCpuMicros, &self.common.server_pids);
         meter.watch(Count::StoreCpuMicros, &self.common.store_pids);
         meter.watch(Count::ClientCpuMicros, &self.common.client_pids);
@@ -208,7 +222,7 @@ impl Launch {
         assignment: &Assignment,
     ) -> Result<()> {
         let run = Run::new(self.settings, assignment.await_start()?);
-        let mut meter = Meter::new(None);
+        let mut meter = Meter::new(None, driver.store());
         if self.common.mounts.is_empty() {
             meter.watch(Count::ClientCpuMicros, &[std::process::id()]);
         }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::admin::Status;
 use baton_protocol::{Id, Timestamp};
+use baton_store::Counted;
 use tokio::process::Command;
 
 use crate::operator::{Operator, System, output_of};
@@ -17,6 +19,8 @@ const POLL: Duration = Duration::from_secs(1);
 
 pub struct Meter<'a> {
     operator: Option<&'a Operator>,
+    /// As the clients of this process use it.
+    store: Option<Arc<Counted>>,
     processes: Vec<(Count, u32)>,
     mounts: &'a [PathBuf],
     /// By what is counted and who counts it. A source that is new has counted from zero.
@@ -28,9 +32,9 @@ pub struct Meter<'a> {
 
 impl<'a> Meter<'a> {
     /// Only one process of a run reads the servers.
-    pub fn new(operator: Option<&'a Operator>) -> Meter<'a> {
+    pub fn new(operator: Option<&'a Operator>, store: Option<Arc<Counted>>) -> Meter<'a> {
         let (processes, last, moves, requests) = Default::default();
-        Meter { operator, processes, mounts: &[], last, moves, requests }
+        Meter { operator, store, processes, mounts: &[], last, moves, requests }
     }
 
     pub fn watch(&mut self, count: Count, pids: &[u32]) {
@@ -75,6 +79,9 @@ impl<'a> Meter<'a> {
             let source = mount.display().to_string();
             readings.extend(fuse_requests(mount).map(|n| (Count::FuseRequests, source, n)));
         }
+        if let Some(store) = &self.store {
+            readings.extend(store_traffic("clients", store.read_bytes(), store.writes()));
+        }
         match self.operator.map(|operator| &operator.system) {
             Some(System::Peer(program)) => {
                 let told = output_of(Command::new(program).arg("requests")).await;
@@ -117,6 +124,7 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
     let mut counters = Vec::new();
     for server in status.servers.iter().filter(|server| server.up) {
         let process = format!("{} {}", server.name, server.pid);
+        counters.extend(store_traffic(&process, server.store_read_bytes, server.store_writes));
         counters.push((Count::ServerCpuMicros, process.clone(), (server.cpu_s * 1e6) as u64));
         counters.push((Count::ServerRequests, process, server.requests));
         for shard in &server.shards {
@@ -128,6 +136,11 @@ fn counters(status: &Status) -> Vec<(Count, String, u64)> {
             ));
         }
     }
+    for gateway in status.gateways.iter().filter(|gateway| gateway.up) {
+        let process = format!("{} {}", gateway.name, gateway.pid);
+        counters.extend(store_traffic(&process, gateway.store_read_bytes, gateway.store_writes));
+        counters.push((Count::GatewayCpuMicros, process, (gateway.cpu_s * 1e6) as u64));
+    }
     counters
 }
 
@@ -136,6 +149,13 @@ fn fuse_requests(mount: &Path) -> Option<u64> {
     let mut value = [0; 32];
     let len = rustix::fs::getxattr(mount, baton_fuse::REQUEST_COUNT_XATTR, &mut value[..]).ok()?;
     str::from_utf8(&value[..len]).ok()?.parse().ok()
+}
+
+fn store_traffic(source: &str, read_bytes: u64, writes: u64) -> [(Count, String, u64); 2] {
+    [
+        (Count::StoreReadBytes, source.into(), read_bytes),
+        (Count::StoreWrites, source.into(), writes),
+    ]
 }
 
 /// User and system time: the 14th and 15th fields of `/proc/PID/stat`, counting the name as the 2nd.

@@ -60,6 +60,7 @@ impl Report {
         for (who, count) in [
             ("server", Count::ServerCpuMicros),
             ("client", Count::ClientCpuMicros),
+            ("gateway", Count::GatewayCpuMicros),
             ("store", Count::StoreCpuMicros),
         ] {
             self.number(&format!("{who}_cpu_s"), record.measured(count) / 1e6);

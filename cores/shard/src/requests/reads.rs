@@ -71,7 +71,9 @@ impl Handler<'_> {
                 self.cx.waiting.wake(Wait::File(dir));
                 Outcome::Done
             }
-            Op::FindGarbage { id, ref blocks, offset } => self.find_garbage(id, blocks, offset)?,
+            Op::FindGarbage { id, ref blocks, offset, ignore_holds } => {
+                self.find_garbage(id, blocks, offset, ignore_holds)?
+            }
             Op::Holders { id } => Outcome::Holders(self.holders(id)),
             _ => return self.read_namespace(admitted),
         };
@@ -160,7 +162,13 @@ impl Handler<'_> {
         }
     }
 
-    fn find_garbage(&self, id: Id, blocks: &[BlockId], offset: u64) -> Result<Outcome, Halt> {
+    fn find_garbage(
+        &self,
+        id: Id,
+        blocks: &[BlockId],
+        offset: u64,
+        ignore_holds: bool,
+    ) -> Result<Outcome, Halt> {
         if id.is_directory() {
             let blocks = blocks.to_vec();
             return check_dead(self.cx, self.cache, id)
@@ -168,7 +176,8 @@ impl Handler<'_> {
         }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
-            view.hold(id, block.session, block.token).is_err() && !self.compaction.is_writing(block)
+            (ignore_holds || view.hold(id, block.session, block.token).is_err())
+                && !self.compaction.is_writing(block)
         };
         let mut unused = blocks.iter().filter(is_past_committing).copied().collect();
         let resume_at = view.strike_used(id, &mut unused, offset)?;

@@ -227,7 +227,7 @@ fn the_search_for_garbage_goes_on_where_it_stopped_and_spares_a_block_that_is_us
     file.call(Op::Release { id: file.entry.id, token: file.token, release: Release::Hold });
     let (mut blocks, mut next, mut questions) = (vec![file.block(2), file.block(9)], Some(0), 0);
     while let Some(offset) = next {
-        let op = Op::FindGarbage { id: file.entry.id, blocks, offset };
+        let op = Op::FindGarbage { id: file.entry.id, blocks, offset, ignore_holds: false };
         let outcome = file.stage.call_once(A, op).outcome;
         let Ok(Outcome::Garbage { blocks: left, resume_at }) = outcome else { panic!() };
         (blocks, next, questions) = (left, resume_at, questions + 1);

@@ -26,7 +26,7 @@ fn damaged_keys(stage: &Stage, at: usize) -> Vec<String> {
 
 fn find_garbage(stage: &mut Stage, at: usize, id: Id) -> Result<Outcome, Error> {
     let blocks = vec![BlockId { session: SessionId(9), token: Token(9), number: 9 }];
-    stage.call_once(at, Op::FindGarbage { id, blocks, offset: 0 }).outcome
+    stage.call_once(at, Op::FindGarbage { id, blocks, offset: 0, ignore_holds: false }).outcome
 }
 
 #[test]

@@ -69,15 +69,16 @@ impl Gate {
         }
         Preamble { secure, beyond: None }.send(&mut socket).await?;
 
-        let (transport, role) = match secure {
+        let (transport, holder) = match secure {
             true => self.shake_hands(socket).await?,
             false if admitted => (Box::new(socket) as _, Ok(None)),
             false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
         };
         let mut connection = Connection::new(transport);
         let hello = connection.recv().await?;
-        match role.and_then(|role| role.map_or(Ok(Rights::ALL), |role| permit(role, &hello))) {
-            Ok(rights) => Ok(Arrival::Caller { connection, hello, rights }),
+        let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
+        match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(it.role, &hello))) {
+            Ok(rights) => Ok(Arrival::Caller { connection, hello, rights, credential }),
             Err(refusal) => {
                 let welcome = match &refusal {
                     Error::Refused(why) => Welcome::Refused(why.clone()),
@@ -92,7 +93,7 @@ impl Gate {
     async fn shake_hands(
         &self,
         socket: Socket,
-    ) -> Result<(Box<dyn Transport>, Result<Option<Role>, Error>), Error> {
+    ) -> Result<(Box<dyn Transport>, Result<Option<Holder>, Error>), Error> {
         let mut stream = match self.acceptor.accept(socket).into_fallible().await {
             Ok(stream) => stream,
             Err((error, socket)) => {
@@ -103,11 +104,11 @@ impl Gate {
         };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let holder = certificate.and_then(Holder::of).ok_or(Error::Junk)?;
-        let role = self.pass_for(holder).map(|withdrawn| {
+        let admitted = self.pass_for(holder).map(|withdrawn| {
             stream.socket().end_when(withdrawn);
-            Some(holder.role)
+            Some(holder)
         });
-        Ok((Box::new(stream), role))
+        Ok((Box::new(stream), admitted))
     }
 
     fn pass_for(&self, holder: Holder) -> Result<Arc<AtomicBool>, Error> {
@@ -132,7 +133,6 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
             needs("a server's")
         }
         Purpose::Admin if !rights.admin => needs("an admin's"),
-        Purpose::BlockProxy(it) if it.read.is_none() && !rights.write => needs("a writer's"),
         _ if let Some(session) = hello.purpose.session()
             && hello.secret.map(|secret| secret.session()) != Some(session) =>
         {
@@ -143,7 +143,7 @@ fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
         | Purpose::Peer { .. }
         | Purpose::Heartbeats
         | Purpose::Witness
-        | Purpose::BlockProxy(_)
+        | Purpose::Blocks
         | Purpose::Report
         | Purpose::Admin => Ok(rights),
     }

@@ -247,13 +247,21 @@ impl Fetcher {
             None => {
                 driver.blocks_fetched.fetch_add(1, Relaxed);
                 let (offset, len) = (range.start, range.end - range.start);
-                let reply = driver.store(StoreOp::GetRange { key: key.clone(), offset, len }).await;
-                let StoreReply::Found { body, .. } = reply.map_err(Fault::Failed)? else {
+                let read = StoreOp::GetRange { key: key.clone(), offset, len };
+                let reply = driver.store(read.clone()).await;
+                let StoreReply::Found { mut body, .. } = reply.map_err(Fault::Failed)? else {
                     return Err(Fault::Missing(block));
                 };
                 let damaged = |why| Fault::Failed(Error::Damaged { key: key.clone(), why });
-                let checked =
-                    check(body.clone()).inspect_err(|why| driver.report_damage(&key, why));
+                let mut checked = check(body.clone());
+                // A gateway may have cached a bad copy of a block that has been repaired since.
+                if checked.is_err()
+                    && let Ok(StoreReply::Found { body: again, .. }) =
+                        driver.host.read_afresh(read).await
+                {
+                    (checked, body) = (check(again.clone()), again);
+                }
+                let checked = checked.inspect_err(|why| driver.report_damage(&key, why));
                 let stripes = checked.map_err(damaged)?;
                 self.cache.disk.iter().for_each(|disk| disk.write(&key, offset, body.clone()));
                 stripes

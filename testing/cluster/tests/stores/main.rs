@@ -1,5 +1,6 @@
 //! Real mounts on every kind of store, and on stores that are full, failing or damaged.
 
+mod keyless;
 mod refusals;
 
 use std::fs::{self, File};
@@ -91,9 +92,9 @@ fn a_shot_survives_on_s3() {
     a_shot_survives_a_move_a_takeover_and_a_restart(&CEPH.s3_url("metadata/film"));
 }
 
-fn a_full_store_says_so_and_can_be_emptied(file_size: usize) {
+fn a_full_store_says_so_and_can_be_emptied(file_size: usize, gateways: usize) {
     let disk = Disk::new(96);
-    let cluster = on(disk.path().to_str().unwrap()).start();
+    let cluster = on(disk.path().to_str().unwrap()).gateways(gateways).start();
     let file = |mount, number: u64| cluster.mount(mount).join(number.to_string());
     // Most of the way with ballast, since small files would take long.
     publish(&disk.path().join("ballast"), &vec![1; 56 * MIB]).unwrap();
@@ -115,13 +116,18 @@ fn a_full_store_says_so_and_can_be_emptied(file_size: usize) {
 
 #[test]
 fn a_store_full_of_blocks_says_so_and_can_be_emptied() {
-    a_full_store_says_so_and_can_be_emptied(2 * MIB);
+    a_full_store_says_so_and_can_be_emptied(2 * MIB, 0);
+}
+
+#[test]
+fn a_store_behind_gateways_says_that_it_is_full_and_can_be_emptied() {
+    a_full_store_says_so_and_can_be_emptied(2 * MIB, 2);
 }
 
 /// These travel inside the metadata, so no upload of theirs is ever refused.
 #[test]
 fn a_store_full_of_small_files_says_so_and_can_be_emptied() {
-    a_full_store_says_so_and_can_be_emptied(15_000);
+    a_full_store_says_so_and_can_be_emptied(15_000, 0);
 }
 
 #[test]

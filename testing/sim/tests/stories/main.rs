@@ -8,6 +8,7 @@ mod defences;
 mod delegations;
 mod expiry;
 mod fairness;
+mod gateways;
 mod pages;
 mod scale;
 mod seeds;

@@ -29,6 +29,8 @@ pub struct Settings {
     pub ceph_conf: Option<PathBuf>,
     /// The address of each.
     pub servers: Vec<String>,
+    #[serde(default)]
+    pub gateways: Vec<String>,
     pub mounts: usize,
     pub cache: Option<String>,
     #[serde(default)]
@@ -95,6 +97,17 @@ impl Local {
         self.settings.servers.iter().enumerate().map(server).collect()
     }
 
+    pub fn gateways(&self) -> Vec<Process> {
+        let gateway = |(number, address): (usize, &String)| {
+            let name = format!("gateway-{number}");
+            let mut arguments = vec!["gateway".into(), self.store(), "--name".into(), name.clone()];
+            arguments.extend(["--listen".into(), address.clone()]);
+            arguments.extend(self.settings.tls.then(|| "--tls=on".into()));
+            Process::new(self, name, arguments, address.clone())
+        };
+        self.settings.gateways.iter().enumerate().map(gateway).collect()
+    }
+
     pub fn mounts(&self) -> Vec<Process> {
         let mount = |number| {
             let name = format!("mount-{number}");
@@ -135,6 +148,7 @@ impl Local {
             // Its server listens only later, so another `up` must be kept from choosing it too.
             let claim = SocketAddr::from_abstract_name(format!("baton up {address}"))?;
             if !self.settings.servers.contains(&address)
+                && !self.settings.gateways.contains(&address)
                 && let Ok(claim) = UnixDatagram::bind_addr(&claim)
                 && TcpListener::bind(&address).is_ok()
             {

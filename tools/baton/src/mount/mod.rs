@@ -54,6 +54,13 @@ pub struct Args {
     /// an NFS server that exports the mount
     #[arg(long, value_name = "FILE")]
     file_handles: Option<PathBuf>,
+    /// Read and write file data in the store itself, with this machine's keys to it. That is the
+    /// default only while the cluster has no gateway and its servers are not --keyless
+    #[arg(long)]
+    direct: bool,
+    /// Never open the store: gateways or servers carry all file data
+    #[arg(long, conflicts_with = "direct")]
+    keyless: bool,
     /// Make close wait until the file is durable, as fsync does
     #[arg(long)]
     sync_close: bool,
@@ -127,13 +134,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let data_url = dialer.cluster().data_url.clone();
     let open = || async {
         let store = baton_store::open(&data_url).await;
-        store.context("clients read and write file data in the store themselves, but")
+        store.context("without gateways or --keyless, a mount opens the store itself, but")
     };
-    let store = tokio::select! {
-        store = baton_server::wait_for_store(open, background::announce_waiting) => store?,
-        () = told_to_stop() => bail!("stopped while waiting for the store"),
+    let host = if args.direct || !args.keyless && dialer.cluster().clients_open_the_store() {
+        let store = tokio::select! {
+            store = baton_server::wait_for_store(open, background::announce_waiting) => store?,
+            () = told_to_stop() => bail!("stopped while waiting for the store"),
+        };
+        RealHost::new(dialer.clone(), store)
+    } else {
+        RealHost::keyless(dialer.clone())
     };
-    let host = RealHost::new(dialer.clone(), store);
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
     tokio::spawn(fail_once_revoked(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");

@@ -1,6 +1,9 @@
 //! `baton web`: the cluster on one read-only page, with everything it needs inside the binary.
 
+mod guard;
+
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::extract::State;
@@ -10,6 +13,7 @@ use axum::{Json, Router};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use self::guard::{Guard, GuardArgs};
 use crate::monitor::{self, Snapshot};
 use crate::target::Target;
 
@@ -19,20 +23,23 @@ type Snapshots = watch::Receiver<Snapshot>;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton web --cluster 10.0.0.1:7420")]
 pub struct Args {
-    /// The page asks for no password
+    /// Beyond loopback, give --password-file too
     #[arg(long, default_value = "127.0.0.1:7480", value_name = "IP:PORT")]
     listen: SocketAddr,
+    #[command(flatten)]
+    guard: GuardArgs,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { listen, target }: Args) -> Result<()> {
+pub async fn run(Args { listen, guard, target }: Args) -> Result<()> {
+    let guard = Arc::new(Guard::new(guard)?);
     let dialer = target.connect().await?;
     let listener = TcpListener::bind(listen)
         .await
         .with_context(|| format!("cannot listen on {listen}; choose another with --listen"))?;
     println!("http://{}/", listener.local_addr()?);
-    if !listen.ip().is_loopback() {
+    if !listen.ip().is_loopback() && !guard.has_password() {
         eprintln!("Whoever can reach this address can read the names of directories and clients.");
     }
     let snapshot = async |State(latest): State<Snapshots>| Json(latest.borrow().clone());
@@ -40,7 +47,8 @@ pub async fn run(Args { listen, target }: Args) -> Result<()> {
         .route("/", file("text/html; charset=utf-8", include_str!("index.html")))
         .route("/page.css", file("text/css", include_str!("page.css")))
         .route("/page.js", file("text/javascript", include_str!("page.js")))
-        .route("/snapshot.json", get(snapshot));
+        .route("/snapshot.json", get(snapshot))
+        .layer(axum::middleware::from_fn_with_state(guard, guard::check));
     Ok(axum::serve(listener, routes.with_state(monitor::start(dialer))).await?)
 }
 

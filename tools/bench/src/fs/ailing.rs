@@ -121,6 +121,10 @@ impl Host for AilingHost {
         self.real.store(op)
     }
 
+    fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        self.real.read_afresh(op)
+    }
+
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {
         self.real.space()
     }

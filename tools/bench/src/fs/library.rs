@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_client::{Access, BlockCache, Client, File, Host, Options, Paths, RealHost};
+use baton_store::Counted;
 use bytes::Bytes;
 use futures::FutureExt;
 
@@ -16,6 +17,7 @@ const FORGETFUL_FACTS: usize = 1024;
 
 pub struct Library {
     pub host: Arc<RealHost>,
+    pub store: Option<Arc<Counted>>,
     pub cache_bytes: usize,
     /// The directory of the run.
     pub directory: Arc<str>,
@@ -36,6 +38,10 @@ impl Driver for Library {
         let host = Arc::new(AilingHost::new(self.host.clone(), ailment));
         let paths = Client::new(host.clone(), options).paths();
         Session { host, paths, directory: self.directory.clone() }
+    }
+
+    fn store(&self) -> Option<Arc<Counted>> {
+        self.store.clone()
     }
 
     fn can_ail(&self, _: u32, _: Ailment) -> bool {

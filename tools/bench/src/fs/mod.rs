@@ -50,6 +50,11 @@ pub trait Driver: Send + Sync + 'static {
         None
     }
 
+    /// The store, if this process's clients have opened it.
+    fn store(&self) -> Option<std::sync::Arc<baton_store::Counted>> {
+        None
+    }
+
     /// Whether that client would really have the ailment.
     fn can_ail(&self, number: u32, ailment: Ailment) -> bool;
 }

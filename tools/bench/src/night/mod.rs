@@ -219,6 +219,11 @@ impl Workload for Night {
         if fuse_requests > 0.0 {
             report.number("fuse_requests_per_task", fuse_requests / wait.count() as f64);
         }
+        if record.total(Count::UncountedStoreUsers) == 0 {
+            let per_task = |count| record.measured(count) / wait.count() as f64;
+            report.number("store_read_bytes_per_task", per_task(Count::StoreReadBytes));
+            report.number("store_writes_per_task", per_task(Count::StoreWrites));
+        }
         for (name, timing) in [
             ("lateness", Timing::Lateness),
             ("software", Timing::Software),

@@ -37,7 +37,12 @@ pub enum Count {
     ServerMessages,
     ServerCpuMicros,
     ClientCpuMicros,
+    GatewayCpuMicros,
     StoreCpuMicros,
+    StoreReadBytes,
+    StoreWrites,
+    /// Processes that use the store, and do not tell us how much. Mounts that open it are such.
+    UncountedStoreUsers,
     /// These two are readings at the end of a phase, not sums over it.
     ServerResidentBytes,
     Subtrees,

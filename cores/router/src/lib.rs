@@ -1,0 +1,295 @@
+//! Decides by which route a client's blocks travel, and when a request tries another.
+//!
+//! A route is a gateway, a server that acts as one, or the store itself. Every client ranks the
+//! routes for a block in the same order (rendezvous hashing), so each block is cached by one
+//! gateway, and the gateways' caches add up.
+//!
+//! The hard part is to tell a route that has failed from a store that is slow for everybody, since
+//! sending a request twice cures the first and worsens the second. A late answer is therefore never
+//! a reason to send again. A gateway gives signs of life for as long as its store answers anything,
+//! and a request is hedged only when its route has been silent *and* another route has just
+//! answered a probe much sooner. A budget limits what mistakes can cost.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Leases, Tick};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A gateway that has been silent for this long is passed over. Probes go out after half of it.
+const GATEWAY_PATIENCE: Duration = Duration::from_millis(80);
+/// A route must stay silent for this many round trips of another route's probe.
+const MARGIN: u32 = 3;
+/// A route that is being avoided is probed no more often than this.
+const RECOVERY_GAP: Duration = Duration::from_secs(1);
+/// The shortest pause between two looks at a request that waits for the outcome of a probe.
+const LOOK: Duration = Duration::from_millis(5);
+/// How many other routes a waiting request may probe. More would have every client connect to
+/// every server whenever the store stalls.
+const ALTERNATIVES_MAX: usize = 3;
+/// How many routes may have one request at once.
+const ATTEMPTS_MAX: usize = 3;
+/// When this many routes have said that the store failed, the fault is the store's.
+const FAILURES_MAX: usize = 2;
+/// Each request earns one credit, and a hedge costs this many.
+const HEDGE_COST: u32 = 10;
+const CREDITS_MAX: u32 = 128 * HEDGE_COST;
+
+/// The same on every client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RouteId(u64);
+
+impl RouteId {
+    pub fn of(address: &str) -> RouteId {
+        RouteId(xxh3_64(address.as_bytes()))
+    }
+}
+
+/// A later tier is used only when no route of an earlier one works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    Store,
+    Gateway,
+    Server,
+}
+
+/// What to do next for a [`Trip`]. After the first two, ask again at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Send the request by this route, and go on waiting for its earlier attempts too.
+    Send(RouteId),
+    /// Probe this route, and call [`Router::probed`] whatever becomes of the request.
+    Probe(RouteId),
+    /// Ask again at this time, or when an attempt fails.
+    Wait(Tick),
+    GiveUp,
+}
+
+/// How one attempt has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The trip is over.
+    Answered,
+    /// The route works, and says that the store refused or did not answer.
+    StoreFailed,
+    /// The route cannot be reached, or its connection broke.
+    Unreachable,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub requests: u64,
+    /// Requests that were sent by a second route while the first might still answer.
+    pub hedges: u64,
+}
+
+/// One request, and the attempts that have been made for it.
+pub struct Trip {
+    block: u64,
+    /// Those that have not ended, oldest first, each with the time that it was sent.
+    attempts: Vec<(RouteId, Tick)>,
+    ended: Vec<RouteId>,
+    store_failures: usize,
+}
+
+struct Route {
+    tier: Tier,
+    /// When it last showed that it works, and reaches the store.
+    heard: Tick,
+    /// When the youngest request that it has answered was sent.
+    answered_up_to: Tick,
+    /// If it is being avoided, when it may next be probed.
+    avoided: Option<Tick>,
+    probing_since: Option<Tick>,
+    /// When the last probe that succeeded was sent, and its round trip.
+    last_probe: Option<(Tick, Duration)>,
+}
+
+/// One is shared by all the requests of a process.
+pub struct Router {
+    routes: BTreeMap<RouteId, Route>,
+    read_lease: Duration,
+    credits: u32,
+    stats: Stats,
+}
+
+impl Router {
+    pub fn new(leases: Leases) -> Router {
+        let (routes, stats) = Default::default();
+        Router { routes, read_lease: leases.read, credits: CREDITS_MAX, stats }
+    }
+
+    /// What is known of the routes that stay is kept.
+    pub fn set_routes(&mut self, routes: impl IntoIterator<Item = (RouteId, Tier)>) {
+        let mut before = std::mem::take(&mut self.routes);
+        for (id, tier) in routes {
+            let (heard, answered_up_to, avoided, probing_since, last_probe) = Default::default();
+            let new = Route { tier, heard, answered_up_to, avoided, probing_since, last_probe };
+            self.routes.insert(id, Route { tier, ..before.remove(&id).unwrap_or(new) });
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    /// Begins a request for the block that has this key.
+    pub fn begin(&mut self, key: &str) -> Trip {
+        self.stats.requests += 1;
+        self.credits = CREDITS_MAX.min(self.credits + 1);
+        let block = xxh3_64(key.as_bytes());
+        Trip { block, attempts: Vec::new(), ended: Vec::new(), store_failures: 0 }
+    }
+
+    pub fn next(&mut self, now: Tick, trip: &mut Trip) -> Step {
+        let step = match trip.attempts.last() {
+            None => self.choose(now, trip),
+            Some(&latest) => self.watch(now, trip, latest),
+        };
+        match step {
+            Step::Send(route) => trip.attempts.push((route, now)),
+            Step::Probe(route) => self.route(route).probing_since = Some(now),
+            Step::Wait(until) => assert!(until > now, "a trip must not spin"),
+            Step::GiveUp => {}
+        }
+        assert!(trip.attempts.len() <= ATTEMPTS_MAX);
+        step
+    }
+
+    /// The route has given a sign of life.
+    pub fn heard(&mut self, now: Tick, route: RouteId) {
+        self.routes.entry(route).and_modify(|route| route.heard = now);
+    }
+
+    pub fn ended(&mut self, now: Tick, trip: &mut Trip, id: RouteId, ending: Ending) {
+        let at = trip.attempts.iter().position(|(route, _)| *route == id);
+        let (_, sent) = trip.attempts.remove(at.expect("only an attempt that was made can end"));
+        trip.ended.push(id);
+        trip.store_failures += usize::from(ending == Ending::StoreFailed);
+        let Some(route) = self.routes.get_mut(&id) else { return };
+        match ending {
+            Ending::Answered => route.answered_up_to = route.answered_up_to.max(sent),
+            Ending::StoreFailed => {}
+            Ending::Unreachable => route.avoided = Some(now + RECOVERY_GAP),
+        }
+    }
+
+    /// A probe has ended. It succeeds if the route reaches the store.
+    pub fn probed(&mut self, now: Tick, id: RouteId, has_succeeded: bool) {
+        // A route is taken back if it is about as quick as the others, however slow they are.
+        let trusted = self.routes.values().filter(|route| route.avoided.is_none());
+        let usual = trusted.filter_map(|route| route.last_probe).max().map(|(_, took)| took);
+        let prompt = (usual.unwrap_or(self.read_lease) * MARGIN).max(GATEWAY_PATIENCE / 2);
+        let Some(route) = self.routes.get_mut(&id) else { return };
+        let Some(sent) = route.probing_since.take() else { return };
+        if has_succeeded {
+            (route.heard, route.last_probe) = (now, Some((sent, now - sent)));
+        }
+        let is_well = has_succeeded && (route.avoided.is_none() || now - sent <= prompt);
+        route.avoided = (!is_well).then_some(now + RECOVERY_GAP);
+    }
+
+    /// For a trip that no route has at present.
+    fn choose(&self, now: Tick, trip: &Trip) -> Step {
+        let untried = || self.routes.iter().filter(|(id, _)| !trip.ended.contains(id));
+        let best = untried().min_by_key(|(id, it)| (it.avoided.is_some(), trip.rank(**id, it)));
+        let Some((&id, best)) = best.filter(|_| trip.store_failures < FAILURES_MAX) else {
+            return Step::GiveUp;
+        };
+        // A route that is being avoided is probed only when a request would have liked to use it.
+        let missed = untried().find(|(other, route)| {
+            route.avoided.is_some_and(|next_probe| next_probe <= now)
+                && route.probing_since.is_none()
+                && trip.rank(**other, route) <= trip.rank(id, best)
+        });
+        missed.map_or(Step::Send(id), |(missed, _)| Step::Probe(*missed))
+    }
+
+    /// For a trip whose latest attempt was sent by the route `id`, and has not ended.
+    fn watch(&mut self, now: Tick, trip: &Trip, (id, sent): (RouteId, Tick)) -> Step {
+        // The store gives no signs of life but its answers, so it is given longer.
+        let store_patience = self.read_lease / 4;
+        let route = self.routes.get(&id);
+        let patience = match route {
+            Some(Route { tier: Tier::Store, .. }) => store_patience,
+            _ => GATEWAY_PATIENCE,
+        };
+        // A route that has lost one of the store's daemons answers some requests and not others.
+        let is_overtaken = route.is_some_and(|it| it.answered_up_to > sent + store_patience);
+        let heard = route.map_or(sent, |route| route.heard.max(sent));
+        let since = if is_overtaken { sent } else { heard };
+        if now - since < patience / 2 {
+            return Step::Wait(since + patience / 2);
+        }
+        if trip.store_failures > 0 && now - heard >= self.read_lease {
+            return Step::GiveUp;
+        }
+        if !is_overtaken && route.is_some_and(|it| it.probing_since.is_none() && it.may_probe(now))
+        {
+            return Step::Probe(id);
+        }
+
+        let mut wake = now + LOOK.max((now - since) / 8).min(store_patience.max(LOOK));
+        if trip.attempts.len() == ATTEMPTS_MAX {
+            return Step::Wait(wake);
+        }
+        for other in self.alternatives(trip) {
+            let route = &self.routes[&other];
+            let proven_at = route.last_probe.filter(|(probe_sent, _)| *probe_sent >= since);
+            let proven_at = proven_at.map(|(probe_sent, took)| probe_sent + took * MARGIN);
+            match (proven_at.filter(|at| now <= *at + patience), route.probing_since) {
+                (Some(at), _) if now < at.max(since + patience) => {
+                    wake = wake.min(at.max(since + patience));
+                    break;
+                }
+                (Some(_), _) => {
+                    if !is_overtaken && let Some(silent) = self.routes.get_mut(&id) {
+                        silent.avoided.get_or_insert(now + RECOVERY_GAP);
+                    }
+                    // The budget must not keep a request on a dead route for ever.
+                    if self.credits < HEDGE_COST && now - heard < self.read_lease {
+                        break;
+                    }
+                    self.credits = self.credits.saturating_sub(HEDGE_COST);
+                    self.stats.hedges += 1;
+                    return Step::Send(other);
+                }
+                (None, None) if route.may_probe(now) => return Step::Probe(other),
+                (None, Some(probe_sent)) if now - probe_sent < patience / 4 => break,
+                // This alternative may have failed too, so look at the next.
+                (None, _) => {}
+            }
+        }
+        Step::Wait(wake)
+    }
+
+    /// The best few of the routes that do not have the request at present.
+    fn alternatives(&self, trip: &Trip) -> Vec<RouteId> {
+        let is_trying = |id: &RouteId| trip.attempts.iter().any(|(route, _)| route == id);
+        let mut ids: Vec<_> = self.routes.keys().copied().filter(|id| !is_trying(id)).collect();
+        ids.sort_by_cached_key(|id| {
+            let route = &self.routes[id];
+            (trip.ended.contains(id), route.avoided.is_some(), trip.rank(*id, route))
+        });
+        ids.truncate(ALTERNATIVES_MAX);
+        ids
+    }
+
+    fn route(&mut self, id: RouteId) -> &mut Route {
+        self.routes.get_mut(&id).expect("only known routes are probed")
+    }
+}
+
+impl Route {
+    fn may_probe(&self, now: Tick) -> bool {
+        self.avoided.is_none_or(|next_probe| next_probe <= now)
+    }
+}
+
+impl Trip {
+    /// The lowest is the best.
+    fn rank(&self, id: RouteId, route: &Route) -> impl Ord + use<> {
+        (route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
+    }
+}

@@ -1,0 +1,85 @@
+//! Frames on a link for blocks: the lengths of the header and of the body, and then those two.
+
+use std::io::IoSlice;
+
+use baton_protocol::block::OBJECT_MAX;
+use baton_protocol::codec;
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+
+use crate::transport::Transport;
+use crate::{Connection, Error};
+
+const LENGTHS: usize = 8;
+const HEADER_MAX: usize = 16 << 10;
+/// Headers are read through a buffer of this size. Larger reads go straight to their destination.
+const BUFFER: usize = 2 << 10;
+/// The reader of a long body is told of its progress about this often.
+const PROGRESS: usize = 256 << 10;
+
+pub struct FrameReader(BufReader<ReadHalf<Box<dyn Transport>>>);
+pub struct FrameWriter(WriteHalf<Box<dyn Transport>>);
+
+impl Connection {
+    /// For a connection whose greeting is over, and on which nothing else has been sent.
+    pub fn into_frames(self) -> Result<(FrameReader, FrameWriter), Error> {
+        let (reader, writer) = tokio::io::split(self.into_transport()?);
+        Ok((FrameReader(BufReader::with_capacity(BUFFER, reader)), FrameWriter(writer)))
+    }
+}
+
+impl FrameReader {
+    /// Returns the next header and the length of its body, which must be read or skipped next.
+    pub async fn header<T: DeserializeOwned>(&mut self) -> Result<(T, usize), Error> {
+        let header_len = self.0.read_u32_le().await? as usize;
+        let body_len = self.0.read_u32_le().await? as usize;
+        if header_len > HEADER_MAX || body_len > OBJECT_MAX as usize {
+            return Err(Error::TooLong(header_len + body_len));
+        }
+        let mut header = vec![0; header_len];
+        self.0.read_exact(&mut header).await?;
+        Ok((codec::decode(&header).map_err(|_| Error::Junk)?, body_len))
+    }
+
+    pub async fn body(&mut self, len: usize, progress: impl Fn()) -> Result<Bytes, Error> {
+        let mut body = Vec::with_capacity(len);
+        while body.len() < len {
+            let before = body.len();
+            if self.0.read_buf(&mut (&mut body).limit(len - before)).await? == 0 {
+                return Err(Error::Closed);
+            }
+            if before / PROGRESS != body.len() / PROGRESS {
+                progress();
+            }
+        }
+        Ok(body.into())
+    }
+
+    pub async fn skip_body(&mut self, len: usize) -> Result<(), Error> {
+        tokio::io::copy_buf(&mut (&mut self.0).take(len as u64), &mut tokio::io::sink()).await?;
+        Ok(())
+    }
+}
+
+impl FrameWriter {
+    /// The body is the pieces, one after another.
+    pub async fn send(&mut self, header: &impl Serialize, body: &[Bytes]) -> Result<(), Error> {
+        let mut head = codec::encode_onto(header, vec![0; LENGTHS]);
+        let (header_len, body_len) = (head.len() - LENGTHS, body.iter().map(Bytes::len).sum());
+        for (place, len) in head.chunks_mut(LENGTHS / 2).zip([header_len, body_len]) {
+            place.copy_from_slice(&(len as u32).to_le_bytes());
+        }
+        let mut slices = vec![IoSlice::new(&head)];
+        slices.extend(body.iter().map(|piece| IoSlice::new(piece)));
+        let mut unsent = &mut slices[..];
+        while !unsent.is_empty() {
+            match self.0.write_vectored(unsent).await? {
+                0 => return Err(Error::Closed),
+                written => IoSlice::advance_slices(&mut unsent, written),
+            }
+        }
+        Ok(self.0.flush().await?)
+    }
+}

@@ -1,0 +1,78 @@
+//! The protocol by which blocks travel between a client and a gateway.
+//!
+//! Blocks have connections of their own, so that bulk never delays a lease. After the greeting, each
+//! side sends frames: a small encoded header, and a body of raw bytes that is never copied into or
+//! out of a message. Many calls are under way at once, and answers come in any order.
+
+mod frame;
+mod link;
+
+use std::time::Duration;
+
+use baton_protocol::store::StoreError;
+use baton_protocol::{BlockId, Id};
+pub use frame::{FrameReader, FrameWriter};
+pub use link::BlockLink;
+use serde::{Deserialize, Serialize};
+
+use crate::security::SessionSecret;
+
+/// A client keeps at most this many bytes of reads, and as many of writes, under way on one link.
+/// A gateway has room for that, so it never has to stop reading from a polite client.
+pub const LINK_WINDOW: u32 = 32 << 20;
+/// Every call counts as at least this many bytes, which limits their number too.
+pub const CALL_COST_MIN: u32 = 64 << 10;
+/// While a link has calls under way and the store answers, a gateway is never quiet for much longer.
+pub const HEARTBEAT: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub number: u64,
+    pub request: Request,
+}
+
+/// A request names a block and never a key, so no metadata can be asked for. It names the block's
+/// file too, whose id says where in the tree the block belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// A range of the stored object. A client whose last read failed its hash asks for a `fresh`
+    /// one, which drops what the gateway has cached of the block.
+    Read { file: Id, block: BlockId, offset: u32, len: u32, fresh: bool },
+    /// The frame's body is the object. The secret shows that the block's session is the caller's.
+    Write { file: Id, block: BlockId, secret: SessionSecret },
+    /// The caller will never commit this block of its own. A server deletes it if no extent uses it.
+    Discard { file: Id, block: BlockId, secret: SessionSecret },
+    /// How full the store is.
+    Space,
+    /// Is answered as soon as the gateway's store answers anything.
+    Probe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The call's number, and its reply. A heartbeat has neither.
+    pub reply: Option<(u64, Reply)>,
+    /// The gateway is waiting for a silent store, so this frame is no sign that it can do its work.
+    pub is_stalled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The frame's body is what was read.
+    Found,
+    Missing,
+    Done,
+    Space {
+        total: u64,
+        available: u64,
+    },
+    Failed(StoreError),
+}
+
+impl Request {
+    /// What the call counts for in windows and limits, given the length of its frame's body.
+    pub fn cost(&self, body: usize) -> u32 {
+        let read = if let Request::Read { len, .. } = self { *len } else { 0 };
+        CALL_COST_MIN.max(read).max(body as u32)
+    }
+}

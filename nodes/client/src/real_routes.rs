@@ -1,0 +1,232 @@
+//! The real routes for blocks: the store if this process has opened it, the gateways, and the servers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::blocks::{BlockLink, Reply, Request};
+use baton_net::{Dialer, clock};
+use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
+use baton_protocol::{BlockId, Tick};
+use baton_router::{RouteId, Router, Tier};
+use baton_store::Store;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::Space;
+use crate::routing::{Failure, Routes, route};
+
+/// While blocks travel by gateways, a process asks this often whether there are new ones.
+const SURVEY_GAP: Duration = Duration::from_secs(20);
+const WARNING_GAP: Duration = Duration::from_secs(60);
+
+pub(crate) struct RealRoutes {
+    dialer: Dialer,
+    store: Option<(RouteId, Arc<dyn Store>)>,
+    router: Arc<Mutex<Router>>,
+    known: Mutex<Known>,
+    runtime: Handle,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Of the roster that `peers` was made from.
+    revision: Option<u64>,
+    peers: BTreeMap<RouteId, Peer>,
+    next_survey: Tick,
+    next_warning: BTreeMap<Warning, Tick>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Warning {
+    Detour,
+    Unreachable,
+}
+
+/// A gateway or a server. It is dialled when it is first needed.
+struct Peer {
+    address: String,
+    link: Option<Arc<BlockLink>>,
+}
+
+impl RealRoutes {
+    pub fn new(dialer: Dialer, store: Option<Arc<dyn Store>>) -> Arc<RealRoutes> {
+        Arc::new(RealRoutes {
+            router: Arc::new(Mutex::new(Router::new(dialer.cluster().leases))),
+            known: Mutex::new(Known {
+                next_survey: clock::tick() + SURVEY_GAP,
+                ..Known::default()
+            }),
+            store: store.map(|store| (RouteId::of("the store"), store)),
+            runtime: Handle::current(),
+            dialer,
+        })
+    }
+
+    /// A `fresh` read passes by the gateways' caches.
+    pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
+        self.follow_roster();
+        route(&self, op.key(), |route| self.attempt(route, &op, fresh)).await
+    }
+
+    pub async fn space(self: Arc<Self>) -> Result<Space, StoreError> {
+        if let Some((_, store)) = &self.store {
+            let usage = store.usage().await?;
+            return Ok(Space { total: usage.total, available: usage.available });
+        }
+        self.follow_roster();
+        let ask = async |route| match self.call(route, Request::Space, Bytes::new()).await? {
+            (Reply::Space { total, available }, _) => Ok(Space { total, available }),
+            _ => Err(unfitting()),
+        };
+        route(&self, "space", ask).await
+    }
+
+    async fn attempt(
+        &self,
+        route: RouteId,
+        op: &StoreOp,
+        fresh: bool,
+    ) -> Result<StoreReply, Failure> {
+        if let Some(store) = self.store_at(route) {
+            let reply = store.execute(op.clone()).await.map_err(Failure::Store)?;
+            self.router.lock().heard(clock::tick(), route);
+            return Ok(reply);
+        }
+        let (request, body) = self.request_for(op, fresh).ok_or_else(|| {
+            Failure::Store(StoreError::Unavailable(format!(
+                "the session of {} has ended",
+                op.key()
+            )))
+        })?;
+        let version = Version(String::new());
+        let reply = match (self.call(route, request, body).await?, request) {
+            ((Reply::Found, body), Request::Read { .. }) => StoreReply::Found { body, version },
+            ((Reply::Missing, _), Request::Read { .. }) => StoreReply::Missing,
+            ((Reply::Done, _), Request::Write { .. }) => StoreReply::Written(version),
+            ((Reply::Done, _), Request::Discard { .. }) => StoreReply::Deleted,
+            _ => return Err(unfitting()),
+        };
+        if self.store.is_some() {
+            self.warn(
+                Warning::Detour,
+                "the store answers servers and not this machine, so blocks go by them",
+            );
+        }
+        Ok(reply)
+    }
+
+    fn store_at(&self, route: RouteId) -> Option<&Arc<dyn Store>> {
+        self.store.as_ref().filter(|(id, _)| *id == route).map(|(_, store)| store)
+    }
+
+    fn request_for(&self, op: &StoreOp, fresh: bool) -> Option<(Request, Bytes)> {
+        let (file, block) = BlockId::from_key(op.key())?;
+        let secret = || self.dialer.secret_of(block.session);
+        Some(match op {
+            StoreOp::GetRange { offset, len, .. } => {
+                let (offset, len) = ((*offset).try_into().ok()?, (*len).try_into().ok()?);
+                (Request::Read { file, block, offset, len, fresh }, Bytes::new())
+            }
+            StoreOp::Put { body, .. } => {
+                (Request::Write { file, block, secret: secret()? }, body.clone())
+            }
+            StoreOp::Delete { .. } => {
+                (Request::Discard { file, block, secret: secret()? }, Bytes::new())
+            }
+            StoreOp::Get { .. } => return None,
+        })
+    }
+
+    async fn call(
+        &self,
+        route: RouteId,
+        request: Request,
+        body: Bytes,
+    ) -> Result<(Reply, Bytes), Failure> {
+        let gone = || Failure::Unreachable("the gateway has left the cluster".into());
+        let link = self.link(route).ok_or_else(gone)?;
+        let answer =
+            link.call(request, body).await.inspect_err(|why| self.warn(Warning::Unreachable, why));
+        match answer.map_err(Failure::Unreachable)? {
+            (Reply::Failed(error), _) => Err(Failure::Store(error)),
+            answer => Ok(answer),
+        }
+    }
+
+    fn link(&self, route: RouteId) -> Option<Arc<BlockLink>> {
+        let mut known = self.known.lock();
+        let Peer { address, link } = known.peers.get_mut(&route)?;
+        if link.as_ref().is_none_or(|link| link.is_broken()) {
+            let (_context, router) = (self.runtime.enter(), self.router.clone());
+            let heard = move || router.lock().heard(clock::tick(), route);
+            *link = Some(Arc::new(BlockLink::dial(self.dialer.clone(), address.clone(), heard)));
+        }
+        link.clone()
+    }
+
+    fn follow_roster(&self) {
+        let (cluster, now, mut known) = (self.dialer.cluster(), clock::tick(), self.known.lock());
+        if self.store.is_none() && now >= known.next_survey {
+            known.next_survey = now + SURVEY_GAP.mul_f64(0.5 + fastrand::f64());
+            let dialer = self.dialer.clone();
+            self.runtime.spawn(async move { dialer.refresh().await });
+        }
+        if known.revision.replace(cluster.revision) == Some(cluster.revision) {
+            return;
+        }
+        let gateways = cluster.gateways.iter().map(|it| (&it.address, Tier::Gateway));
+        let servers = cluster.servers.iter().map(|it| (&it.address, Tier::Server));
+        let mut before = std::mem::take(&mut known.peers);
+        let mut routes = Vec::from_iter(self.store.iter().map(|(id, _)| (*id, Tier::Store)));
+        for (address, tier) in gateways.chain(servers) {
+            let id = RouteId::of(address);
+            let link = before.remove(&id).and_then(|peer| peer.link);
+            known.peers.insert(id, Peer { address: address.clone(), link });
+            routes.push((id, tier));
+        }
+        self.router.lock().set_routes(routes);
+    }
+
+    fn warn(&self, kind: Warning, what: &str) {
+        let (now, mut known) = (clock::tick(), self.known.lock());
+        let next = known.next_warning.entry(kind).or_default();
+        if now >= *next {
+            *next = now + WARNING_GAP;
+            tracing::warn!("{what}");
+        }
+    }
+}
+
+fn unfitting() -> Failure {
+    Failure::Unreachable("the gateway's answer does not fit the question".into())
+}
+
+impl Routes for RealRoutes {
+    fn router(&self) -> &Mutex<Router> {
+        &self.router
+    }
+
+    fn now(&self) -> Tick {
+        clock::tick()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _context = self.runtime.enter();
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    async fn probe(&self, route: RouteId) -> bool {
+        match self.store_at(route) {
+            Some(store) => baton_store::answers(&**store).await,
+            None => self.call(route, Request::Probe, Bytes::new()).await.is_ok(),
+        }
+    }
+}

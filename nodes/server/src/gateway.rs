@@ -1,0 +1,154 @@
+//! `baton gateway`: a [`Gateway`] in a process of its own. It finds the cluster in the store and
+//! checks credentials just as a server does, and runs no shard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use baton_gateway::{Caller, Gateway, Limits};
+use baton_net::admin::{GatewayStatus, Order, Reply, Request};
+use baton_net::greeting::{Arrival, Purpose, Welcome};
+use baton_net::problems::{DATA_STORE, Kind, Problems};
+use baton_net::{Cluster, Dialer, Error, clock};
+use baton_protocol::Tick;
+use baton_store::{Counted, Store};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{sleep, timeout};
+
+use crate::acceptor::{self, GREETING};
+use crate::credentials::Security;
+use crate::{Roster, Superblock, reachable, resident_bytes, store, wait_for_store};
+
+const ENROL_AGAIN: Duration = Duration::from_millis(200);
+const ROSTER_CHECK: Duration = Duration::from_secs(5);
+
+pub struct GatewayOptions {
+    pub url: String,
+    /// By default it is named after its address.
+    pub name: Option<String>,
+    pub listen: String,
+    pub advertise: Option<String>,
+    pub limits: Limits,
+    pub security: Security,
+}
+
+pub struct GatewayProcess {
+    me: baton_net::Gateway,
+    started: Tick,
+    gateway: Arc<Gateway>,
+    store: Arc<Counted>,
+    dialer: Dialer,
+    problems: Arc<Problems>,
+}
+
+impl GatewayProcess {
+    /// Returns once it listens, however long the store takes. It joins the roster as soon as a
+    /// server runs.
+    pub async fn start(options: GatewayOptions) -> anyhow::Result<Arc<GatewayProcess>> {
+        let GatewayOptions { url, name, listen, advertise, limits, security } = options;
+        let say = |waiting: &str| tracing::warn!("{waiting}");
+        let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
+        let problems = Arc::<Problems>::default();
+        let counted =
+            Counted::new(Arc::new(store::Reporting { store, problems: problems.clone() }));
+        let store: Arc<dyn Store> = counted.clone();
+        let Superblock { id, leases, .. } =
+            wait_for_store(|| Superblock::read(&*store, &url), say).await?;
+        let listener = baton_net::listen(&listen).await.map_err(|error| {
+            anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
+        })?;
+        let bound = listener.local_addr()?;
+        let address = advertise.unwrap_or(reachable(bound));
+        let me = baton_net::Gateway { name: name.unwrap_or(address.clone()), address };
+        Roster::default().enrol_gateway(&me)?;
+
+        let establish = || security.clone().establish(&store, &me.name, bound);
+        let (gate, credential) = wait_for_store(establish, say).await?;
+        let dialer = Dialer::knowing(Cluster { id, leases, ..Cluster::default() }, &[], credential);
+        let gateway = Gateway::start(store, dialer.clone(), limits);
+        let started = clock::tick();
+        let process =
+            Arc::new(GatewayProcess { me, started, gateway, store: counted, dialer, problems });
+        tokio::spawn(process.clone().follow_roster());
+        let admitting = process.clone();
+        let admit = move |arrival, place| admitting.clone().admit(arrival, place);
+        tokio::spawn(acceptor::greet_callers(gate, listener, admit));
+        Ok(process)
+    }
+
+    pub fn status(&self) -> GatewayStatus {
+        GatewayStatus {
+            name: self.me.name.clone(),
+            address: self.me.address.clone(),
+            up: true,
+            pid: std::process::id(),
+            uptime_s: (clock::tick() - self.started).as_secs_f64(),
+            cpu_s: clock::cpu_seconds(),
+            memory_bytes: resident_bytes().unwrap_or(0),
+            store_read_bytes: self.store.read_bytes(),
+            store_writes: self.store.writes(),
+            blocks: self.gateway.traffic(),
+            problems: self.problems.list(),
+        }
+    }
+
+    pub async fn reaches_the_store(&self) -> bool {
+        self.gateway.reaches_the_store().await
+    }
+
+    async fn admit(
+        self: Arc<Self>,
+        arrival: Arrival,
+        place: OwnedSemaphorePermit,
+    ) -> Result<(), Error> {
+        let Arrival::Caller { mut connection, hello, rights, credential } = arrival else {
+            return Err(Error::Refused("a gateway relays nothing".into()));
+        };
+        let is_ours = hello.cluster == Some(self.dialer.cluster().id);
+        match hello.purpose {
+            Purpose::Blocks if is_ours => {
+                drop(place);
+                self.gateway.serve(connection, Caller { rights, credential }).await
+            }
+            Purpose::Admin if is_ours => {
+                let exchange = async {
+                    connection.send(&Welcome::Accepted { term: 0 }).await?;
+                    let reply = match connection.recv().await? {
+                        Request::Status => Reply::GatewayStatus(Box::new(self.status())),
+                        _ => Reply::Failed("a gateway tells only its status".into()),
+                    };
+                    connection.send(&reply).await
+                };
+                timeout(GREETING, exchange).await?
+            }
+            _ => {
+                acceptor::refuse(connection, "this is a gateway; give the address of a server")
+                    .await
+            }
+        }
+    }
+
+    /// It joins by an order to a server, so that the servers know of it at once.
+    async fn follow_roster(self: Arc<Self>) {
+        let mut has_joined = false;
+        loop {
+            if let Ok(Roster { revision, servers, gateways, .. }) = Roster::read(&*self.store).await
+            {
+                self.dialer.learn(Cluster { revision, servers, gateways, ..Cluster::default() });
+            }
+            if !has_joined && self.dialer.order(Order::AddGateway(self.me.clone())).await.is_ok() {
+                has_joined = true;
+                tracing::info!(
+                    name = self.me.name,
+                    address = self.me.address,
+                    "joined the cluster"
+                );
+            }
+            match self.reaches_the_store().await {
+                true => self.problems.clear(Kind::StoreUnavailable, DATA_STORE),
+                false => self.problems.raise(Kind::StoreUnavailable, DATA_STORE, "it is silent"),
+            }
+            sleep(if has_joined { ROSTER_CHECK } else { ENROL_AGAIN }).await;
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The client's real choice and hedging of routes, against simulated gateways and a simulated store.
+//!
+//! A simulated gateway keeps the contract of the real one: it gives a sign of life every 20 ms for
+//! as long as its store answers, and answers a probe after a tiny read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client::routing::{Failure, Routes, route};
+use baton_protocol::{Leases, Tick};
+use baton_router::{RouteId, Router, Tier};
+use baton_sim::world::{Machine, Pid, ms, now, secs, simulate, sleep, world};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, join_all, select};
+use parking_lot::Mutex;
+
+const GATEWAYS: usize = 4;
+const SERVERS: usize = 3;
+const SEEDS: u64 = 40;
+const HEARTBEAT: Duration = ms(20);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Health {
+    Well,
+    Killed,
+    /// Frozen, or cut off from us or from the store. To a client these look the same.
+    Silent,
+    /// Everything that it sends is this late.
+    Late(Duration),
+}
+
+/// The shortest and the longest time that the store takes.
+#[derive(Clone, Copy)]
+struct Latency {
+    probes: (Duration, Duration),
+    blocks: (Duration, Duration),
+}
+
+const QUICK: Latency = Latency { probes: (ms(1), ms(3)), blocks: (ms(1), ms(5)) };
+
+struct Farm {
+    client: Pid,
+    router: Mutex<Router>,
+    /// The gateways, and then the servers.
+    routes: Vec<RouteId>,
+    health: Mutex<BTreeMap<RouteId, Health>>,
+    latency: Mutex<Latency>,
+    /// How many requests for blocks have reached the store.
+    store_load: Mutex<usize>,
+}
+
+struct Outcome {
+    /// The place in [`Farm::routes`] of the one that answered.
+    by: usize,
+    took: Duration,
+}
+
+impl Farm {
+    fn new(client: usize) -> Arc<Farm> {
+        let routes: Vec<_> = (0..GATEWAYS + SERVERS).map(|n| RouteId::of(&n.to_string())).collect();
+        let tier = |number| if number < GATEWAYS { Tier::Gateway } else { Tier::Server };
+        let mut router = Router::new(Leases::default());
+        router.set_routes(routes.iter().enumerate().map(|(number, id)| (*id, tier(number))));
+        Arc::new(Farm {
+            client: Pid::start(Machine::Client(client), 0),
+            router: Mutex::new(router),
+            health: Mutex::new(routes.iter().map(|id| (*id, Health::Well)).collect()),
+            latency: Mutex::new(QUICK),
+            store_load: Mutex::new(0),
+            routes,
+        })
+    }
+
+    fn afflict(&self, number: usize, health: Health) {
+        self.health.lock().insert(self.routes[number], health);
+    }
+
+    /// One message between the client and a gateway.
+    async fn travel(&self, route: RouteId) -> Result<(), Failure> {
+        loop {
+            let health = self.health.lock()[&route];
+            match health {
+                Health::Well => return sleep(Duration::from_micros(100)).map(Ok).await,
+                Health::Late(delay) => return sleep(delay).map(Ok).await,
+                Health::Killed => return Err(Failure::Unreachable("refused".into())),
+                Health::Silent => sleep(ms(10)).await,
+            }
+        }
+    }
+
+    async fn ask_the_store(&self, which: fn(Latency) -> (Duration, Duration)) {
+        let (least, most) = which(*self.latency.lock());
+        let latency = world().dice.spread(least, most);
+        sleep(latency).await;
+    }
+
+    async fn attempt(&self, route: RouteId) -> Result<RouteId, Failure> {
+        let work = async {
+            self.travel(route).await?;
+            *self.store_load.lock() += 1;
+            self.ask_the_store(|latency| latency.blocks).await;
+            self.travel(route).await
+        };
+        let heartbeats = async {
+            loop {
+                sleep(HEARTBEAT).await;
+                self.ask_the_store(|latency| latency.probes).await;
+                self.travel(route).await?;
+                self.router.lock().heard(self.now(), route);
+            }
+        };
+        let (Either::Left((ended, _)) | Either::Right((ended, _))) =
+            select(work.boxed(), heartbeats.boxed()).await;
+        ended.inspect(|()| self.router.lock().heard(self.now(), route)).map(|()| route)
+    }
+
+    /// Asks for so many blocks, one every `gap`, and returns when all have been answered.
+    async fn read(self: &Arc<Farm>, blocks: u32, gap: Duration) -> Vec<Outcome> {
+        let read = async |number: u32| {
+            sleep(gap * number).await;
+            let (began, key) = (now(), format!("data/{number}"));
+            let by = route(self, &key, |route| self.attempt(route)).await.expect("a route works");
+            Outcome {
+                by: self.routes.iter().position(|it| *it == by).unwrap(),
+                took: now() - began,
+            }
+        };
+        join_all((0..blocks).map(read)).await
+    }
+}
+
+impl Routes for Farm {
+    fn router(&self) -> &Mutex<Router> {
+        &self.router
+    }
+
+    fn now(&self) -> Tick {
+        self.client.now().tick
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.client.detach(task);
+    }
+
+    async fn probe(&self, route: RouteId) -> bool {
+        self.ask_the_store(|latency| latency.probes).await;
+        self.travel(route).await.is_ok()
+    }
+}
+
+fn with_every_seed<F: Future<Output = ()> + 'static>(story: fn() -> F) {
+    for seed in 0..SEEDS {
+        let ending = simulate(seed, false, async move {
+            world().limit_steps(5_000_000);
+            story().await;
+        });
+        ending.result.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
+fn routes_of(outcomes: &[Outcome]) -> Vec<usize> {
+    outcomes.iter().map(|outcome| outcome.by).collect()
+}
+
+#[test]
+fn clients_agree_on_the_gateway_for_a_block_and_use_all_gateways_and_no_server() {
+    with_every_seed(|| async {
+        let ours = routes_of(&Farm::new(0).read(400, ms(1)).await);
+        assert_eq!(ours, routes_of(&Farm::new(1).read(400, ms(1)).await));
+        let shares = (0..GATEWAYS).map(|gateway| ours.iter().filter(|it| **it == gateway).count());
+        assert!(shares.clone().all(|share| share > 70) && shares.sum::<usize>() == 400);
+    });
+}
+
+#[test]
+fn a_dead_frozen_or_slow_gateway_costs_no_request_more_than_100_ms_and_is_taken_back() {
+    with_every_seed(|| async {
+        let farm = Farm::new(0);
+        let before = routes_of(&farm.read(1000, ms(1)).await);
+        let victim = world().dice.below(GATEWAYS as u64) as usize;
+        let late = Health::Late(world().dice.spread(ms(120), secs(2)));
+        let health = world().dice.pick(&[Health::Killed, Health::Silent, late]);
+        let strike = sleep(world().dice.up_to(ms(500))).map(|()| farm.afflict(victim, health));
+        let (during, ()) = futures::join!(farm.read(1000, ms(4)), strike);
+        for (outcome, usual) in during.iter().zip(&before) {
+            assert!(outcome.took <= ms(100), "{health:?} cost {:?}", outcome.took);
+            assert!(outcome.by < GATEWAYS && (outcome.by == *usual || *usual == victim));
+        }
+        let delayed = during.iter().filter(|outcome| outcome.took > ms(10)).count();
+        assert!(delayed < 25, "{delayed} requests waited for a gateway that is {health:?}");
+
+        farm.afflict(victim, Health::Well);
+        farm.read(500, ms(10)).await;
+        assert_eq!(routes_of(&farm.read(1000, ms(1)).await), before);
+    });
+}
+
+#[test]
+fn a_store_that_is_slow_for_everybody_is_hardly_ever_asked_twice() {
+    const REQUESTS: usize = 2000;
+    with_every_seed(|| async {
+        let farm = Farm::new(0);
+        let slow = (ms(300), ms(600));
+        let erratic = (ms(1), secs(2));
+        // Whatever the store does, hedges are limited to a tenth, and a first burst.
+        let (probes, blocks, extra_max) = world().dice.pick(&[
+            (QUICK.probes, slow, 0),
+            (slow, slow, 0),
+            ((secs(10), secs(11)), (secs(10), secs(11)), 0),
+            (erratic, erratic, REQUESTS / 10 + 128),
+        ]);
+        *farm.latency.lock() = Latency { probes, blocks };
+        farm.read(REQUESTS as u32, ms(2)).await;
+        let extra = *farm.store_load.lock() - REQUESTS;
+        assert!(extra <= extra_max, "{extra} requests more at {probes:?} and {blocks:?}");
+    });
+}
+
+#[test]
+fn every_request_is_answered_while_one_route_works_whatever_befalls_the_others() {
+    with_every_seed(|| async {
+        let farm = Farm::new(0);
+        let spared = world().dice.below((GATEWAYS + SERVERS) as u64) as usize;
+        let strikes = async {
+            for _ in 0..30 {
+                sleep(world().dice.up_to(ms(200))).await;
+                let victim = world().dice.below((GATEWAYS + SERVERS) as u64) as usize;
+                let healths = [Health::Well, Health::Killed, Health::Silent, Health::Silent];
+                if victim != spared {
+                    farm.afflict(victim, world().dice.pick(&healths));
+                }
+            }
+        };
+        let (outcomes, ()) = futures::join!(farm.read(500, ms(10)), strikes);
+        let longest = outcomes.iter().map(|outcome| outcome.took).max().unwrap();
+        let used = BTreeSet::from_iter(routes_of(&outcomes));
+        assert!(longest < secs(10), "{longest:?}, by way of {used:?}");
+    });
+}

@@ -1,0 +1,94 @@
+use baton_server::{GatewayOptions, GatewayProcess, Roster};
+use bytesize::ByteSize;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::metrics::{Endpoint, Watching};
+use crate::server::SecurityArgs;
+
+/// Run a gateway, which carries file data for mounts, so that they need no keys to the store.
+/// It keeps nothing, and may be killed at any time
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton gateway rados://batonfs --listen 10.0.0.9:7430")]
+pub struct Args {
+    /// The store, as the servers are given it
+    url: String,
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "forget")]
+    listen: Option<String>,
+    /// Where mounts find it, if not at --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// A gateway that starts under an earlier one's name takes its place [default: its address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Memory for hot blocks
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    cache: ByteSize,
+    #[command(flatten)]
+    limits: LimitArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    pub watching: Watching,
+    /// Run nothing, and take this gateway off the cluster's list
+    #[arg(long, value_name = "NAME", conflicts_with = "listen")]
+    forget: Option<String>,
+}
+
+/// What clients can make a gateway hold. Servers have these too, since each has a gateway inside.
+#[derive(clap::Args)]
+pub struct LimitArgs {
+    /// Memory for blocks on their way. One credential gets three quarters of it at most
+    #[arg(long, env = "BATON_BLOCK_BUFFERS", default_value = "512MiB", value_name = "SIZE")]
+    block_buffers: ByteSize,
+    /// Uploads wait while one session has this much that is not known to be committed
+    #[arg(
+        long,
+        env = "BATON_UNCOMMITTED_PER_SESSION",
+        default_value = "2GiB",
+        value_name = "SIZE"
+    )]
+    uncommitted_per_session: ByteSize,
+    /// The same for all the sessions of one credential
+    #[arg(
+        long,
+        env = "BATON_UNCOMMITTED_PER_CREDENTIAL",
+        default_value = "64GiB",
+        value_name = "SIZE"
+    )]
+    uncommitted_per_credential: ByteSize,
+}
+
+impl LimitArgs {
+    pub fn with_cache(&self, cache: ByteSize) -> baton_server::GatewayLimits {
+        baton_server::GatewayLimits {
+            cache: cache.as_u64(),
+            buffers: self.block_buffers.as_u64(),
+            uncommitted_per_session: self.uncommitted_per_session.as_u64(),
+            uncommitted_per_credential: self.uncommitted_per_credential.as_u64(),
+        }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { url, listen, advertise, name, cache, limits, security, watching, forget } = args;
+    let Some(listen) = listen else {
+        let (name, store) = (forget.unwrap_or_default(), baton_store::open(&url).await?);
+        let is_known = Roster::read(&*store).await?.gateways.iter().any(|it| it.name == name);
+        anyhow::ensure!(is_known, "no gateway is named {name:?}; `baton status` shows them");
+        let forget = |roster: &mut Roster| {
+            roster.gateways.retain(|gateway| gateway.name != name);
+            Ok(())
+        };
+        Roster::update(&*store, forget).await?;
+        println!("Forgotten. Mounts will know within a minute.");
+        return Ok(());
+    };
+    let endpoint = Endpoint::bind(&watching).await?;
+    let (limits, security) = (limits.with_cache(cache), security.read()?);
+    let options = GatewayOptions { url, name, listen, advertise, limits, security };
+    endpoint.serve(GatewayProcess::start(options).await?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    Ok(())
+}
