@@ -86,7 +86,7 @@ fn check_register<'h>(
     let is_read = |op: &&Op| matches!(op.call, Call::Read(..) | Call::Peek(..) | Call::Get(_));
     let is_private = |read| file.is_some_and(|file| case.fates.is_private(read, file));
     let (mut reads, writes): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_read);
-    reads.retain(|read| !read.in_doubt() && !case.is_unreachable(read));
+    reads.retain(|read| !read.in_doubt());
     let value =
         |write| Value { write, fate: case.fates.of(write), first_read: None, last_use: write };
     let mut values: HashMap<Stamp, Value> = writes.iter().map(|&w| (w.stamp, value(w))).collect();
@@ -94,7 +94,9 @@ fn check_register<'h>(
     reads.retain(|&read| {
         let saved = matches!(read.call, Call::Get(Key::Saved(_)));
         verdict.count(if saved { Promise::Reported } else { Promise::Intact });
-        let Some(Reply::Value(stamp)) = read.reply else { return true };
+        // A kernel that nobody can reach may give an old value, but not one that was never written.
+        let may_be_old = case.is_unreachable(read);
+        let Some(Reply::Value(stamp)) = read.reply else { return !may_be_old };
         let Some(value) = values.get_mut(&stamp).filter(|value| value.write.begin <= read.end)
         else {
             // Linux copies in and out of one page without a lock, on any file system.
@@ -111,7 +113,8 @@ fn check_register<'h>(
             }
             return false;
         };
-        if value.fate.at_risk && value.write.client() == read.client() && is_private(read) {
+        let is_own = value.fate.at_risk && value.write.client() == read.client();
+        if may_be_old || is_own && is_private(read) {
             return false;
         }
         if value.fate.fenced_at() < value.write.begin {

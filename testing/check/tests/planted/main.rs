@@ -611,3 +611,17 @@ fn of_all_reads_only_a_copy_may_wait_behind_a_write_of_its_own_mount() {
     reads(CELLS, Means::IoUring).breaks(Promise::NoHang);
     reads(File::Cut(0), Means::CopyFileRange).breaks(Promise::NoHang);
 }
+
+#[test]
+fn a_kernel_that_nobody_can_reach_may_give_an_old_value_but_no_invented_one() {
+    let (story, old, _) = overwritten();
+    let story = story.and(ANN, 110, Sync(CELLS), Done).under(Effect::Silent(BOB), 0, 900);
+    let splices = |value| {
+        let mut story = story.clone();
+        let read = story.long(BOB, 120, 121, Read(CELLS, 0), Value(value));
+        story.lines.push(Line::By(read, Means::Splice));
+        story
+    };
+    splices(old).is_lawful();
+    splices(Stamp::GARBAGE).breaks(Promise::Intact);
+}
