@@ -198,7 +198,7 @@ impl ExtentEditor<'_, '_> {
         }
         if reached < range.end {
             let range = reached..range.end;
-            let layer = self.layers.unused(&range).ok_or(Wait::File(self.file))?;
+            let layer = self.layers.unused(&range).ok_or_else(|| self.wait_for_backlog())?;
             let cut = Cut { range, layer };
             self.layers.add(&cut);
             self.backlog.cuts.push_back(cut);
@@ -242,10 +242,20 @@ impl ExtentEditor<'_, '_> {
         let before = backlogs.get(&self.file).map_or(0, Backlog::entries);
         let is_full = before >= self.entries_max() || before == 0 && backlogs.len() >= BACKLOGS_MAX;
         if is_full && self.backlog.entries() > before {
-            return Err(Wait::File(self.file).into());
+            return Err(self.wait_for_backlog());
         }
         self.log_backlog();
         Ok(())
+    }
+
+    /// A backlog gets no further than a damaged page of its file, so nobody may wait for it then.
+    fn wait_for_backlog(&self) -> Halt {
+        let (damaged, file) = (self.draft.cache.damaged(), self.file);
+        if damaged.holds_any(file.home(), Key::extents(file)) {
+            Error::Corrupt.into()
+        } else {
+            Wait::File(file).into()
+        }
     }
 
     fn entries_max(&self) -> usize {

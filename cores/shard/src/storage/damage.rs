@@ -21,6 +21,7 @@ pub const IN_DOUBT: &str = "it is missing, and its parent cannot say whether it 
 
 struct Record {
     why: String,
+    keys: Range<Key>,
     believed_until: Tick,
     stranded_bytes: usize,
 }
@@ -46,10 +47,10 @@ impl DamagedPages {
         }
         // A head's record covers its leaves, and no dirty key may be counted twice.
         self.remove_in(page.home, |other| other == page || page.leaf.is_none());
-        let stranded_bytes = dirty.bytes_of(page.home, keys);
+        let stranded_bytes = dirty.bytes_of(page.home, keys.clone());
         self.stranded_bytes += stranded_bytes;
         self.records
-            .insert(page, Record { why, believed_until: now + BELIEVED_FOR, stranded_bytes });
+            .insert(page, Record { why, keys, believed_until: now + BELIEVED_FOR, stranded_bytes });
         is_news
     }
 
@@ -77,6 +78,12 @@ impl DamagedPages {
 
     pub fn is_any_in(&self, home: Id) -> bool {
         self.pages_of(home).next().is_some()
+    }
+
+    /// Whether some of these keys of a home belong in a damaged page.
+    pub fn holds_any(&self, home: Id, keys: Range<Key>) -> bool {
+        let mut damaged = self.pages_of(home).map(|page| &self.records[&page].keys);
+        damaged.any(|held| held.start < keys.end && keys.start < held.end)
     }
 
     /// The dirty bytes that cannot be written back until their pages are put back.

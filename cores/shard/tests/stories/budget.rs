@@ -203,6 +203,39 @@ fn cuts_upon_cuts_match_a_model_and_free_exactly_the_unused_blocks() {
 }
 
 #[test]
+fn a_change_fails_rather_than_wait_for_a_backlog_that_a_lost_page_has_stopped() {
+    let (dirty_age, page_bytes) = (SECOND / 10, 2000);
+    let mut file = Modelled::with(Limits { cache_bytes: 0, page_bytes, dirty_age, ..small() });
+    file.shred();
+    file.stage.pass(5 * SECOND);
+    // Only the leaf with the file's last extents has this extent in it.
+    let last = Extent { offset: START + SIZE - 2, len: 1, source: Source::Hole };
+    let last = codec::encode(&(last.offset, last.len));
+    let is_last = |body: &[u8]| body.windows(last.len()).any(|it| *it == *last);
+    let lost =
+        file.stage.store.extract_if(.., |key, it| key.starts_with("leaf/") && is_last(&it.0));
+    let lost: Vec<_> = lost.collect();
+    assert_eq!(lost.len(), 1);
+
+    let (id, token) = (file.entry.id, file.token);
+    let refusal = (0..40).find_map(|_| {
+        let extents = (0..SIZE / 2).map(|at| Extent::inline(2 * at, "x".into()));
+        let mut write = flush(id, token, extents.collect());
+        write.size_at_least = START + SIZE;
+        let empty = AttrChange { size: Some(0), ..AttrChange::default() };
+        [Op::SetAttr { id, change: empty }, Op::Flush(write)].into_iter().find_map(|op| {
+            let request = file.stage.ask_handling(WRITER, A, op, vec![Cap::Inode(id)]);
+            file.stage.await_reply(WRITER, A, &request).0.outcome.err()
+        })
+    });
+    assert_eq!(refusal, Some(Error::Corrupt));
+
+    file.stage.store.extend(lost);
+    file.stage.pass(60 * SECOND);
+    assert!(!file.stage.inode(A, id).unwrap().is_freeing);
+}
+
+#[test]
 fn a_file_that_is_removed_while_it_is_being_freed_leaves_nothing() {
     let mut file = Modelled::new();
     let (id, token) = (file.entry.id, file.token);
