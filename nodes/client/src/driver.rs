@@ -185,7 +185,9 @@ impl Driver {
         }
         state.stopped |= ended;
         if state.stopped {
-            state.links.clear();
+            // Without links the core caches and buffers nothing. Otherwise a write could fail here,
+            // and yet be shown to the next read.
+            std::mem::take(&mut state.links).into_keys().for_each(|it| state.core.unlinked(it));
             state.callers.clear();
             state.ending.clear();
             self.earlier.notify_one();

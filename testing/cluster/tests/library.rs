@@ -230,6 +230,21 @@ fn a_client_cut_off_from_the_store_holds_up_no_reader_and_can_still_read() {
 }
 
 #[test]
+fn a_client_that_has_been_stopped_does_not_show_a_write_that_it_has_refused() {
+    on_a_cluster(async |_, host| {
+        let client = client(&host);
+        client.paths().write("/scene", Bytes::from("old")).await.unwrap();
+        let file = client.paths().open("/scene", Access::Write).await.unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        assert_eq!(file.read(0, 3).await.unwrap(), "one");
+
+        client.abandon();
+        assert!(file.write(0, "two".into()).await.is_err());
+        assert_ne!(file.read(0, 3).await.ok(), Some("two".into()));
+    });
+}
+
+#[test]
 fn readers_of_one_texture_share_one_fetch() {
     on_a_cluster(async |_, host| {
         let (artist, texture) = (client(&host), noise(&mut fastrand::Rng::with_seed(2), 1 << 20));
