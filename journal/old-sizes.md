@@ -41,6 +41,19 @@ reading. Now a mount that holds an open file stays in touch. The independent che
 makes each write durable and is never asked to sync, so each of its writes must send `CatchUp`. And a mount's own append can land further on
 than its kernel thinks, so it catches up with that too.
 
+That was still not all, because "an open file has a hold" was only true most of the time. The check kept finding a stale end about once in
+half a million calls. Our first guess was the kernel's rollback of a failed write, which was near most witnesses. It was innocent: that call
+merely opened and closed the file. These were the causes:
+
+| Gap | Now |
+|---|---|
+| A file was opened again while the release of its hold was on its way. The open saw a hold and asked for none, so for a second no writer knew of it | A hold that is being released does not count. The wish for one stays on record until it is met |
+| A revocation could not send its request for a hold, since a file has one change in flight at a time | A `Watching` message goes ahead of the acknowledgement, and the shard counts its sender as a holder for a read lease |
+| A mount that had been cut off was skipped by the syncs of that time, and nothing made up for them afterwards | The client notes until when each open file is covered, and catches up after any gap |
+| A mount's own `link` or `chmod` ended its capability without a revocation | It takes a hold if the answer brings no new capability |
+
+We found the second and the fourth by reading. The rule now lives in one place, `cores/client/src/files/watch.rs`.
+
 | Median of 500, in µs, in two rounds | Before | After |
 |---|---:|---:|
 | `write` and `fsync`, with the file open nowhere else | 1,893; 6,134 | 1,875; 4,098 |

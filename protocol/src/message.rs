@@ -111,6 +111,11 @@ pub enum ToShard {
         id: Id,
         nonce: u64,
     },
+    /// The file whose inode is being revoked is open here, and a hold is on its way. For a read
+    /// lease the shard treats the session as a holder when others ask for an [`Op::CatchUp`].
+    Watching {
+        id: Id,
+    },
     /// The session is over and caches nothing, so nobody need wait for its read lease.
     Goodbye,
     /// First on a link, from a session that will cache nothing. It is given no lease.

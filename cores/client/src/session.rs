@@ -260,9 +260,9 @@ impl Core {
                 cache.revoke(cap);
                 cache.stale.extend(requests.told(cap));
                 self.session.pass_on_stale();
-                // Ahead of the acknowledgement, so that the writer's first flush finds the hold.
+                // Ahead of the acknowledgement, so that the writer's first flush knows of us.
                 if let Cap::Inode(id) = cap {
-                    self.files.watch(&mut self.session, id, None);
+                    self.files.revoked(&mut self.session, id, link);
                 }
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }
@@ -337,6 +337,11 @@ impl Core {
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
+        for cap in pending.handled {
+            if let Cap::Inode(id) = cap {
+                self.files.inode_changed(session, id);
+            }
+        }
     }
 
     /// The link has ended, or could not be made.
@@ -348,6 +353,8 @@ impl Core {
             // A file may move while we cannot be told, and its importer will wait for us only
             // a read lease from when we were last heard. A flush finds it.
             self.files.seal_all(&mut self.session);
+            // Open files need new capabilities, before a writer can overlook them.
+            self.session.turn.wake_by(self.session.turn.now);
         }
     }
 
@@ -356,7 +363,7 @@ impl Core {
         self.session.turn.send(link, ToShard::CaughtUp { id, nonce });
     }
 
-    /// Done once the open file has a hold, or at once if none can be asked for just now.
+    /// Done once the open file has a hold, or at once if that is long overdue.
     pub fn watch(&mut self, ticket: Ticket, id: Id) {
         self.files.watch(&mut self.session, id, Some(ticket));
     }
@@ -385,8 +392,11 @@ impl Core {
 }
 
 impl Session {
-    pub fn stay_in_touch_with_owner(&mut self, id: Id) {
-        self.links.use_shard(&mut self.turn, self.requests.map.owner(id));
+    /// Returns until when that shard is sure to count us as heard.
+    pub fn stay_in_touch_with_owner(&mut self, id: Id) -> Tick {
+        let owner = self.requests.map.owner(id);
+        self.links.use_shard(&mut self.turn, owner);
+        self.links.current(owner).map_or(Tick(0), |link| self.links.lease_until(link))
     }
 
     pub fn ask(&mut self, op: Op, purpose: Purpose) {

@@ -240,16 +240,17 @@ impl Caches {
             self.drop_pages(node, Some(inode.data_version)).await;
         }
         if self.pages(node, |pages| pages.size().may_seem_shorter_than(inode.size)) {
-            let caches = self.clone();
-            let _ = spawn_blocking(move || caches.lengthen(node)).await;
+            let (caches, wanted) = (self.clone(), (inode.data_version, inode.size));
+            let _ = spawn_blocking(move || caches.lengthen(node, wanted)).await;
         }
     }
 
-    fn lengthen(&self, node: NodeId) {
+    fn lengthen(&self, node: NodeId, (data_version, size): (u64, u64)) {
         let began = self.pages(node, |pages| pages.size().mark());
         self.wait_for_users_of_the_size(node);
         let size = self.pages(node, |pages| {
-            let newest = pages.size().newest();
+            // Buffered writes lengthen a file without changing its version.
+            let newest = pages.size().newer_than(data_version).unwrap_or(size);
             pages.size().may_grow_to(newest);
             newest
         });

@@ -186,7 +186,7 @@ impl Files {
                 Ok(grant) => file.hold.iter_mut().for_each(|hold| hold.grant = *grant),
                 Err(error) => {
                     file.drop_batches(session, 0, error.clone());
-                    file.released(Release::Hold);
+                    file.released(session, Release::Hold);
                 }
             }
             file.one_is_born(session);

@@ -51,7 +51,7 @@ impl File {
         if self.has_buffered() {
             self.drop_batches(session, 0, Error::Lost);
         }
-        self.released(Release::Hold);
+        self.released(session, Release::Hold);
     }
 
     fn abandon(&mut self, session: &mut Session) {

@@ -9,6 +9,7 @@ use baton_protocol::{
 use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::locks::Locks;
+use super::watch::Watch;
 use super::{Answered, Write};
 use crate::losses::Missing;
 use crate::requests::Purpose;
@@ -52,8 +53,7 @@ pub(super) struct File {
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     pub hold: Option<Hold>,
-    /// Callers of [`Core::watch`](crate::Core::watch).
-    pub awaiting_hold: Vec<Ticket>,
+    pub watch: Watch,
     pub guard: OpenFileGuard,
     pub locks: Locks,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
@@ -81,7 +81,7 @@ pub(super) enum Progress {
 }
 
 impl File {
-    pub fn new(id: Id, now: Tick) -> File {
+    pub fn new(id: Id, session: &Session) -> File {
         File {
             id,
             handles: 0,
@@ -89,8 +89,8 @@ impl File {
             jobs: VecDeque::new(),
             change: None,
             hold: None,
-            awaiting_hold: Vec::new(),
-            guard: OpenFileGuard::new(now),
+            watch: Watch::new(session),
+            guard: OpenFileGuard::new(session.turn.now),
             locks: Locks::default(),
             last_lock: None,
             buffer: Buffer::default(),
@@ -171,6 +171,7 @@ impl File {
                 self.release(session, release);
             }
         }
+        self.advance_watch(session);
         matches!(progress, Progress::OutOfRoom)
     }
 
@@ -262,9 +263,6 @@ impl File {
             hold.renewed = hold.renewed.max(asked);
             hold.confirmed = hold.confirmed.max(asked);
         }
-        if matches!(change, Change::Acquire { to_write: false }) {
-            self.hold_answered(session);
-        }
         match change {
             Change::SetAttr(ticket, repairs) => {
                 if answer.is_ok() {
@@ -298,9 +296,9 @@ impl File {
                 }
             }
             // There was nothing left to lose.
-            Change::Release(Release::Hold) => self.released(Release::Hold),
+            Change::Release(Release::Hold) => self.released(session, Release::Hold),
             _ if expired => self.hold_ended(session),
-            Change::Release(release) => self.released(release),
+            Change::Release(release) => self.released(session, release),
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
             Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => self.held(session, token, asked, grant),

@@ -294,7 +294,7 @@ impl File {
                     }
                     batch.waiters.into_iter().for_each(|it| self.tell(session, it, Ok(base)));
                 }
-                then.into_iter().for_each(|release| self.released(release));
+                then.into_iter().for_each(|release| self.released(session, release));
             }
             // Other writers have made the file longer than we knew.
             Err(Error::Refused(Refusal::PastGrant)) if granted < FILE_SIZE_MAX => {

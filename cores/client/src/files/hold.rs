@@ -9,7 +9,7 @@ use super::file::{Change, File, Job};
 use super::locks::Locks;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Answer, Effect, Error, Stale, Ticket};
+use crate::{Error, Stale};
 
 /// Asking for a larger grant drains the pipeline of writes, so ask for plenty.
 const GRANT_HEADROOM: u64 = 64 * WINDOW;
@@ -42,7 +42,7 @@ pub(super) struct OpenFileGuard {
     /// The upper cache has been told that the lease has lapsed.
     lapsed: bool,
     /// A hold was refused, so there is no use in asking again.
-    hopeless: bool,
+    pub hopeless: bool,
     /// A `RenewHold` or `GetAttr` is in flight.
     pub refreshing: bool,
     /// A change has been in flight since that was sent, so its answer may be out of date.
@@ -80,26 +80,6 @@ impl File {
         let token = self.hold.as_ref().map(|hold| hold.token);
         let change = Change::Acquire { to_write: write_to.is_some() };
         self.send(session, change, Op::Acquire { id: self.id, token, write_to });
-    }
-
-    /// A kernel goes on using an open file's size without asking, so the file's writers must know
-    /// of us. Takes the `caller` if it is to wait for the hold. It never waits behind a write.
-    pub fn watch(&mut self, session: &mut Session, caller: &mut Option<Ticket>) {
-        let is_open = self.handles > 0 && !self.id.is_directory() && session.config.has_upper_cache;
-        if is_open && self.hold.is_none() && !self.guard.hopeless && self.is_quiet() {
-            self.acquire(session, None);
-        }
-        if matches!(self.change, Some(Change::Acquire { to_write: false })) {
-            self.awaiting_hold.extend(caller.take());
-        }
-    }
-
-    /// Writers may have come and gone while nothing told them of us.
-    pub fn hold_answered(&mut self, session: &mut Session) {
-        if self.awaiting_hold.is_empty() && self.hold.is_none() && session.config.has_upper_cache {
-            session.turn.effects.push(Effect::CatchUp(self.id, None));
-        }
-        self.awaiting_hold.drain(..).for_each(|it| session.turn.done(it, Ok(Answer::at(0))));
     }
 
     pub fn created(&mut self, session: &mut Session, token: Token, at: Tick, grant: Option<Grant>) {
@@ -167,7 +147,7 @@ impl File {
         self.send(session, Change::Release(release), Op::Release { id: self.id, token, release });
     }
 
-    pub fn released(&mut self, release: Release) {
+    pub fn released(&mut self, session: &mut Session, release: Release) {
         let Some(hold) = &mut self.hold else { return };
         hold.recalled = false;
         match release {
@@ -177,6 +157,7 @@ impl File {
             Release::Write => hold.grant = None,
             Release::Hold => (self.hold, self.locks) = (None, Locks::default()),
         }
+        self.watch_unless_cached(session);
     }
 
     /// Renews the hold, if there is one, and asks for the inode.
@@ -199,6 +180,10 @@ impl File {
 
     pub fn refreshed(&mut self, session: &mut Session, token: Option<Token>, answer: Answered) {
         self.guard.refreshing = false;
+        if token.is_none() {
+            self.watch_unless_cached(session);
+            self.check_cover(session);
+        }
         let Some(hold) = self.hold.as_mut().filter(|hold| Some(hold.token) == token) else {
             return;
         };
@@ -232,10 +217,7 @@ impl File {
             }
         }
         self.renew_if_due(session);
-        if self.handles > 0 && self.hold.is_some() && session.config.has_upper_cache {
-            // Writers let us catch up only while the shard hears from us.
-            session.stay_in_touch_with_owner(self.id);
-        }
+        self.check_cover(session);
         if self.handles > 0 {
             self.guard_open_file(session);
         }

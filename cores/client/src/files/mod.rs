@@ -11,6 +11,7 @@ mod flush;
 mod hold;
 mod locks;
 mod reports;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -213,7 +214,7 @@ impl Files {
     }
 
     fn entry(&mut self, session: &Session, id: Id) -> &mut File {
-        self.files.entry(id).or_insert_with(|| File::new(id, session.turn.now))
+        self.files.entry(id).or_insert_with(|| File::new(id, session))
     }
 
     fn bind(&mut self, session: &mut Session, handle: Handle, id: Id) {
@@ -285,6 +286,22 @@ impl Files {
     pub fn watch(&mut self, session: &mut Session, id: Id, mut caller: Option<Ticket>) {
         self.update(session, id, |file, session| file.watch(session, &mut caller));
         caller.into_iter().for_each(|ticket| session.turn.done(ticket, Ok(Answer::at(0))));
+    }
+
+    /// The shard is revoking the file's inode. A hold cannot be had before we acknowledge that, so
+    /// the shard is told at once that one is coming, and that the writer must not overlook us.
+    pub fn revoked(&mut self, session: &mut Session, id: Id, link: LinkId) {
+        if self.files.get(&id).is_some_and(|file| file.lacks_a_hold(session)) {
+            session.turn.send(link, ToShard::Watching { id });
+            self.watch(session, id, None);
+        }
+    }
+
+    /// A change of ours has ended our capability for the inode, and may not have brought a new one.
+    pub fn inode_changed(&mut self, session: &mut Session, id: Id) {
+        if self.files.get(&id).is_some_and(|file| file.lacks_a_hold(session)) {
+            self.update(session, id, |file, session| file.watch_unless_cached(session));
+        }
     }
 
     pub fn recalled(&mut self, session: &mut Session, id: Id) {

@@ -4,4 +4,5 @@ mod leases;
 mod moves;
 mod requests;
 mod story;
+mod watching;
 mod writes;

@@ -62,6 +62,7 @@ pub struct Story {
     done: BTreeMap<Ticket, Result<Answer, Error>>,
     pub uploads: Vec<BlockId>,
     pub discards: Vec<BlockId>,
+    pub catch_ups: usize,
     pub forgets: Vec<(u64, Vec<Stale>)>,
 }
 
@@ -92,6 +93,7 @@ impl Story {
             done: BTreeMap::new(),
             uploads: Vec::new(),
             discards: Vec::new(),
+            catch_ups: 0,
             forgets: Vec::new(),
         };
         story.wait(1);
@@ -111,7 +113,8 @@ impl Story {
                 Effect::Done(ticket, result) => assert!(self.done.insert(ticket, result).is_none()),
                 Effect::Upload { block, .. } => self.uploads.push(block),
                 Effect::Discard { block, .. } => self.discards.push(block),
-                Effect::Watched(_) | Effect::CatchUp(..) => {}
+                Effect::Watched(_) => {}
+                Effect::CatchUp(..) => self.catch_ups += 1,
                 Effect::Forget { number, stale } => self.forgets.push((number, stale)),
                 Effect::Close(_)
                 | Effect::Unlocked { .. }

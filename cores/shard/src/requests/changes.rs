@@ -193,7 +193,9 @@ impl Handler<'_> {
                     draft.set_hold(id, session, hold.released(release));
                 }
                 let (size, mtime, data_version) = (inode.size, inode.mtime, inode.data_version);
-                let watched = draft.own.holds_on(id).any(|(holder, _)| holder != session);
+                let holders = draft.own.holds_on(id).map(|(holder, _)| holder);
+                let mut watchers = holders.chain(self.clients.callbacks.expected_holders(id));
+                let watched = watchers.any(|watcher| watcher != session);
                 outcome = Outcome::Flushed { offset, size, mtime, data_version, watched };
                 written = wear;
             }

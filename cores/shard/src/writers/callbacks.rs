@@ -1,7 +1,7 @@
 //! What the shard asks of holders: to flush for a reader, to give the buffer up, or to bring their
 //! kernels up to date with a writer. Losing any of it in a move or a takeover costs only time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::ToClient;
 use baton_protocol::{Id, SessionId};
@@ -11,6 +11,9 @@ use crate::context::Context;
 use crate::sessions::Sessions;
 use crate::state::ServiceTime;
 use crate::waiting::{Admitted, Wait};
+
+/// Beyond this many, a session counts as watching a file only once it has its hold.
+const EXPECTED_HOLDS_MAX: usize = 1 << 18;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -31,6 +34,8 @@ pub struct Callbacks {
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
+    /// When a session said that it has the file open, and is about to take a hold.
+    expected_holds: BTreeMap<(Id, SessionId), ServiceTime>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
 }
@@ -76,6 +81,18 @@ impl Callbacks {
         }
     }
 
+    pub fn expect_hold(&mut self, cx: &Context, id: Id, session: SessionId) {
+        if self.expected_holds.len() < EXPECTED_HOLDS_MAX {
+            self.expected_holds.insert((id, session), cx.served());
+        }
+    }
+
+    /// The sessions that have lately announced a hold on the file.
+    pub fn expected_holders(&self, id: Id) -> impl Iterator<Item = SessionId> {
+        let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
+        self.expected_holds.range(all).map(|((_, session), _)| *session)
+    }
+
     /// `Ok` once each other holder has answered a `CatchUp` that was sent after this request
     /// arrived, or is silent. A holder that talks and never answers is given one read lease.
     pub fn catch_up(
@@ -86,11 +103,17 @@ impl Callbacks {
         request: &Admitted,
     ) -> Result<(), Wait> {
         let has_waited_enough = cx.now() - request.since >= cx.timing().read_lease();
-        let holders: Vec<SessionId> = cx.state.own.holds_on(id).map(|(it, _)| it).collect();
+        let holders = cx.state.own.holds_on(id).map(|(it, _)| it);
+        let holders: BTreeSet<SessionId> = holders.chain(self.expected_holders(id)).collect();
         let mut outcome = Ok(());
         for holder in holders.into_iter().filter(|holder| *holder != request.session) {
             let key = (id, holder);
-            if has_waited_enough || liveness.is_silent(cx, sessions, id, holder) {
+            let is_silent = if cx.state.own.holds.contains_key(&key) {
+                liveness.is_silent(cx, sessions, id, holder)
+            } else {
+                !sessions.is_linked(holder)
+            };
+            if has_waited_enough || is_silent {
                 self.catching_up.remove(&key);
             } else if self.caught_up.get(&key) < Some(&request.arrived) {
                 outcome = Err(Wait::File(id));
@@ -154,8 +177,11 @@ impl Callbacks {
         let (holds, served) = (&cx.state.own, cx.served());
 
         self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
-        self.caught_up.retain(|key, _| holds.holds.contains_key(key));
-        self.catching_up.retain(|key, _| holds.holds.contains_key(key));
+        self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
+        let is_watching =
+            |key: &_| holds.holds.contains_key(key) || self.expected_holds.contains_key(key);
+        self.caught_up.retain(|key, _| is_watching(key));
+        self.catching_up.retain(|key, _| is_watching(key));
         self.recalls.retain(|_, sent| served.since(*sent) < cx.timing().callback_resend());
     }
 

@@ -132,6 +132,33 @@ fn a_writer_hears_that_its_file_is_watched_and_can_wait_for_the_watcher_to_catch
 }
 
 #[test]
+fn a_session_that_has_announced_its_hold_counts_as_a_watcher_for_a_read_lease() {
+    let mut stage = Stage::new();
+    let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    let is_watched = |stage: &mut Stage| {
+        let line = flush(id, token, vec![Extent::inline(0, "frame 1\n".into())]);
+        let flushed = stage.call(WRITER, A, Op::Flush(line)).outcome;
+        matches!(flushed, Ok(Outcome::Flushed { watched: true, .. }))
+    };
+    stage.send(READER, A, ToShard::Watching { id });
+    assert!(is_watched(&mut stage));
+
+    let sync = stage.ask(WRITER, A, Op::CatchUp { id });
+    assert_eq!(stage.reply(WRITER, A, &sync), None);
+    let question = |message: &ToClient| match message {
+        ToClient::CatchUp { nonce, .. } => Some(*nonce),
+        _ => None,
+    };
+    let nonce = stage.take(READER, A, question).unwrap();
+    stage.send(READER, A, ToShard::CaughtUp { id, nonce });
+    assert!(stage.reply(WRITER, A, &sync).is_some());
+
+    stage.pass(2 * LEASES.read);
+    assert!(!is_watched(&mut stage));
+}
+
+#[test]
 fn a_silent_writer_loses_its_hold_after_the_write_lease_and_is_then_refused() {
     let mut stage = Stage::new();
     let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));

@@ -169,6 +169,23 @@ fn every_way_to_read_sees_an_append_that_landed_further_on_than_the_kernel_think
 }
 
 #[test]
+fn every_way_to_read_sees_a_sync_after_its_file_was_closed_and_opened_again_at_once() {
+    let farm = Farm::start();
+    for (way, read) in readers(&farm) {
+        let [here, there] = farm.both(&way);
+        let mut writer = appending(&here);
+        writer.write_all(b"first").unwrap();
+        for round in 1..=size(20) as u64 {
+            drop(File::open(&there).unwrap());
+            let file = File::open(&there).unwrap();
+            writer.write_all(b"later").unwrap();
+            writer.sync_all().unwrap();
+            assert_eq!(read(&file, round * 5), b"later", "{way}");
+        }
+    }
+}
+
+#[test]
 fn every_way_to_read_sees_an_unsynced_write_in_the_end() {
     let farm = Farm::start();
     let readers = readers(&farm);
