@@ -57,8 +57,8 @@ carry no handle, and write-back carries the handle that was mapped last, so both
 - A request that reached an importer ahead of its file did not renew the hold, though its answer told the client that it had. That was harmless until deadlines relied on it.
 - A lock counted as a claim only once it was granted. A grant that is read after a long freeze has already run out, so it now counts from when it is asked for.
 - An old descriptor that was open for writing at first failed its reads too. A store into an old mapping then died of `SIGBUS`, as the kernel could not fetch the page. Only the descriptors of files that were being written or locked fail reads now.
-- The new checker caught a truncate landing after its client's expiry. The simulator had replayed an old request onto a new link, ahead of that link's first deadline, which an ordered link cannot do. It no longer does so for a client that may have expired.
-  The weakness that this shows is real, though: a link with no deadline has no limit, for the sake of hand-written clients.
+- The new checker caught a truncate landing after its client's expiry. The simulator had replayed an old request onto a new link, ahead of that link's first deadline, which an ordered link cannot do. We first stopped the simulator from doing that.
+  But the weakness was real: a link with no deadline had no limit, for the sake of hand-written clients. Now its changes are overdue, those clients send `Deadline::UNLIMITED`, and the simulator replays freely again.
 - Our first tests through real mounts hung, and not in the file system: a child process inherited another test's descriptor on a frozen mount, and its `execve` stopped the whole test process.
 
 ## How we know

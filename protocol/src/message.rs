@@ -138,7 +138,7 @@ pub enum ToShard {
 ///
 /// A client's lock may be at one shard while its change waits at another, or in a socket on the
 /// way there. Only the client knows how long all of its holds are sure to last, so it says so, in
-/// the shard's own time. A link that has carried no deadline has no limit.
+/// the shard's own time. Until a link has carried a deadline, its guarded changes are overdue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deadline {
     /// Once the shard's clock has reached this, it answers `Error::Overdue`.
@@ -146,6 +146,11 @@ pub struct Deadline {
     /// The changes before this one were begun before the client expired. Those that have not been
     /// made yet are refused with `Error::Expired`.
     pub void_below: Seq,
+}
+
+impl Deadline {
+    /// For a client that relies on no lock and buffers nothing, so that it has no lease to outlive.
+    pub const UNLIMITED: Deadline = Deadline { until: ForeignTick::NEVER, void_below: Seq(0) };
 }
 
 /// The first message on a link.

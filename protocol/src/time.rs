@@ -37,6 +37,8 @@ impl Sub for Tick {
 pub struct ForeignTick(u64);
 
 impl ForeignTick {
+    pub const NEVER: ForeignTick = ForeignTick(u64::MAX);
+
     /// The earliest that the other clock can show once `elapsed` has passed on ours.
     pub fn at_least_after(self, elapsed: Duration) -> ForeignTick {
         (Tick(self.0) + shorten_for_drift(elapsed)).into()

@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use baton_protocol::message::{Cap, Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Cap, Deadline, Request, Rights, ToClient, ToShard};
 use baton_protocol::store::{StoreOp, StoreReply, Version};
 use baton_protocol::*;
 use baton_shard::{Config, Effect, Input, Limits, LinkId, Shard};
@@ -40,9 +40,12 @@ impl Rig {
         let wall = Timestamp(1_800_000_000_000_000_000);
         let now = Now { tick: Tick(0), wall };
         let mut rig = Rig { shard, store, now, seq: 0, busy: Duration::ZERO };
-        let links = (1..=CLIENTS).map(|client| {
+        let links = (1..=CLIENTS).flat_map(|client| {
             let (link, session) = (LinkId(client), SessionId(client));
-            Input::Linked { link, session, name: String::new(), rights: Rights::ALL }
+            [
+                Input::Linked { link, session, name: String::new(), rights: Rights::ALL },
+                Input::Client { link, message: ToShard::Deadline(Deadline::UNLIMITED) },
+            ]
         });
         rig.run(links.collect());
         rig

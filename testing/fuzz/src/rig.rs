@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::codec::encode;
-use baton_protocol::message::{Reply, Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Deadline, Reply, Request, Rights, ToClient, ToShard};
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{Leases, Now, Op, Seq, SessionId, ShardId, Timestamp};
 use baton_shard::{Config, Effect, Input, Limits, LinkId, Shard};
@@ -68,6 +68,8 @@ impl Rig {
         for (shard, session) in (0..2).flat_map(|shard| SESSIONS.map(|session| (shard, session))) {
             let (link, name, rights) = (LinkId(session.0), "fuzz".into(), Rights::ALL);
             inputs.push_back((shard, Input::Linked { link, session, name, rights }));
+            let message = ToShard::Deadline(Deadline::UNLIMITED);
+            inputs.push_back((shard, Input::Client { link, message }));
         }
         let (now, seqs) = (Now::default(), [Seq(life * 1000); 2]);
         let mut rig =

@@ -86,8 +86,8 @@ impl ClientSession {
             Some(it) if it.until.has_come(now) && !is_off(Defence::ChangesHaveDeadlines) => {
                 Err(Error::Overdue)
             }
-            _ if !self.window.has(seq) => Err(Error::Overdue),
-            _ => Ok(()),
+            Some(_) if self.window.has(seq) => Ok(()),
+            _ => Err(Error::Overdue),
         }
     }
 

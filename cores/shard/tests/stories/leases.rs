@@ -268,3 +268,15 @@ fn a_crowd_gets_the_files_it_asks_for_and_their_neighbours_only_while_there_is_r
     stage.pass(LEASES.read);
     assert!(gets_neighbours(&mut stage));
 }
+
+#[test]
+fn a_link_makes_no_change_until_it_has_carried_a_deadline() {
+    let (mut stage, client) = (Stage::new(), Client(7));
+    stage.send(client, A, ToShard::Visiting);
+    let request = stage.ask(client, A, create(Id::ROOT, "late", Kind::File, false));
+    assert_eq!(stage.reply(client, A, &request).unwrap().outcome, Err(Error::Overdue));
+
+    stage.send(client, A, ToShard::Deadline(message::Deadline::UNLIMITED));
+    stage.send(client, A, ToShard::Request(request.clone()));
+    assert!(stage.reply(client, A, &request).unwrap().outcome.is_ok());
+}

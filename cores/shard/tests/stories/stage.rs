@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Fact, Reply, Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Cap, Deadline, Fact, Reply, Request, Rights, ToClient, ToShard};
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::*;
 use baton_shard::{Config, Effect, Event, Input, Limits, LinkId, PeerMessage, Shard, Stop};
@@ -202,6 +202,11 @@ impl Stage {
             let (session, name) = (SessionId(client.0), String::new());
             let rights = self.rights.get(&client).copied().unwrap_or(Rights::ALL);
             self.queue.push_back((to, Input::Linked { link, session, name, rights }));
+            // A test that begins a link with either of these decides on its deadlines itself.
+            if !matches!(message, ToShard::Visiting | ToShard::Deadline(_)) {
+                let message = ToShard::Deadline(Deadline::UNLIMITED);
+                self.queue.push_back((to, Input::Client { link, message }));
+            }
         }
         self.queue.push_back((to, Input::Client { link, message }));
         self.run_until_idle();

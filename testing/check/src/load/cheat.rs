@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use baton_client::{Client, Host, Link, Space};
-use baton_protocol::message::{Request, ToClient, ToShard};
+use baton_protocol::message::{Deadline, Request, ToClient, ToShard};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{
     Error, Extent, Flush, Leases, Op, Outcome, Release, Seq, SessionId, ShardId, Tick, Timestamp,
@@ -95,12 +95,17 @@ struct Bare<'a> {
 }
 
 impl Bare<'_> {
+    fn send(&mut self, request: &ToShard) {
+        (self.link.send)(ToShard::Deadline(Deadline::UNLIMITED));
+        (self.link.send)(request.clone());
+    }
+
     async fn ask(&mut self, op: Op) -> Option<Result<Outcome, Error>> {
         self.asked += 1;
         let seq = Seq(self.asked);
         let request =
             ToShard::Request(Request { seq, answered_below: seq, age: 0, handled: Vec::new(), op });
-        (self.link.send)(request.clone());
+        self.send(&request);
         loop {
             match self.link.receive.next().await? {
                 ToClient::Reply(reply) if reply.seq == seq => return Some(reply.outcome),
@@ -110,7 +115,7 @@ impl Bare<'_> {
                 ToClient::Redirect { shard, .. } => {
                     (self.link.send)(ToShard::Goodbye);
                     self.link = self.host.dial(shard, self.session, "cheat").await.ok()?;
-                    (self.link.send)(request.clone());
+                    self.send(&request);
                 }
                 _ => {}
             }

@@ -205,16 +205,10 @@ impl Cluster {
 
     /// Every shard that the client is linked to gets the message as if from it.
     pub fn inject(&self, client: usize, message: &ToShard) {
-        // No link delivers a guarded change ahead of its first deadline. Such a copy would pass for
-        // the request of a client that sets none, which matters only if this one may have expired.
-        let needs_deadline = matches!(message, ToShard::Request(it) if it.op.is_guarded())
-            && self.history.borrow().may_have_expired(client, now());
         for running in self.running() {
             for (&link, _) in running.links.borrow().iter().filter(|(_, end)| end.client == client)
             {
-                if !needs_deadline || running.dated_links.borrow().contains(&link) {
-                    running.tell(Input::Client { link, message: message.clone() });
-                }
+                running.tell(Input::Client { link, message: message.clone() });
             }
         }
     }

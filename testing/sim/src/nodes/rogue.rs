@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_client::Link;
-use baton_protocol::message::{Request, ToClient, ToShard};
+use baton_protocol::message::{Deadline, Request, ToClient, ToShard};
 use baton_protocol::{
     Error, Extent, Flush, Id, Op, Outcome, Release, Seq, ShardId, Timestamp, Token,
 };
@@ -68,7 +68,8 @@ impl Rogue {
     async fn try_once(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         let (asked, wanted) = (self.owner, request.seq);
         if !self.links.contains_key(&asked) {
-            let link = super::link::dial(&self.cluster, self.number, self.pid, asked).await?;
+            let mut link = super::link::dial(&self.cluster, self.number, self.pid, asked).await?;
+            (link.send)(ToShard::Deadline(Deadline::UNLIMITED));
             self.links.insert(asked, link);
         }
         let link = self.links.get_mut(&asked)?;

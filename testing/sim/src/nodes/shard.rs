@@ -1,12 +1,12 @@
 //! Drives one start of one real shard core.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_protocol::ShardId;
-use baton_protocol::message::{Reply, ToClient, ToShard};
+use baton_protocol::message::{Reply, ToClient};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::LogMark;
 use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Status, Stop};
@@ -29,8 +29,6 @@ pub struct Running {
     pub(super) links: RefCell<BTreeMap<LinkId, LinkEnd>>,
     /// Every client has heard of its successor.
     pub(super) is_shunned: Cell<bool>,
-    /// The links that have brought a deadline.
-    pub(super) dated_links: RefCell<BTreeSet<LinkId>>,
     /// When its early replies first reached each mark.
     pub(super) first_shown: Rc<RefCell<BTreeMap<LogMark, Duration>>>,
     core: RefCell<Shard>,
@@ -70,7 +68,6 @@ impl Running {
             inbox,
             links: RefCell::default(),
             is_shunned: Cell::new(false),
-            dated_links: RefCell::default(),
             first_shown: Rc::default(),
             core: core.into(),
             unchecked_steps: Cell::new(0),
@@ -96,9 +93,6 @@ impl Running {
             self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
-                if let Input::Client { link, message: ToShard::Deadline(_) } = input {
-                    self.dated_links.borrow_mut().insert(link);
-                }
                 self.step(input, &mut effects);
             }
             let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);
