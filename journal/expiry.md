@@ -48,6 +48,12 @@ new to it, before it sends anything by that link.
 ends in doubt waits, and fails if the client has expired and `/proc` does not show a harmless system call. `fchmod` and its kin
 carry no handle, and write-back carries the handle that was mapped last, so both are refused while any old descriptor of the file is open.
 
+**Calls that have sent nothing yet** (`old_calls.rs`). We first listed as a limit that a call which waits on a kernel lock through the expiry counts as new. In an attack, five of nine renames and truncates
+of a frozen mount overwrote its successor's files that way. FUSE says nothing of such a call, but `/proc` does: before it fails anything, the mount notes each thread in an uninterruptible sleep, with its system call's number and
+arguments. A request from the same thread in the same call is old. A lookup no longer fails, but notes its thread likewise, since `fuse_dentry_revalidate` can take a failure for a stale name and ask again. We could not provoke that on Linux 7.3.
+
+**A queue that is never empty.** With 48 processes opening a file, the mount refused every change until they stopped. It now also opens its own root, and that request marks the end of the old ones.
+
 ## What it costs elsewhere
 - While one claim is in doubt, all of the mount's changes wait, even at healthy shards. That takes 10 to 15 s without an answer, against 4 s for a takeover.
 - A transaction whose client has not yet followed a move or a takeover is aborted and tried again.

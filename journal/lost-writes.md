@@ -21,6 +21,10 @@ matter who asks first. It ends when it is no longer true: the bytes have been wr
 - Nobody tells a client that another has removed a file. So `syncfs` asks about each incomplete file, and stops at the first that still exists.
 - Renaming a directory is how a whole take is published, so it flushes and checks the files below it. It climbs from the directory in which each dirty or incomplete file
   was created. The prefix of the file's id would need no climb, but is wrong once a directory has been moved in or out.
+  The climb alone missed a file that was renamed or linked in, and published it empty. A file does not know its names, so now all dirty files are flushed, and if any incomplete
+  file was created elsewhere the tree is searched for it. That costs nothing until there is a loss. Remembering where this mount has put each file would miss what other mounts rename.
+- A mapped page is written back whole, so one store used to count as writing a lost neighbour again, and `fsync` then succeeded. A write-back now repairs nothing.
+- A rename did not wait for stores in a mapping that was still in place, and an expiry then left the published file without them. The mount now has the kernel write them back first.
 - A symlink's target is only text, and may lead through other mounts, so a symlink covers nothing.
 - With 16,384 incomplete files the client writes through, so that a failure goes to the `write` itself and loses nothing. Only what was buffered already, and mapped pages, can then add
   to the table. If they fill it, at 262,144, every sync, rename and link fails.

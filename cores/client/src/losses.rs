@@ -52,6 +52,8 @@ pub(crate) struct Losses {
     unreported: Option<Error>,
     /// A loss for which there was no room. It may concern any file.
     overflow: Option<Error>,
+    /// How many write-backs of mapped pages each file has under way.
+    write_backs: BTreeMap<Id, u32>,
 }
 
 impl Losses {
@@ -80,7 +82,8 @@ impl Losses {
 
     /// `made` has been written again, and can only be lost anew by another `record`.
     pub fn repair(&mut self, id: Id, made: Missing) {
-        let Some(loss) = self.files.get_mut(&id) else { return };
+        let is_meant = !self.write_backs.contains_key(&id);
+        let Some(loss) = self.files.get_mut(&id).filter(|_| is_meant) else { return };
         for piece in std::mem::take(&mut loss.missing) {
             match (piece, &made) {
                 (Missing::Bytes(lost), Missing::Bytes(made)) => {
@@ -95,6 +98,19 @@ impl Losses {
         loss.bound();
         if loss.missing.is_empty() {
             self.files.remove(&id);
+        }
+    }
+
+    /// A page is written back whole, with the old bytes where the lost ones should have been. So
+    /// nothing that is written to the file repairs it until [`Losses::end_write_back`].
+    pub fn begin_write_back(&mut self, id: Id) {
+        *self.write_backs.entry(id).or_default() += 1;
+    }
+
+    pub fn end_write_back(&mut self, id: Id) {
+        match self.write_backs.get_mut(&id) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.write_backs.remove(&id)),
         }
     }
 

@@ -43,13 +43,22 @@ impl InodeProbe {
 
     /// Fails if the mount has left its mount point.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
+        sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root)).map(Visited)
+    }
+
+    /// Puts a request at the end of the kernel's queue, and waits for its answer.
+    pub fn ping(&self) -> Result<(), Errno> {
+        self.open_root().map(drop)
+    }
+
+    fn open_root(&self) -> Result<OwnedFd, Errno> {
         let root =
             rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         if device(statx(&root, "", flags, StatxFlags::empty())?) != self.device {
             return Err(Errno::XDEV);
         }
-        sys::open_node(&root, hidden_root::for_kernel(node, self.root)).map(Visited)
+        Ok(root)
     }
 }
 

@@ -65,6 +65,14 @@ impl File {
         Ok(())
     }
 
+    /// Writes a mapping's pages. They hold bytes that nobody meant to write, so unlike
+    /// [`File::write`] this does not make up for a lost write.
+    pub async fn write_back(&self, offset: u64, pages: Bytes) -> Result<()> {
+        self.client.driver().with(|core| core.begin_write_back(self.id));
+        let _ends = WriteBack(self);
+        self.write(offset, pages).await
+    }
+
     /// Returns where it landed. Up to 1 MiB lands in one piece, whoever else is appending.
     pub async fn append(&self, mut data: Bytes) -> Result<u64> {
         let mut first = None;
@@ -175,6 +183,14 @@ impl File {
             Outcome::Conflict(conflict) => Ok(conflict),
             _ => Err(Error::BadAnswer),
         }
+    }
+}
+
+struct WriteBack<'a>(&'a File);
+
+impl Drop for WriteBack<'_> {
+    fn drop(&mut self) {
+        self.0.client.driver().with(|core| core.end_write_back(self.0.id));
     }
 }
 

@@ -4,10 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id};
+use baton_protocol::{Error as Refusal, Id, NameHash};
 use futures::future::try_join_all;
 
 use crate::{Client, Error, Result};
+
+/// How much of a tree a rename searches for incomplete files.
+const SEARCHED_NAMES_MAX: usize = 250_000;
+/// A page with fewer names than this counts as this many, since it costs a request all the same.
+const NAMES_PER_REQUEST: usize = 100;
 
 impl Client {
     /// `fsync` without a handle.
@@ -59,21 +64,47 @@ impl Client {
         if !id.is_directory() {
             return Ok(());
         }
-        let suspects: BTreeSet<Id> = self.driver().with(|core| {
-            core.dirty_files().into_iter().chain(core.incomplete_files(None)).collect()
-        });
+        // A file does not know its names, so any that is dirty may have one below the directory.
+        let dirty = self.driver().with(|core| core.dirty_files());
+        try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
+        let incomplete: Vec<Id> = self.driver().with(|core| core.incomplete_files(None).collect());
         let mut known = BTreeMap::from([(id, true), (parent, false), (Id::ROOT, false)]);
-        let mut below = Vec::new();
-        for suspect in suspects {
+        let mut born_elsewhere = BTreeSet::new();
+        for suspect in incomplete {
             if self.is_at_or_below(suspect.home(), &mut known).await? {
-                below.push(suspect);
+                self.check_unless_removed(suspect).await?;
+            } else if !suspect.is_directory() {
+                born_elsewhere.insert(suspect);
             }
         }
-        try_join_all(below.iter().map(|id| self.driver().flush_and_wait(*id))).await?;
-        for id in below {
-            self.check_unless_removed(id).await?;
+        for suspect in self.may_be_named_below(id, born_elsewhere).await? {
+            self.check_unless_removed(suspect).await?;
         }
         self.driver().with(|core| core.check_losses_are_known())
+    }
+
+    /// Those of `files` that have been renamed or linked into the tree below `top`. If the tree is
+    /// too large to search, that may be all of them.
+    async fn may_be_named_below(&self, top: Id, files: BTreeSet<Id>) -> Result<BTreeSet<Id>> {
+        let (mut found, mut work) = (BTreeSet::new(), 0);
+        let mut unread = Vec::from_iter((!files.is_empty()).then_some((top, NameHash(0))));
+        while let Some((dir, after)) = unread.pop() {
+            if work > SEARCHED_NAMES_MAX {
+                return Ok(files);
+            }
+            let page = match self.readdir(dir, after).await {
+                Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => continue,
+                page => page?,
+            };
+            work += page.names.len().max(NAMES_PER_REQUEST);
+            let last = page.names.last().map_or(after, |(name, _)| name.hashed());
+            unread.extend(page.more.then_some((dir, last)));
+            for id in page.names.iter().map(|(_, entry)| entry.id) {
+                unread.extend(id.is_directory().then_some((id, NameHash(0))));
+                found.extend(files.get(&id));
+            }
+        }
+        Ok(found)
     }
 
     /// Climbs from `dir` to the first directory whose answer is `known`, and adds those on the way.

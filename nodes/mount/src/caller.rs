@@ -12,6 +12,7 @@ use baton_kernel_cache::TAKEN_IN_WITHIN;
 use crate::acl::{SETGID, SETUID};
 
 /// The system call in which a thread is waiting for us.
+#[derive(Clone, Copy, PartialEq)]
 pub struct SystemCall {
     pub number: i64,
     pub arguments: [u64; 6],

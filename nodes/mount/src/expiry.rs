@@ -9,11 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_client::{Error, Generation};
-use baton_fuse::{Kernel, NodeId, Operation};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Operation};
 use baton_kernel_cache::RequestContext;
+use tokio::task::spawn_blocking;
 
-use crate::convert::Result;
+use crate::answer::Answer;
+use crate::convert::{Failure, Result};
 use crate::files::OpenFile;
+use crate::old_calls::OldCalls;
 use crate::serve::FileSystem;
 use crate::threads;
 
@@ -23,15 +26,25 @@ const DOUBT_LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Gives each of the kernel's requests the generation in which it may have been made.
 ///
 /// Requests carry no time, and those made while this process was frozen wait in the kernel's queue.
-/// So after an expiry, requests count as old until that queue has once been seen empty.
+/// So after an expiry, requests count as old until that queue has once been seen empty. On a busy
+/// mount it may never be, so it is also enough that a request of our own has passed through it.
 pub struct Arrivals {
     kernel: Kernel,
     generation: AtomicU64,
+    inode_probe: Option<InodeProbe>,
+    catching_up: tokio::sync::Mutex<()>,
+    pub old_calls: OldCalls,
 }
 
 impl Arrivals {
-    pub fn new(kernel: Kernel) -> Arc<Arrivals> {
-        Arc::new(Arrivals { kernel, generation: AtomicU64::new(0) })
+    pub fn new(kernel: Kernel, inode_probe: Option<InodeProbe>) -> Arc<Arrivals> {
+        Arc::new(Arrivals {
+            kernel,
+            generation: AtomicU64::new(0),
+            inode_probe,
+            catching_up: ().into(),
+            old_calls: OldCalls::default(),
+        })
     }
 
     /// For the request that is about to be read.
@@ -41,23 +54,76 @@ impl Arrivals {
 
     /// Returns once new requests are stamped with `generation`, which has begun.
     pub async fn catch_up(&self, generation: Generation) {
-        while self.stamp() < generation && self.kernel.has_unread_requests() {
-            tokio::time::sleep(QUEUE_LOOK_EVERY).await;
+        let _turn = self.catching_up.lock().await;
+        if generation <= self.stamp() {
+            return;
+        }
+        self.old_calls.note_blocked_threads(self.stamp()).await;
+        let is_empty = async {
+            while self.kernel.has_unread_requests() {
+                tokio::time::sleep(QUEUE_LOOK_EVERY).await;
+            }
+        };
+        let probe = self.inode_probe.clone();
+        let ping = async { spawn_blocking(|| probe.is_some_and(|it| it.ping().is_ok())).await };
+        tokio::select! {
+            biased;
+            () = is_empty => {}
+            Ok(true) = ping => {}
         }
         self.generation.fetch_max(generation.0, SeqCst);
     }
 }
 
-/// Whether a system call may follow this request with another that makes its change.
-pub fn may_lead_to_a_change(operation: &Operation) -> bool {
-    use Operation::*;
-    matches!(operation, Lookup { .. } | GetAttr { .. } | GetXattr { .. } | Open { .. } | ReadLink)
+/// What a request is to the system call that made it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Step {
+    Lookup,
+    /// Another request may follow, and make the call's change.
+    Preparation,
+    Last,
+}
+
+impl Step {
+    pub fn of(operation: &Operation) -> Step {
+        use Operation::*;
+        match operation {
+            Lookup { .. } => Step::Lookup,
+            GetAttr { .. } | GetXattr { .. } | Open { .. } | ReadLink => Step::Preparation,
+            _ => Step::Last,
+        }
+    }
 }
 
 impl FileSystem {
-    /// A system call that began before the expiry may have got no further than a lookup. Its change
-    /// would come as a new request, so it is the lookup that has to fail.
-    pub async fn stop_an_old_system_call(&self, thread: u32) -> Result<()> {
+    /// Sees to it that a system call from before the expiry does not go on to make its change by a
+    /// new request. The kernel also goes on after `ESTALE`, by making the whole call again.
+    pub async fn end_step(
+        &self,
+        (step, thread, began): (Step, u32, Generation),
+        mut answer: Result<Answer>,
+    ) -> Result<Answer> {
+        let goes_on = step != Step::Last || matches!(answer, Err(Failure(Errno::STALE)));
+        if goes_on && let Err(stopped) = self.check_system_call(thread).await {
+            if step == Step::Lookup {
+                // Failing might not end the call. If the kernel was checking a name that it has, it
+                // could detach what is mounted there, and look the name up again.
+                self.arrivals.catch_up(self.client.generation()).await;
+                self.arrivals.old_calls.note(thread, began).await;
+                return answer;
+            }
+            answer = Err(stopped);
+        }
+        if matches!(answer, Err(Failure(Errno::IO))) {
+            // A caller that hears of an expiry may open its file again at once.
+            self.arrivals.catch_up(self.client.generation()).await;
+            self.arrivals.old_calls.ended(thread);
+        }
+        answer
+    }
+
+    /// Fails if the thread's system call began before an expiry and may change something.
+    async fn check_system_call(&self, thread: u32) -> Result<()> {
         if self.client.call_is_current() == Some(true) || !threads::may_be_changing(thread).await {
             return Ok(());
         }
@@ -99,8 +165,11 @@ impl FileSystem {
     /// The kernel writes a dirty page back through the descriptor that was mapped last, whichever
     /// mapping dirtied it. A mapping keeps its own descriptor open until its pages are written.
     pub fn check_write_back(&self, node: NodeId) -> baton_client::Result<()> {
-        let may_be_mapped = |open: &OpenFile| open.is_writable() && open.uses_pages();
-        if self.has_old_file(node, may_be_mapped) { Err(Error::Lost) } else { Ok(()) }
+        if self.has_old_file(node, OpenFile::may_be_stored_into) {
+            Err(Error::Lost)
+        } else {
+            Ok(())
+        }
     }
 
     fn has_old_file(&self, node: NodeId, counts: impl Fn(&OpenFile) -> bool) -> bool {

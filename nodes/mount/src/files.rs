@@ -7,8 +7,9 @@ use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
 use baton_kernel_cache::Pages;
 use baton_net::clock::tick as now;
-use baton_protocol::Id;
+use baton_protocol::{Entry, Id};
 use bytes::Bytes;
+use futures::future::join_all;
 
 use crate::answer::Answer;
 use crate::caches::Caches;
@@ -42,6 +43,10 @@ impl OpenFile {
     /// Whatever can be read can be mapped.
     pub fn uses_pages(&self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    pub fn may_be_stored_into(&self) -> bool {
+        self.is_writable() && self.uses_pages()
     }
 
     pub fn note_write(&self, has_failed: bool) {
@@ -107,7 +112,8 @@ impl FileSystem {
 
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
         let open = self.opened(self.client.open(id, access(flags)), node, flags);
-        if open.uses_pages() {
+        // An asynchronous write with `RWF_APPEND` lands at the size that the kernel believes.
+        if open.uses_pages() || flags & libc::O_APPEND == 0 {
             let mut attr = open.file.attr().await?;
             // Nothing will be revoked from us, so only a hold tells the file's writers of us.
             if attr.valid_for.is_zero() {
@@ -212,12 +218,26 @@ impl FileSystem {
         Ok(Answer::Count(len))
     }
 
+    /// The files that may have stores in a shared mapping which the kernel has not written back.
+    pub fn mapped_for_writing(&self) -> Vec<NodeId> {
+        let mut nodes = self.files.nodes_with(OpenFile::may_be_stored_into);
+        nodes.retain(|node| self.caches.pages(*node, |pages| pages.may_be_mapped()));
+        nodes
+    }
+
+    /// Has the kernel write back what was stored into a file that is about to get another name, so
+    /// that those stores are committed first as writes are. A directory may hold any file.
+    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry) {
+        mapped.retain(|node| published.id.is_directory() || node.0 == published.ino.0);
+        join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
+    }
+
     /// The stores into these pages have returned long ago, so a failure here is a lost write.
     async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
         let bytes = offset..offset + data.len() as u64;
         let written = async {
             self.check_write_back(open.node)?;
-            open.file.write(offset, data).await
+            open.file.write_back(offset, data).await
         };
         Ok(written.await.inspect_err(|why| {
             open.file.lost(bytes, why);

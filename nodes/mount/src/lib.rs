@@ -30,6 +30,7 @@ mod handles;
 mod locks;
 mod moved;
 mod names;
+mod old_calls;
 mod serve;
 mod threads;
 mod write_back;
@@ -91,7 +92,7 @@ impl Mount {
             options.client.write_through = true;
         }
         let caches = Caches::new(session.kernel(), session.inode_probe());
-        let arrivals = Arrivals::new(session.kernel());
+        let arrivals = Arrivals::new(session.kernel(), session.inode_probe());
         let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
         let client = Client::new(host, options.client);

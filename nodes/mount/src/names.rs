@@ -203,6 +203,7 @@ impl FileSystem {
         let id = self.id(target)?;
         let inode = self.client.getattr(id).await?.value;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
+        self.collect_stores(self.mapped_for_writing(), entry).await;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(&created.attr.value).await;
         Ok(Answer::Made(found(name, created)))
@@ -225,6 +226,14 @@ impl FileSystem {
         self.caches.ledger().renamed(from, to);
         self.caches.ledger().renamed(to, from);
         let (from_dir, to_dir) = (self.id(from.0)?, self.id(to.0)?);
+        let mapped = self.mapped_for_writing();
+        let published =
+            [Some((from_dir, from.1)), (mode == RenameMode::Exchange).then_some((to_dir, to.1))];
+        for (dir, name) in published.into_iter().flatten().filter(|_| !mapped.is_empty()) {
+            if let Some(entry) = self.client.lookup(dir, name).await.map_err(in_directory)?.value {
+                self.collect_stores(mapped.clone(), entry).await;
+            }
+        }
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
         let mut ledger = self.caches.ledger();
         if let Some(dir) =

@@ -18,7 +18,7 @@ use crate::answer::Answer;
 use crate::caches::Caches;
 use crate::changes::SecondTries;
 use crate::convert::{self, Failure, Result, name};
-use crate::expiry::{Arrivals, may_lead_to_a_change};
+use crate::expiry::{Arrivals, Step};
 use crate::file_handles::HandleTable;
 use crate::files::OpenFile;
 use crate::handles::Handles;
@@ -80,18 +80,15 @@ impl FileSystem {
             return reply.error(Errno::STALE);
         };
         let (this, id) = (self.clone(), reply.id());
-        let mut answer = Box::pin(Client::began_in(began, async move {
-            let may_lead_on = may_lead_to_a_change(&operation);
-            let mut answer = this.answer(id, context, caller, operation, began).await;
-            if may_lead_on {
-                answer = this.stop_an_old_system_call(caller.thread).await.and(answer);
-            }
-            if matches!(answer, Err(Failure(Errno::IO))) {
-                // A caller that hears of an expiry may open its file again at once.
-                this.arrivals.catch_up(this.client.generation()).await;
-            }
-            answer
-        }));
+        let mut answer = Box::pin(async move {
+            let began = this.arrivals.old_calls.began(caller.thread).await.unwrap_or(began);
+            let step = (Step::of(&operation), caller.thread, began);
+            Client::began_in(began, async {
+                let answer = this.answer(id, context, caller, operation, began).await;
+                this.end_step(step, answer).await
+            })
+            .await
+        });
         if let std::task::Poll::Ready(answer) =
             answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
         {

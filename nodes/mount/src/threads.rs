@@ -20,6 +20,16 @@ pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
 }
 
+/// All of the machine's threads that are in an uninterruptible sleep, as on a lock in the kernel.
+pub fn blocked() -> Vec<u32> {
+    let numbers_in = |dir: String| {
+        let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
+    };
+    let threads = numbers_in("/proc".into()).flat_map(|it| numbers_in(format!("/proc/{it}/task")));
+    threads.filter(|thread| stat_field(*thread, 3).is_some_and(|state| state == "D")).collect()
+}
+
 /// The system call that a thread is in.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Doing {
@@ -32,12 +42,15 @@ pub enum Doing {
 
 /// False only if the thread is known to be in a system call that changes no file.
 pub async fn may_be_changing(thread: u32) -> bool {
-    let Some(SystemCall { number, arguments: [_, _, flags, ..] }) = system_call(thread).await
-    else {
-        return true;
-    };
+    system_call(thread).await.is_none_or(|call| may_change(&call))
+}
+
+pub fn may_change(&SystemCall { number, arguments }: &SystemCall) -> bool {
+    const CHANGING: u64 = (libc::O_CREAT | libc::O_TRUNC | libc::O_ACCMODE) as u64;
     match number {
-        libc::SYS_openat => flags & (libc::O_CREAT | libc::O_TRUNC | libc::O_ACCMODE) as u64 != 0,
+        libc::SYS_openat => arguments[2] & CHANGING != 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => arguments[1] & CHANGING != 0,
         libc::SYS_statx
         | libc::SYS_newfstatat
         | libc::SYS_fstat
@@ -62,19 +75,19 @@ pub async fn may_be_changing(thread: u32) -> bool {
 
 /// True only if the thread is known to be changing attributes without naming a descriptor.
 pub async fn changes_attributes_by_path(thread: u32) -> bool {
-    let Some(SystemCall { number, arguments: [dir, path, ..] }) = system_call(thread).await else {
-        return false;
-    };
+    const SYS_FCHMODAT2: i64 = 452;
+    let Some(SystemCall { number, arguments }) = system_call(thread).await else { return false };
+    // With an empty path or none, a call changes the file that its descriptor has open.
+    let has_path =
+        |flags: usize| arguments[1] != 0 && arguments[flags] & libc::AT_EMPTY_PATH as u64 == 0;
     match number {
         libc::SYS_fchmodat
         | libc::SYS_setxattr
         | libc::SYS_lsetxattr
         | libc::SYS_removexattr
         | libc::SYS_lremovexattr => true,
-        // With an empty path or none, these change the file that their descriptor has open.
-        libc::SYS_fchownat | libc::SYS_utimensat => {
-            dir as libc::c_int == libc::AT_FDCWD && path != 0
-        }
+        libc::SYS_utimensat | SYS_FCHMODAT2 => has_path(3),
+        libc::SYS_fchownat => has_path(4),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_chmod
         | libc::SYS_chown

@@ -5,12 +5,13 @@ use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use baton_test_stores::Disk;
 use baton_testing::{Cluster, eventually, syncfs};
-use rustix::fs::{CWD, FallocateFlags, FlockOperation, RenameFlags, XattrFlags, flock};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, FlockOperation, RenameFlags, XattrFlags, flock};
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
 
 const SIZE: usize = 8192;
@@ -193,6 +194,101 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
             .success()
     );
     assert_eq!(fs::read_to_string(there.join("newer")).unwrap(), "on\n");
+}
+
+#[test]
+fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
+    let farm = farm();
+    let (here, there) = (&farm.here, &farm.there);
+    for n in 0..4 {
+        put(&here.join(format!("draft{n}")), b'A');
+    }
+    let _lock = lock(here);
+    // From a descriptor, and with its attributes cached, a call goes straight to the directory's lock.
+    let dir = &File::open(here).unwrap();
+    let rename = |n| rustix::fs::renameat(dir, format!("draft{n}"), dir, format!("frame{n}"));
+    dir.metadata().unwrap();
+    std::thread::scope(|scope| {
+        let frozen = Frozen::new(&farm);
+        let calls = [0, 1, 2, 3].map(|n| scope.spawn(move || (rename(n), rename(n + 4))));
+        let _successor = lock(there);
+        (0..4).for_each(|n| put(&there.join(format!("frame{n}")), b'B'));
+        drop(frozen);
+        for (old, next) in calls.map(|call| call.join().unwrap()) {
+            assert_eio(old);
+            assert_eq!(next, Err(rustix::io::Errno::NOENT));
+        }
+    });
+    (0..4).for_each(|n| assert_holds(&there.join(format!("frame{n}")), b'B'));
+    // Such a call by path works, although it begins at a descriptor and an old one is open.
+    rustix::fs::chownat(dir, ".", None, Some(rustix::fs::Gid::ROOT), AtFlags::empty()).unwrap();
+}
+
+#[test]
+fn a_mount_whose_queue_is_never_empty_carries_on_after_an_expiry() {
+    let farm = farm();
+    let (read, written) = (farm.here.join("read"), farm.here.join("written"));
+    File::create(&read).unwrap().set_len(1 << 20).unwrap();
+    // Its reads bypass the page cache, and each keeps one of the mount's few readers busy.
+    let (file, has_begun) = (read_write(&read), std::sync::Barrier::new(65));
+    let (_lock, is_busy) = (lock(&farm.here), AtomicBool::new(true));
+    std::thread::scope(|scope| {
+        for _ in 0..64 {
+            scope.spawn(|| {
+                let (began, mut buffer) = (std::time::Instant::now(), vec![0; 1 << 20]);
+                has_begun.wait();
+                while is_busy.load(Relaxed) {
+                    drop(file.read_at(&mut buffer, 0));
+                    assert!(began.elapsed().as_secs() < 30, "the mount has not carried on");
+                }
+            });
+        }
+        has_begun.wait();
+        farm.cluster.baton(&["evict", "mount-0"]);
+        // The first call may come before the mount has learned of its expiry.
+        let outcome = fs::write(&written, "on").or_else(|_| fs::write(&written, "on"));
+        is_busy.store(false, Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn no_new_name_or_mapped_page_hides_a_lost_write() {
+    let farm = farm();
+    let (here, there) = (&farm.here, &farm.there);
+    for dir in ["renamed/deep", "linked", "sound", "mapped"] {
+        fs::create_dir_all(here.join(dir)).unwrap();
+    }
+    ["a", "b", "page", "draft", "mapped/f"].iter().for_each(|name| put(&here.join(name), b'0'));
+    fs::rename(here.join("a"), here.join("renamed/deep/a")).unwrap();
+    fs::hard_link(here.join("b"), here.join("linked/b")).unwrap();
+    // Stores are committed before their file is published, as writes are.
+    let mappings = ["draft", "mapped/f"].map(|name| Mapping::of(&read_write(&here.join(name))));
+    (0..SIZE).for_each(|at| mappings[0].store(at, b'A'));
+    fs::rename(here.join("draft"), here.join("scene")).unwrap();
+    (0..SIZE).for_each(|at| mappings[1].store(at, b'A'));
+    fs::rename(here.join("mapped"), here.join("shown")).unwrap();
+    let files = ["renamed/deep/a", "b", "page"].map(|name| read_write(&here.join(name)));
+    let _lock = lock(here);
+    files.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
+    let frozen = Frozen::new(&farm);
+    let _successor = lock(there);
+    drop(frozen);
+    drop((files, mappings));
+
+    ["scene", "shown/f"].iter().for_each(|name| assert_holds(&there.join(name), b'A'));
+    assert_eio(File::open(here.join("page")).and_then(|file| file.sync_all()));
+    assert_eio(fs::rename(here.join("renamed"), here.join("final")));
+    assert_eio(fs::rename(here.join("linked"), here.join("final")));
+    fs::rename(here.join("sound"), here.join("final")).unwrap();
+
+    let page = read_write(&here.join("page"));
+    eventually("the old descriptor is closed", || {
+        Mapping::of(&page).store(100, b'A');
+        fs::read(there.join("page")).unwrap()[100] == b'A'
+    });
+    assert_eio(page.sync_all());
+    assert_eio(page.sync_all());
 }
 
 #[test]

@@ -62,6 +62,15 @@ impl Core {
         }
     }
 
+    /// Until the matching [`Core::end_write_back`], no write to the file makes up for a lost one.
+    pub fn begin_write_back(&mut self, id: Id) {
+        self.session.losses.begin_write_back(id);
+    }
+
+    pub fn end_write_back(&mut self, id: Id) {
+        self.session.losses.end_write_back(id);
+    }
+
     /// The upper cache has dropped writes of its own, which their callers believe to be made.
     pub fn lost_above(&mut self, id: Id, bytes: Range<u64>, why: &Error) {
         self.session.lose(id, why, vec![Missing::Bytes(bytes)]);

@@ -286,6 +286,22 @@ fn the_flags_of_pwritev2_override_the_descriptors() {
 }
 
 #[test]
+fn an_asynchronous_append_through_a_write_only_descriptor_follows_what_another_mount_has_synced() {
+    let farm = Farm::start();
+    for engine in Engine::all().into_iter().skip(1) {
+        let [here, there] = farm.both(&format!("{engine:?}"));
+        let mut theirs = File::create(&there).unwrap();
+        theirs.write_all(b"their ").unwrap();
+        let ours = File::options().write(true).open(&here).unwrap();
+        theirs.write_all(b"synced ").unwrap();
+        theirs.sync_all().unwrap();
+        let write = opcode::Write::new(types::Fd(ours.as_raw_fd()), b"our".as_ptr(), 3);
+        assert_eq!(engine.submit(write.rw_flags(libc::RWF_APPEND).build()), 3);
+        assert_eq!(fs::read_to_string(&there).unwrap(), "their synced our");
+    }
+}
+
+#[test]
 fn a_page_that_is_being_stored_into_does_not_undo_other_changes_to_it() {
     let farm = Farm::start();
     let file = read_write(&farm.here.join("f"));
