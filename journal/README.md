@@ -37,6 +37,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | | |
 |---|---|
 | [The benchmark](benchmark.md) | Measuring without fooling ourselves |
+| [An ordinary user](ordinary-user.md) | What measuring as root had hidden, and a root inode that nobody sees |
 | [The night](night-speed.md) | Where a render task's wait goes, and each attempt on it |
 | [Overlapping appends](pipelined-log.md) | Less waiting for the log, for more of the store's CPU |
 | [Log segments](log-segments.md) | A third of the store's work was deleting log records |
