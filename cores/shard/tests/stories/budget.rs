@@ -208,27 +208,25 @@ fn a_change_fails_rather_than_wait_for_a_backlog_that_a_lost_page_has_stopped() 
     let mut file = Modelled::with(Limits { cache_bytes: 0, page_bytes, dirty_age, ..small() });
     file.shred();
     file.stage.pass(5 * SECOND);
-    // Only the leaf with the file's last extents has this extent in it.
-    let last = Extent { offset: START + SIZE - 2, len: 1, source: Source::Hole };
-    let last = codec::encode(&(last.offset, last.len));
-    let is_last = |body: &[u8]| body.windows(last.len()).any(|it| *it == *last);
-    let lost =
-        file.stage.store.extract_if(.., |key, it| key.starts_with("leaf/") && is_last(&it.0));
+    // The leaf with the extent in the middle of the file is lost. No change below reads that far.
+    let middle = codec::encode(&(START + SIZE / 2, 1u64));
+    let has_it = |body: &[u8]| body.windows(middle.len()).any(|it| *it == *middle);
+    let lost = file.stage.store.extract_if(.., |key, it| key.starts_with("leaf/") && has_it(&it.0));
     let lost: Vec<_> = lost.collect();
     assert_eq!(lost.len(), 1);
 
     let (id, token) = (file.entry.id, file.token);
-    let refusal = (0..40).find_map(|_| {
+    let refusal = (0..40).find_map(|round| {
         let extents = (0..SIZE / 2).map(|at| Extent::inline(2 * at, "x".into()));
         let mut write = flush(id, token, extents.collect());
         write.size_at_least = START + SIZE;
         let empty = AttrChange { size: Some(0), ..AttrChange::default() };
         [Op::SetAttr { id, change: empty }, Op::Flush(write)].into_iter().find_map(|op| {
             let request = file.stage.ask_handling(WRITER, A, op, vec![Cap::Inode(id)]);
-            file.stage.await_reply(WRITER, A, &request).0.outcome.err()
+            file.stage.await_reply(WRITER, A, &request).0.outcome.err().map(|error| (round, error))
         })
     });
-    assert_eq!(refusal, Some(Error::Corrupt));
+    assert!(matches!(refusal, Some((10.., Error::Corrupt))), "{refusal:?}");
 
     file.stage.store.extend(lost);
     file.stage.pass(60 * SECOND);
