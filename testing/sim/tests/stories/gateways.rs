@@ -31,7 +31,7 @@ enum Health {
 }
 
 /// The shortest and the longest time that the store takes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Latency {
     probes: (Duration, Duration),
     blocks: (Duration, Duration),
@@ -191,6 +191,7 @@ fn a_dead_frozen_or_slow_gateway_costs_no_request_more_than_100_ms_and_is_taken_
             assert!(outcome.took <= ms(100), "{health:?} cost {:?}", outcome.took);
             assert!(outcome.by < GATEWAYS && (outcome.by == *usual || *usual == victim));
         }
+        println!("{health:?} cost {:?}", during.iter().map(|it| it.took).max().unwrap());
         let delayed = during.iter().filter(|outcome| outcome.took > ms(10)).count();
         assert!(delayed < 25, "{delayed} requests waited for a gateway that is {health:?}");
 
@@ -200,25 +201,45 @@ fn a_dead_frozen_or_slow_gateway_costs_no_request_more_than_100_ms_and_is_taken_
     });
 }
 
-#[test]
-fn a_store_that_is_slow_for_everybody_is_hardly_ever_asked_twice() {
+/// Checks how many of 2,000 requests reach the store twice, when every gateway finds it this slow.
+fn asked_twice_at_most(extra_max: usize, latency: Latency) {
     const REQUESTS: usize = 2000;
-    with_every_seed(|| async {
-        let farm = Farm::new(0);
-        let slow = (ms(300), ms(600));
-        let erratic = (ms(1), secs(2));
-        // Whatever the store does, hedges are limited to a tenth, and a first burst.
-        let (probes, blocks, extra_max) = world().dice.pick(&[
-            (QUICK.probes, slow, 0),
-            (slow, slow, 0),
-            ((secs(10), secs(11)), (secs(10), secs(11)), 0),
-            (erratic, erratic, REQUESTS / 10 + 128),
-        ]);
-        *farm.latency.lock() = Latency { probes, blocks };
-        farm.read(REQUESTS as u32, ms(2)).await;
-        let extra = *farm.store_load.lock() - REQUESTS;
-        assert!(extra <= extra_max, "{extra} requests more at {probes:?} and {blocks:?}");
-    });
+    let extra = |seed| {
+        let ending = simulate(seed, false, async move {
+            let farm = Farm::new(0);
+            *farm.latency.lock() = latency;
+            farm.read(REQUESTS as u32, ms(2)).await;
+            *farm.store_load.lock() - REQUESTS
+        });
+        ending.result.unwrap()
+    };
+    let worst = (0..SEEDS / 4).map(extra).max().unwrap();
+    println!("{worst} more requests with {latency:?}");
+    assert!(worst <= extra_max);
+}
+
+const SLOW: (Duration, Duration) = (ms(300), ms(600));
+
+#[test]
+fn a_store_that_is_slow_with_blocks_is_never_asked_twice() {
+    asked_twice_at_most(0, Latency { blocks: SLOW, ..QUICK });
+}
+
+#[test]
+fn a_store_that_is_slow_with_everything_is_never_asked_twice() {
+    asked_twice_at_most(0, Latency { probes: SLOW, blocks: SLOW });
+}
+
+#[test]
+fn a_store_that_stalls_is_never_asked_twice() {
+    let stall = (secs(10), secs(11));
+    asked_twice_at_most(0, Latency { probes: stall, blocks: stall });
+}
+
+#[test]
+fn an_erratic_store_is_asked_twice_for_at_most_a_tenth_and_a_first_burst() {
+    let erratic = (ms(1), secs(2));
+    asked_twice_at_most(200 + 128, Latency { probes: erratic, blocks: erratic });
 }
 
 #[test]
