@@ -208,16 +208,6 @@ impl Router {
 
     /// For a trip whose latest attempt was sent by the route `id`, and has not ended.
     fn watch(&mut self, now: Tick, trip: &Trip, (id, sent): (RouteId, Tick)) -> Step {
-        // The usual hedge: ask a second route when the first has not answered in time.
-        if trip.attempts.len() == 1
-            && let Some(&other) = self.alternatives(trip).first()
-        {
-            if now - sent < GATEWAY_PATIENCE {
-                return Step::Wait(sent + GATEWAY_PATIENCE);
-            }
-            self.stats.hedges += 1;
-            return Step::Send(other);
-        }
         // The store gives no signs of life but its answers, so it is given longer.
         let store_patience = self.read_lease / 4;
         let route = self.routes.get(&id);
