@@ -234,10 +234,12 @@ impl Launch {
         self.outcome(assignment.clients.clone(), record).save(&assignment.result)
     }
 
-    /// Every library client may link to every server, and a process has only so many open files.
+    /// Every library client may link to every server and gateway, and a process has only so many open files.
     fn processes(&self, clients: u32) -> u32 {
         let files = baton_net::raise_open_file_limit().min(20_000) as u32;
-        let each = (files * 4 / 5 / (self.operator.servers() as u32 + 2)).clamp(1, 1000);
+        let gateways = self.operator.dialer().map_or(0, |dialer| dialer.cluster().gateways.len());
+        let each =
+            (files * 4 / 5 / ((self.operator.servers() + gateways) as u32 + 2)).clamp(1, 1000);
         let needed = if self.common.mounts.is_empty() { clients.div_ceil(each) } else { 1 };
         self.common.processes.unwrap_or(needed).min(clients).max(1)
     }

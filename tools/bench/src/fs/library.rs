@@ -35,7 +35,13 @@ impl Driver for Library {
         if ailment == Some(Ailment::Forgets) {
             options.cached_facts = FORGETFUL_FACTS;
         }
-        let host = Arc::new(AilingHost::new(self.host.clone(), ailment));
+        // Each has its own links to the gateways, as a mount has. On shared ones, one client's tile
+        // would wait behind the whole blocks of all the others.
+        let host = match self.store {
+            Some(_) => self.host.clone(),
+            None => RealHost::keyless(self.host.dialer().clone()),
+        };
+        let host = Arc::new(AilingHost::new(host, ailment));
         let paths = Client::new(host.clone(), options).paths();
         Session { host, paths, directory: self.directory.clone() }
     }
