@@ -186,7 +186,12 @@ impl Router {
         if has_succeeded {
             (route.heard, route.last_probe) = (now, Some((sent, now - sent)));
         }
-        let is_well = has_succeeded && (route.avoided.is_none() || now - sent <= prompt);
+        let is_well = match route.avoided {
+            Some(_) => has_succeeded && now - sent <= prompt,
+            // One probe may have met a frozen daemon. And the store itself is given up only for a
+            // route that has done better, or every outage would send all blocks by the servers.
+            None => has_succeeded || route.heard > sent || route.tier == Tier::Store,
+        };
         route.avoided = (!is_well).then_some(now + RECOVERY_GAP);
     }
 
@@ -291,5 +296,31 @@ impl Trip {
     /// The lowest is the best.
     fn rank(&self, id: RouteId, route: &Route) -> impl Ord + use<> {
         (route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_with_keys_goes_straight_back_to_the_store_after_an_outage() {
+        let (store, mut router) = (RouteId::of("store"), Router::new(Leases::default()));
+        let servers = (0..24).map(|number| (RouteId::of(&number.to_string()), Tier::Server));
+        router.set_routes(servers.chain([(store, Tier::Store)]));
+        let (mut now, mut trip, mut probes) = (Tick(1), router.begin("data/a"), Vec::new());
+        assert_eq!(router.next(now, &mut trip), Step::Send(store));
+        while now < Tick(0) + Duration::from_secs(3) {
+            match router.next(now, &mut trip) {
+                Step::Probe(route) => probes.push(route),
+                Step::Wait(until) => now = until,
+                step => panic!("{step:?}, although no route has done better"),
+            }
+        }
+        assert_eq!(probes.len(), 1 + ALTERNATIVES_MAX);
+        probes.into_iter().for_each(|route| router.probed(now, route, false));
+
+        let mut trip = router.begin("data/b");
+        assert_eq!(router.next(now, &mut trip), Step::Send(store));
     }
 }
