@@ -66,3 +66,25 @@ that had only looked at a name. The loss goes into the bookkeeping of [lost writ
 seeds of the simulator run with witnesses, and have one more fault, which strikes the owner and up to two witnesses just after an early
 answer. The checker demands that an answer is lost only with three servers, and that its client's next `syncfs` fails. In a run that does
 lose an answer the other checkers cannot judge the history, so only those two things, the uniqueness of ids and the final tree are checked.
+
+In 5,200 seeds, half of them with witnesses, no check failed. Successors took a tail from a witness 289 times, and 20 runs lost an answer.
+One round of the independent check with `--witnesses` (516,000 calls; servers killed, paused and cut off, and the store stalled) kept every
+promise. Its judge does not yet allow for a lost answer, so rounds that kill every server under load can be expected to fail with that flag.
+
+**A mistake that we found by reading.** A blind fence was first reported when its write was answered. But a fence can be stored after its
+writer has died, and can be written by a sleeper into a position that no longer counts. A successor now reports the fences at the end of the
+log once its own is confirmed.
+
+## What it gains
+    scripts/bench --on rados --tls on --count-store on --witnesses on night --tasks-per-second 15
+
+These are two runs of each, of 500 tasks, with a load average near 190 on 32 cores. That makes the store far slower than it should be, and so
+flatters the waits. The counts and the CPU times depend less on it.
+
+| | Off | On |
+|---|---:|---:|
+| The output step, p50 | 119 and 182 ms | 33 and 23 ms |
+| The output step, p99 | 1,663 and 1,966 ms | 79 and 52 ms |
+| The servers' CPU | 4.1 and 3.6 s | 4.1 and 3.9 s |
+| The store's CPU | 20.0 and 17.8 s | 16.2 and 14.8 s |
+| Writes to the store, warm-up included | 9,288 and 9,112 | 6,638 and 6,553 |

@@ -131,7 +131,7 @@ pub struct History {
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
     pub early_answers: Vec<EarlyAnswer>,
-    /// Each blind fence: when it was stored, and the last edit that it kept.
+    /// Each blind fence: when it was reported, and the last edit that it kept.
     pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
     /// When each server was dead, paused, or cut off from another or from the store.
     pub outages: Vec<(usize, Range<Duration>)>,

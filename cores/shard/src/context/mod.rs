@@ -203,6 +203,10 @@ impl Context {
 
     pub fn check_invariants(&self) {
         assert!(self.read_barrier.max(self.txn_barrier) <= self.log.latest);
+        assert_eq!(
+            self.state.terms.lsn, self.log.latest.0,
+            "a successor would number edits otherwise"
+        );
         assert!(self.log.durable_epoch <= self.state.epoch);
         self.log.check_invariants();
         self.waiting.check_invariants();

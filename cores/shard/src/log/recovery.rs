@@ -83,6 +83,9 @@ pub struct Recovery {
     /// The parts so far of a group that is spread over several records.
     parts: Vec<u8>,
     sealing: Sealing,
+    /// What the fences at the end of the log have done. It is reported once ours is confirmed, because
+    /// a fence may be stored after its writer has died, or in a position that no longer counts.
+    news: Vec<Event>,
 }
 
 pub struct Recovered {
@@ -116,6 +119,7 @@ impl Recovery {
             silences: Vec::new(),
             parts: Vec::new(),
             sealing: Sealing::default(),
+            news: Vec::new(),
         }
     }
 
@@ -213,12 +217,6 @@ impl Recovery {
             }
             (&mut Phase::Fencing { started, ref mut fence }, _, Answer::Won(_)) => {
                 let fence = fence.take().expect("a fence is won once");
-                let kept = LogMark { term: self.state.terms.current, lsn: self.state.terms.lsn };
-                match fence.edits[..] {
-                    [Edit::Fence] => {}
-                    [Edit::BlindFence, ..] => io.report(Event::FencedBlind { kept }),
-                    _ => io.report(Event::TailRecovered { edits: fence.edits.len() as u64 - 1 }),
-                }
                 self.apply(fence);
                 self.read_claim(Phase::Confirming { fence_started: started }, config, io);
             }
@@ -228,6 +226,7 @@ impl Recovery {
             {
                 return match *phase {
                     Phase::Confirming { fence_started } => {
+                        self.news.drain(..).for_each(|event| io.report(event));
                         Ok(Some(self.finish(now, fence_started, config)))
                     }
                     Phase::Missing { ref key, why } => {
@@ -351,6 +350,16 @@ impl Recovery {
     }
 
     fn apply(&mut self, record: Record) {
+        let kept = LogMark { term: self.state.terms.current, lsn: self.state.terms.lsn };
+        match &record.edits[..] {
+            [Edit::Fence] => {}
+            [Edit::BlindFence, Edit::Fence] => self.news.push(Event::FencedBlind { kept }),
+            [tail @ .., Edit::Fence] => {
+                self.news.push(Event::TailRecovered { edits: tail.len() as u64 })
+            }
+            // The writer of this record has served, and so has reported the fences before it.
+            _ => self.news.clear(),
+        }
         self.state.inos_drawn = record.inos_drawn;
         for edit in record.edits {
             let is_fence = matches!(edit, Edit::Fence);
