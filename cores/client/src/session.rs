@@ -141,6 +141,12 @@ impl Core {
         })
     }
 
+    /// Whether a lease covers the directory's names that have been given out and not revoked.
+    pub fn has_lease_on(&mut self, dir: Id) -> bool {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.has_lease_on(turn, links, dir)
+    }
+
     pub fn cached_page(&mut self, dir: Id, after: NameHash) -> Option<DirPage> {
         let Session { turn, links, cache, .. } = &mut self.session;
         cache.page(turn, links, dir, after).inspect(|_| turn.stats.cache_hits += 1)

@@ -24,6 +24,8 @@ pub struct Dentries {
     changing: u32,
     changed_at: Option<Tick>,
     lookups_since: u32,
+    /// When a change of ours last began, including one that needed no names cleared.
+    touched_at: Option<Tick>,
     revoked_at: Option<Tick>,
 }
 
@@ -43,6 +45,15 @@ impl Dentries {
         // Every path below a subdirectory needs its name, and few changes touch it.
         let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
         self.changing > 0 || ours || theirs
+    }
+
+    /// Whether we have just changed the directory, and so are likely to change it again.
+    pub fn is_ours_to_change(&self, now: Tick) -> bool {
+        self.changed_at.max(self.touched_at).is_some_and(|at| now < at + UNSETTLED_FOR)
+    }
+
+    pub fn touch(&mut self, now: Tick) {
+        self.touched_at = Some(now);
     }
 
     pub fn looked_up(&mut self) {

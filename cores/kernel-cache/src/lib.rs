@@ -9,12 +9,14 @@
 //! |---|---|
 //! | `ledger` | the inodes that the kernel has, and every timeout that it has been given |
 //! | `recall` | what the kernel must forget before a revocation is acknowledged |
-//! | `dentries` | the names that are cached in one directory |
+//! | `dentries` | the names that are cached in one directory for a short time |
+//! | `gate` | the long names in one directory, which last until they are revoked |
 //! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
 //! | `places` | the parent under which the kernel has each directory |
 //! | `timing` | how late the kernel and its threads may be |
 
 mod dentries;
+mod gate;
 mod ledger;
 mod node_id;
 mod pages;
@@ -23,7 +25,8 @@ mod recall;
 mod size;
 mod timing;
 
-pub use ledger::{Ledger, RequestContext};
+pub use gate::Doubt;
+pub use ledger::{Ledger, NameDrop, RequestContext};
 pub use node_id::NodeId;
 pub use pages::{Dropping, Pages};
 pub use places::{Place, Places};

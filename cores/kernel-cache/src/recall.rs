@@ -18,6 +18,9 @@ pub struct Recall {
     /// A thread that has begun to take in a listing may not have reached the names yet.
     pub is_being_listed: bool,
     pub pages: Vec<NodeId>,
+    /// Directories with doubtful long names. They are in `attrs` too, which shuts their gates, so
+    /// nobody but a path walk has to wait while the names are dropped.
+    pub gates: FxHashSet<NodeId>,
 }
 
 impl Recall {

@@ -11,3 +11,5 @@ pub const TAKEN_IN_WITHIN: Duration = Duration::from_millis(600);
 pub const NAME_TIMEOUT: Duration = Duration::from_millis(250);
 /// A name has timed out this long after the kernel took it in, even if the kernel's tick is late.
 pub const NAME_IS_GONE_IN: Duration = NAME_TIMEOUT.saturating_add(Duration::from_millis(50));
+/// The timeout of a long name. The directory's gate, and not this timeout, keeps it within the lease.
+pub const LONG_NAME_TIMEOUT: Duration = Duration::from_secs(3600);

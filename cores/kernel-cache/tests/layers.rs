@@ -5,6 +5,6 @@ use baton_layers::Sources;
 #[test]
 fn imports_run_one_way() {
     let lowest_first =
-        ["node_id", "timing", "size", "pages", "places", "dentries", "recall", "ledger"];
+        ["node_id", "timing", "size", "pages", "places", "dentries", "gate", "recall", "ledger"];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

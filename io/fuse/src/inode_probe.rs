@@ -7,7 +7,7 @@
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::{NodeId, hidden_root, sys};
@@ -75,6 +75,23 @@ impl Visited {
 
     fn size(&self, how: AtFlags) -> Result<u64, Errno> {
         Ok(statx(&self.0, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
+    }
+
+    /// Lists about `limit` names of this directory, so that the kernel renews their attributes.
+    pub fn list(&self, limit: usize) -> Result<(), Errno> {
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let dir = rustix::fs::openat(&self.0, ".", flags, Mode::empty())?;
+        let mut buffer = Vec::with_capacity(64 << 10);
+        let mut entries = RawDir::new(&dir, buffer.spare_capacity_mut());
+        for _ in 0..limit {
+            let Some(entry) = entries.next() else { break };
+            let name = entry?.file_name().to_owned();
+            // The kernel asks for attributes with the next names only if one of the last was used.
+            if entries.is_buffer_empty() {
+                self.look_up(name.as_bytes())?;
+            }
+        }
+        Ok(())
     }
 
     /// Makes the kernel find a name in this directory.

@@ -38,6 +38,8 @@ pub enum Notice<'a> {
     Name(NodeId, &'a [u8]),
     /// As `Name`, but drop it outright.
     NameGone(NodeId, &'a [u8]),
+    /// Let go of those of these inodes that are not in use. Kernels before 6.18 refuse this.
+    Prune(&'a [NodeId]),
 }
 
 impl Kernel {
@@ -45,6 +47,7 @@ impl Kernel {
     pub fn notify(&self, notice: Notice) -> bool {
         const INVAL_INODE: i32 = 2;
         const INVAL_ENTRY: i32 = 3;
+        const PRUNE: i32 = 9;
         const EXPIRE_ONLY: u32 = 1 << 0;
         const NO_PAGES: u64 = -1i64 as u64;
 
@@ -58,6 +61,10 @@ impl Kernel {
                 INVAL_INODE,
                 out.u64(hidden_root::for_kernel(node, self.root)).u64(start).u64(end - start),
             ),
+            Notice::Prune(nodes) => {
+                let head = out.u32(nodes.len() as u32).zeros(12);
+                (PRUNE, nodes.iter().fold(head, |out, node| out.u64(node.0)))
+            }
             Notice::AtLeast(node, size) => return self.lengthen(node, size),
             Notice::Name(dir, name) | Notice::NameGone(dir, name) => {
                 let flags = if matches!(notice, Notice::Name(..)) { EXPIRE_ONLY } else { 0 };

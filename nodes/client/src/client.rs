@@ -103,6 +103,11 @@ impl Client {
         self.driver().with(|core| core.cached_attr(id))
     }
 
+    /// Whether a lease covers the directory's names that the upper cache has not been told to forget.
+    pub fn has_lease_on(&self, dir: Id) -> bool {
+        self.driver().with(|core| core.has_lease_on(dir))
+    }
+
     /// Whether creates there are buffered, so that they wait for no other client.
     pub fn has_delegation(&self, dir: Id) -> bool {
         self.driver().options.buffer_names && self.driver().with(|core| core.has_delegation(dir))

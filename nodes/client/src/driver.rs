@@ -242,9 +242,10 @@ impl Driver {
             }
             Effect::Forget { number, stale } => {
                 let driver = self.clone();
+                let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
                 self.host.spawn(Box::pin(async move {
-                    if let Some(upper) = &driver.options.upper_cache {
-                        upper.forget(stale).await;
+                    if let Some(forgetting) = forgetting {
+                        forgetting.await;
                     }
                     driver.with(|core| core.forgotten(number));
                 }));

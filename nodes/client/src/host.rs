@@ -76,8 +76,9 @@ pub struct Space {
 
 /// Whoever keeps a client's [leased](crate::Leased) answers, as the kernel does for a mount.
 pub trait UpperCache: Send + Sync + 'static {
-    /// Runs in a task of its own, after the client has stopped giving these answers. A revocation
-    /// is acknowledged when the future ends; nothing else waits for it.
+    /// The client has stopped giving these answers. It calls this before it gives any other, so this
+    /// must not call back into the client. The future runs in a task of its own, and may. A
+    /// revocation is acknowledged when the future ends; nothing else waits for it.
     ///
     /// It is also called when the client drops something for its own reasons, and for each open
     /// file when a lease lapses. It is not called for a name or attribute that this client has

@@ -25,6 +25,11 @@ impl FileSystem {
         reading: Option<HandleId>,
     ) -> Result<Answer> {
         let attr = self.client.getattr(context.id).await?;
+        if self.long_names && context.id.is_directory() {
+            self.pass_gate(context, !attr.valid_for.is_zero()).await?;
+        } else if self.long_names && !attr.valid_for.is_zero() {
+            self.renew_neighbours(context);
+        }
         match reading {
             Some(_) => self.caches.prepare_to_read(&attr.value).await,
             None => self.caches.before_telling(&attr.value).await,
@@ -109,7 +114,11 @@ impl FileSystem {
 
     pub async fn get_xattr(&self, id: Id, name: &[u8], room: u32) -> Result<Answer> {
         let inode = self.client.getattr(id).await?.value;
-        fitted(acl::xattr(&inode, name).ok_or(Errno::NODATA)?.clone(), room)
+        // The kernel caches no label, and `ls -l` asks for every file's until it hears that the
+        // file system has none.
+        let is_label = self.long_names && name == b"security.selinux";
+        let absent = if is_label { Errno::OPNOTSUPP } else { Errno::NODATA };
+        fitted(acl::xattr(&inode, name).ok_or(absent)?.clone(), room)
     }
 
     pub async fn list_xattrs(&self, id: Id, caller: Caller, room: u32) -> Result<Answer> {

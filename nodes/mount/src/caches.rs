@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use baton_client::{Client, Generation, Stale, UpperCache};
 use baton_fuse::{ALL_PAGES, InodeProbe, Kernel, NodeId, Notice};
-use baton_kernel_cache::{Ledger, MARGIN, NAME_IS_GONE_IN, Pages, Recall};
+use baton_kernel_cache::{Doubt, Ledger, MARGIN, NAME_IS_GONE_IN, Pages, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -27,6 +29,9 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// With long names the kernel is asked to keep no more inodes than this, and sheds so many at a time.
+const INODES_MAX: usize = 500_000;
+const PRUNED_AT_ONCE: usize = 32 << 10;
 
 pub struct Caches {
     kernel: Kernel,
@@ -34,6 +39,8 @@ pub struct Caches {
     ledger: Mutex<Ledger>,
     /// Shared from the making of a promise until its reply is written.
     promising: RwLock<()>,
+    /// Notified whenever doubtful long names have been dropped.
+    dropped: Notify,
 }
 
 /// What the client calls when it loses a capability or expires, and when another client has changed a file.
@@ -93,6 +100,7 @@ impl Caches {
             inode_probe,
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
+            dropped: Notify::new(),
         })
     }
 
@@ -131,14 +139,14 @@ impl Caches {
     /// Returns once the kernel will no longer use what is recalled.
     pub async fn recall(self: &Arc<Self>, mut recall: Recall) {
         let (began, threads) = (now(), std::mem::take(&mut recall.threads));
+        for dir in std::mem::take(&mut recall.gates) {
+            let caches = self.clone();
+            spawn_blocking(move || caches.drop_doubtful_names(dir));
+        }
         let mut all_have_run = true;
         if !threads.is_empty() {
-            drop(self.promising.write());
             let caches = self.clone();
-            let watching = spawn_blocking(move || {
-                let moved_on = |thread| !caches.ledger().last_told_at(thread, threads[&thread]);
-                threads::wait_until_they_have_run(threads.keys().copied(), moved_on)
-            });
+            let watching = spawn_blocking(move || caches.watch(&threads));
             all_have_run = watching.await.unwrap_or(false);
         }
         let threads_took = now() - began;
@@ -168,6 +176,60 @@ impl Caches {
         let took = now() - began;
         if names.is_err() || took > NAME_IS_GONE_IN {
             tracing::info!(?took, ?threads_took, ?directories, "the kernel was slow to forget");
+        }
+    }
+
+    /// Blocks for a while. Returns whether the threads have taken in what they were told.
+    fn watch(&self, threads: &FxHashMap<u32, Tick>) -> bool {
+        drop(self.promising.write());
+        let moved_on = |thread| !self.ledger().last_told_at(thread, threads[&thread]);
+        threads::wait_until_they_have_run(threads.keys().copied(), moved_on)
+    }
+
+    /// Blocks for as long as the directory is locked.
+    fn drop_doubtful_names(&self, dir: NodeId) {
+        loop {
+            let Some(doubtful) = self.ledger().start_drop(dir) else { return };
+            while !self.watch(&doubtful.threads) {}
+            for name in &doubtful.names {
+                self.kernel.notify(Notice::Name(dir, name.as_bytes()));
+            }
+            self.ledger().end_drop(doubtful);
+            self.dropped.notify_waiters();
+        }
+    }
+
+    /// Returns once the names that were doubtful at `doubt` have left the directory.
+    pub async fn until_dropped(&self, dir: NodeId, doubt: Doubt) {
+        loop {
+            let dropped = self.dropped.notified();
+            if !self.ledger().is_shut_by(dir, doubt) {
+                return;
+            }
+            dropped.await;
+        }
+    }
+
+    /// Keeps the ledger's records of threads and inodes bounded, where long names keep the kernel
+    /// from coming back to us. Never returns.
+    pub async fn shed(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_EVERY).await;
+            let silent = self.ledger().silent_threads(now());
+            let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
+            if silent.is_empty() && surplus.is_empty() {
+                continue;
+            }
+            let caches = self.clone();
+            let shedding = spawn_blocking(move || {
+                if !surplus.is_empty() {
+                    caches.kernel.notify(Notice::Prune(&surplus));
+                }
+                if caches.watch(&silent) {
+                    silent.into_iter().for_each(|(thread, at)| caches.ledger().has_run(thread, at));
+                }
+            });
+            let _ = shedding.await;
         }
     }
 
@@ -301,7 +363,7 @@ impl Caches {
             // The kernel's timeouts stand still while the machine is suspended, and start late if
             // we are frozen just before we send one.
             if woken_at - asleep_at > MARGIN {
-                let (caches, recall) = (self.clone(), self.ledger().revoke_all());
+                let (caches, recall) = (self.clone(), self.ledger().revoke_timeouts());
                 tokio::spawn(async move { caches.recall(recall).await });
             }
             for (node, id) in self.ledger().sweep(woken_at) {

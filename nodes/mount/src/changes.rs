@@ -76,14 +76,18 @@ impl Drop for Change {
 }
 
 impl Change {
-    fn begin(caches: &Arc<Caches>, dirs: Vec<NodeId>, may_wait: bool) -> (Change, Option<Recall>) {
-        let in_the_way = caches.ledger().begin_change(&dirs, may_wait);
+    fn begin(
+        caches: &Arc<Caches>,
+        (dirs, places): (Vec<NodeId>, &[Place]),
+        may_wait: bool,
+    ) -> (Change, Option<Recall>) {
+        let in_the_way = caches.ledger().begin_change((&dirs, places), may_wait, now());
         (Change { caches: caches.clone(), dirs }, in_the_way)
     }
 
     /// For a directory that the kernel has not locked for the change.
     pub async fn once_clear(caches: &Arc<Caches>, dir: NodeId) -> Change {
-        let (change, in_the_way) = Change::begin(caches, vec![dir], true);
+        let (change, in_the_way) = Change::begin(caches, (vec![dir], &[]), true);
         change.clear(in_the_way).await;
         change
     }
@@ -149,7 +153,7 @@ impl SecondTries {
     pub fn begin(
         &self,
         caches: &Arc<Caches>,
-        (dirs, names): (Vec<NodeId>, [&Bytes; 2]),
+        (dirs, names, places): (Vec<NodeId>, [&Bytes; 2], &[Place]),
         retrying_thread: Option<u32>,
     ) -> Result<Change> {
         let earlier = retrying_thread.and_then(|thread| self.0.lock().remove(&thread));
@@ -159,7 +163,7 @@ impl SecondTries {
             Call::Unknown => true,
         });
         let thread = retrying_thread.filter(|_| !is_second);
-        match (thread, Change::begin(caches, dirs, thread.is_some())) {
+        match (thread, Change::begin(caches, (dirs, places), thread.is_some())) {
             (Some(thread), change @ (_, Some(_))) => {
                 self.note(thread, |second| {
                     second.of = Call::Naming(names[0].clone());

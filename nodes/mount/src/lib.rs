@@ -8,6 +8,7 @@
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `names`, `attrs`, `files`, `locks` | what each request means, as an `answer` |
 //! | `caches`, `changes` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
+//! | `long_names` | holding path walks back while the kernel has a revoked name |
 //! | `expiry` | keeping requests, descriptors and mappings from before an expiry from changing anything |
 //! | `abandoned_locks` | locks that end without a word from the kernel |
 //! | `file_handles` | inodes that the kernel has forgotten, and that a handle still names |
@@ -28,6 +29,7 @@ mod file_handles;
 mod files;
 mod handles;
 mod locks;
+mod long_names;
 mod moved;
 mod names;
 mod old_calls;
@@ -43,6 +45,7 @@ use baton_client::{Client, Host};
 pub use baton_fuse::{MountError, MountOptions};
 use baton_fuse::{Session, SyncDelivery};
 use baton_net::latency::Recorder;
+use futures::future::OptionFuture;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -54,6 +57,8 @@ use crate::serve::FileSystem;
 
 /// Threads that read requests. None of them ever waits for the cluster.
 const READERS: usize = 4;
+/// A long name lasts only while the client caches it. A listed file that is in use counts four times.
+const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
 
 #[derive(Clone, Default)]
 pub struct Options {
@@ -61,6 +66,8 @@ pub struct Options {
     pub client: baton_client::Options,
     /// `close` waits as `fsync` does.
     pub sync_close: bool,
+    /// The kernel keeps names until they are revoked, and not for a quarter of a second.
+    pub long_names: bool,
     /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
     pub squash_root: bool,
     /// Without one, file handles last for this mount's life, as far as a table in memory reaches.
@@ -95,6 +102,9 @@ impl Mount {
         let arrivals = Arrivals::new(session.kernel(), session.inode_probe());
         let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
+        if options.long_names {
+            options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
+        }
         let client = Client::new(host, options.client);
         let file_system = Arc::new(FileSystem {
             client: client.clone(),
@@ -109,6 +119,7 @@ impl Mount {
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             second_tries: Default::default(),
             sync_close: options.sync_close,
+            long_names: options.long_names,
             waits: Arc::default(),
             squash_root: options.squash_root,
             maps_direct_files: session.maps_direct_files(),
@@ -117,7 +128,8 @@ impl Mount {
         let sweeping = file_system.clone();
         let sweeper = tokio::spawn(async move {
             let sweep = sweeping.caches.clone().sweep(sweeping.client.clone());
-            tokio::join!(sweep, sweeping.watch_for_abandoned_locks())
+            let shed = sweeping.long_names.then(|| sweeping.caches.clone().shed());
+            tokio::join!(sweep, OptionFuture::from(shed), sweeping.watch_for_abandoned_locks())
         })
         .abort_handle();
 

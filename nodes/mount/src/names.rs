@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_client::{Attr, Created, DirPage, Error, Generation, Leased, RenameMode};
 use baton_fuse::{Errno, Listing, NodeId, Operation};
-use baton_kernel_cache::RequestContext;
+use baton_kernel_cache::{Place, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::AttrChange;
 use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
@@ -54,6 +54,7 @@ impl FileSystem {
         &self,
         context: &RequestContext,
         operation: &Operation,
+        places: &[Place],
     ) -> Result<Option<Change>> {
         use Operation::*;
         let dir = context.node;
@@ -84,7 +85,7 @@ impl FileSystem {
         let is_bind =
             matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
         let retrying_thread = Some(context.thread).filter(|&thread| thread != 0 && !is_bind);
-        self.second_tries.begin(&self.caches, (dirs, names), retrying_thread).map(Some)
+        self.second_tries.begin(&self.caches, (dirs, names, places), retrying_thread).map(Some)
     }
 
     pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<Answer> {
@@ -277,7 +278,12 @@ impl FileSystem {
         };
         let with_entries = with_entries && !self.caches.ledger().is_contended(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
-            let found = with_entries.then(|| self.cached(dir, name, *entry)).flatten();
+            let is_fresh = || {
+                let node = NodeId(entry.ino.0);
+                self.long_names && self.caches.ledger().is_fresh(context.node, name, node, now())
+            };
+            let found =
+                (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)
         });
         let names = names.collect();

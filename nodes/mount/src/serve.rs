@@ -45,6 +45,7 @@ pub struct FileSystem {
     pub handle_table: Option<Arc<HandleTable>>,
     pub second_tries: SecondTries,
     pub sync_close: bool,
+    pub long_names: bool,
     pub waits: Arc<Recorder>,
     pub squash_root: bool,
     pub maps_direct_files: bool,
@@ -159,8 +160,10 @@ impl FileSystem {
             self.finish_reparent(&context, reparent).await;
         }
         self.check_descriptor(&context, &operation).await?;
-        let _change = self.begin_change(&context, &operation)?;
+        let changed_names = self.changed_names(node, &operation);
+        let _change = self.begin_change(&context, &operation, &changed_names)?;
         let _real = self.clear_real_directories(&context, &operation).await;
+        self.withdraw_long_names(&changed_names).await;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
                 self.look_up_by_handle(node, id, it == "..").await

@@ -123,6 +123,49 @@ pub async fn doing(thread: u32) -> Doing {
     }
 }
 
+/// Where in the kernel a thread is, while it waits for a directory's attributes.
+#[derive(Debug, PartialEq)]
+pub enum Position {
+    /// It is about to use a name in the directory, and has no directory locked.
+    Walking,
+    /// It will use no further name there, and may have the directory locked.
+    Elsewhere,
+    Unknown,
+}
+
+const PATH_WALK: &str = "link_path_walk";
+
+fn stack(thread: u32) -> Option<String> {
+    std::fs::read_to_string(format!("/proc/{thread}/stack")).ok()
+}
+
+pub fn is_walking(thread: u32) -> bool {
+    stack(thread).is_some_and(|stack| stack.contains(PATH_WALK))
+}
+
+pub fn position(thread: u32) -> Position {
+    // The stack of a thread that is running may be cut short.
+    let (first, state, second) = (stack(thread), stat_field(thread, 3), stack(thread));
+    match first {
+        Some(stack) if state.is_some_and(|it| it != "R") && second.as_ref() == Some(&stack) => {
+            position_in(&stack)
+        }
+        _ => Position::Unknown,
+    }
+}
+
+/// Overlay file systems and the NFS server look up single names, with the lock or without it.
+fn position_in(stack: &str) -> Position {
+    let looks_up_one = stack.contains("lookup_one") || stack.contains("lookup_noperm");
+    if stack.contains(PATH_WALK) || (looks_up_one && stack.contains("_unlocked")) {
+        Position::Walking
+    } else if stack.contains("fuse_") && !looks_up_one {
+        Position::Elsewhere
+    } else {
+        Position::Unknown
+    }
+}
+
 /// The kernel turns every fatal signal into a pending `SIGKILL`.
 pub fn is_being_killed(thread: u32) -> bool {
     const PENDING_SIGNALS: usize = 31;

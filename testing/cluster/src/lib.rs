@@ -97,7 +97,13 @@ impl Builder {
         Cluster { dir, environment: self.environment.clone(), reaper }
     }
 
-    pub fn start(self) -> Cluster {
+    /// `BATON_MOUNT_OPTIONS` gives mount options to the clusters that ask for none themselves.
+    pub fn start(mut self) -> Cluster {
+        if let Ok(list) = std::env::var("BATON_MOUNT_OPTIONS")
+            && !self.options.iter().any(|option| option.starts_with("--mount-options"))
+        {
+            self = self.option("--mount-options", &list);
+        }
         let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
         let mut up = vec!["up", cluster.dir.to_str().unwrap()];

@@ -107,6 +107,10 @@ impl Cache {
         Some((cached, until))
     }
 
+    pub fn has_lease_on(&mut self, turn: &mut Turn, links: &mut Links, dir: Id) -> bool {
+        self.usable(turn, links, dir).is_some()
+    }
+
     pub fn page(
         &mut self,
         turn: &mut Turn,

@@ -6,6 +6,7 @@ mod files;
 mod io_paths;
 mod large;
 mod locks;
+mod long_names;
 mod model;
 mod mounting;
 mod names;

@@ -71,6 +71,10 @@ pub struct Args {
     /// Make every change of names or attributes wait until it is durable, even with witnesses
     #[arg(long)]
     dirsync: bool,
+    /// Let the kernel keep names until they change, and not for 0.25 s: for imports, builds and
+    /// scans. Nothing stale is seen either way. It takes root
+    #[arg(long)]
+    long_names: bool,
     /// Refuse all changes [-o ro]
     #[arg(long)]
     read_only: bool,
@@ -213,6 +217,7 @@ impl Args {
                 ..Default::default()
             },
             sync_close: self.sync_close,
+            long_names: self.long_names,
             squash_root: !rights.root,
         })
     }

@@ -4,6 +4,10 @@
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
 //! back and can skip the kernel altogether where nothing was promised.
 
+mod long_names;
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +17,14 @@ use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::long_names::NameDrop;
 use crate::dentries::Dentries;
+use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
 use crate::pages::Pages;
-use crate::places::Places;
+use crate::places::{Place, Places};
 use crate::recall::Recall;
-use crate::timing::{MARGIN, NAME_IS_GONE_IN, NAME_TIMEOUT, TAKEN_IN_WITHIN};
+use crate::timing::{LONG_NAME_TIMEOUT, MARGIN, NAME_IS_GONE_IN, NAME_TIMEOUT, TAKEN_IN_WITHIN};
 
 /// An answer that more revocations than this have overtaken is not cached.
 const REVOCATIONS_KEPT: usize = 256;
@@ -51,6 +57,8 @@ struct Node {
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
     names: Dentries,
+    /// Only while the directory has long names.
+    gate: Option<Box<Gate>>,
     pages: Pages,
 }
 
@@ -66,6 +74,7 @@ impl Node {
             is_unleased: false,
             attrs_withheld: 0,
             names: Dentries::default(),
+            gate: None,
             pages: Pages::new(inode),
         }
     }
@@ -85,6 +94,7 @@ fn access_acl(inode: &Inode) -> Option<&Bytes> {
 struct Told {
     about: [NodeId; 2],
     is_listing: bool,
+    has_long_name: bool,
     at: Tick,
 }
 
@@ -99,6 +109,10 @@ pub struct Ledger {
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
+    allows_long_names: bool,
+    last_doubt: Doubt,
+    /// Nodes in the order in which the kernel got them. Some may have been forgotten since.
+    by_age: VecDeque<NodeId>,
 }
 
 impl Default for Ledger {
@@ -118,6 +132,9 @@ impl Ledger {
             told: FxHashMap::default(),
             revocations: 0,
             recent: VecDeque::new(),
+            allows_long_names: false,
+            last_doubt: Doubt::default(),
+            by_age: VecDeque::new(),
         };
         ledger.remember(Entry::ROOT, &Inode::default());
         ledger
@@ -164,6 +181,7 @@ impl Ledger {
     fn book(&mut self, entry: Entry, inode: &Inode) -> &mut Node {
         self.nodes.entry(NodeId(entry.ino.0)).or_insert_with(|| {
             self.by_id.insert(entry.id, NodeId(entry.ino.0));
+            self.by_age.push_back(NodeId(entry.ino.0));
             Node::new(entry.id, inode)
         })
     }
@@ -217,6 +235,7 @@ impl Ledger {
         }
         self.nodes.remove(&node);
         self.live.remove(&node);
+        self.compact_ages();
     }
 
     /// Whether the node has just changed, or was last described without a lease.
@@ -259,6 +278,10 @@ impl Ledger {
         {
             return Duration::ZERO;
         }
+        if self.promise_long_name(context, name, until, now) {
+            return LONG_NAME_TIMEOUT;
+        }
+        let dir = self.nodes.get_mut(&context.node).expect("it was there a moment ago");
         dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));
         self.tell(context, context.node, now);
         timeout.min(NAME_TIMEOUT)
@@ -271,6 +294,10 @@ impl Ledger {
         attr: &mut Leased<Attr>,
         now: Tick,
     ) {
+        // The kernel takes the timeout over too, which would open a gate that has since been shut.
+        if self.allows_long_names && attr.value.kind == Kind::Directory {
+            attr.valid_for = Duration::ZERO;
+        }
         let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.is_open());
         let Some(size) = pages.map(Pages::size) else { return };
         size.will_be_set_by(context.thread, now);
@@ -305,6 +332,7 @@ impl Ledger {
             || node.0 > STAND_INS
             || !may_be_read
             || known.attrs_withheld > 0
+            || known.gate.as_ref().is_some_and(|gate| gate.is_shut())
             || known.acl.as_ref() != acl
         {
             return Duration::ZERO;
@@ -314,15 +342,21 @@ impl Ledger {
         timeout
     }
 
-    fn tell(&mut self, context: &RequestContext, node: NodeId, at: Tick) {
+    fn tell(&mut self, context: &RequestContext, node: NodeId, at: Tick) -> &mut Told {
         self.live.insert(node);
         let about = [context.node, node];
-        let told = self.told.entry(context.thread).or_insert(Told { about, is_listing: false, at });
+        let told = self.told.entry(context.thread).or_insert(Told {
+            about,
+            is_listing: false,
+            has_long_name: false,
+            at,
+        });
         if !told.about.contains(&node) {
             told.is_listing |= told.about[0] != told.about[1];
             told.about[1] = node;
         }
         told.at = at;
+        told
     }
 
     /// Whether the thread has sent nothing since it was told something at that time.
@@ -341,13 +375,20 @@ impl Ledger {
 
     /// If the change `may_wait`, returns the promises that are in its way. The caller then takes
     /// them back, and says when they are [`cleared`](Ledger::cleared).
-    pub fn begin_change(&mut self, dirs: &[NodeId], may_wait: bool) -> Option<Recall> {
-        let mut recall = Recall::default();
+    ///
+    /// `dirs` are the directories that the kernel locks, and `places` the names that change.
+    pub fn begin_change(
+        &mut self,
+        (dirs, places): (&[NodeId], &[Place]),
+        may_wait: bool,
+        now: Tick,
+    ) -> Option<Recall> {
+        let mut recall = self.withdraw_long_names(if may_wait { places } else { &[] }, now);
         self.each(dirs, |node, dir| {
             dir.names.begin_change();
             dir.names.all().filter(|_| may_wait).for_each(|it| recall.add_name(node, it));
         });
-        if recall.names.is_empty() {
+        if recall.names.is_empty() && recall.gates.is_empty() {
             return None;
         }
         self.each(dirs, |_, dir| dir.attrs_withheld += 1);
@@ -382,7 +423,7 @@ impl Ledger {
 
     /// Saves the first create in a new directory from clearing its own name.
     pub fn is_about_to_be_filled(&mut self, dir: NodeId, now: Tick) {
-        self.begin_change(&[dir], false);
+        self.begin_change((&[dir], &[]), false, now);
         self.end_change(&[dir], now);
     }
 
@@ -399,7 +440,7 @@ impl Ledger {
     /// Takes promises back. They stay on the books until they run out, so that a second
     /// revocation of the same thing cannot be acknowledged while the first is still at work.
     pub fn revoke(&mut self, stale: Vec<Stale>, now: Tick) -> Recall {
-        let mut recall = Recall::default();
+        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
         for subject in stale {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
@@ -410,6 +451,10 @@ impl Ledger {
                         if let Some(until) = known.names.get(name) {
                             recall.add_name(node, (name, until));
                         }
+                        if let Some(gate) = known.gate.as_mut().filter(|gate| gate.trusts(name)) {
+                            gate.doubt(name, doubt);
+                        }
+                        known.recall_gate(node, &mut recall);
                     }
                     Stale::Inode(_) => known.recall_inode(node, &mut recall),
                 }
@@ -426,7 +471,19 @@ impl Ledger {
         self.recent.push_front(subject);
     }
 
+    /// Takes back every promise, long names included.
     pub fn revoke_all(&mut self) -> Recall {
+        let (mut recall, doubt) = (self.revoke_timeouts(), self.next_doubt());
+        for (&node, known) in self.nodes.iter_mut().filter(|_| self.allows_long_names) {
+            known.gate.iter_mut().for_each(|gate| gate.doubt_all(doubt));
+            known.recall_gate(node, &mut recall);
+        }
+        recall
+    }
+
+    /// Takes back every promise that depends on the kernel's clock. Long names do not: their gates
+    /// are attributes, and the next walk through each will find out whether the lease holds.
+    pub fn revoke_timeouts(&mut self) -> Recall {
         self.revocations += 1;
         self.recent.clear();
         let mut recall = Recall::default();
@@ -454,7 +511,7 @@ impl Ledger {
     /// Strikes the promises that have run out, and lists the open files whose pages are trusted
     /// for less than another margin.
     pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
-        self.told.retain(|_, told| now - told.at < TAKEN_IN_WITHIN);
+        self.told.retain(|_, told| told.has_long_name || now - told.at < TAKEN_IN_WITHIN);
         self.places.sweep(now);
         let mut doubtful = Vec::new();
         self.live.retain(|node| {
@@ -482,100 +539,11 @@ impl Ledger {
             }
             assert!(known.lookups > 0 || known.stand_ins > 0 || *node == NodeId::ROOT);
             known.pages.check_invariants();
+            known.gate.iter().for_each(|gate| gate.check_invariants());
         }
         assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
+        assert!(self.by_age.len() <= 2 * self.nodes.len());
         assert!(self.recent.len() <= REVOCATIONS_KEPT);
         self.places.check_invariants();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use baton_protocol::Ino;
-
-    use super::*;
-
-    const LEASE: Duration = Duration::from_secs(2);
-    const NOW: Tick = Tick(1_000_000_000);
-
-    fn name(text: &str) -> Name {
-        Name::new(text).unwrap()
-    }
-
-    fn revoke(ledger: &mut Ledger, text: &str) -> Recall {
-        ledger.revoke(vec![Stale::Name(Id::ROOT, name(text))], NOW)
-    }
-
-    fn promise(ledger: &mut Ledger, text: &str, kind: Option<Kind>) -> Duration {
-        let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
-        ledger.promise_name(&context, (&name(text), kind), LEASE, NOW)
-    }
-
-    #[test]
-    fn a_revocation_takes_back_its_own_name_and_waits_for_the_thread_that_was_told() {
-        let mut ledger = Ledger::new();
-        assert_eq!(promise(&mut ledger, "a", None), NAME_TIMEOUT);
-        promise(&mut ledger, "b", None);
-
-        let recall = revoke(&mut ledger, "a");
-        assert_eq!(recall.names[&NodeId::ROOT], [name("a")]);
-        assert_eq!(Vec::from_iter(recall.threads), [(7, NOW)]);
-        assert_eq!(revoke(&mut ledger, "never asked for"), Recall::default());
-    }
-
-    #[test]
-    fn a_name_that_cannot_be_taken_back_is_waited_for_from_when_its_thread_has_run() {
-        let mut ledger = Ledger::new();
-        promise(&mut ledger, "a", Some(Kind::Directory));
-
-        let (recall, late) = (revoke(&mut ledger, "a"), NOW + 2 * MARGIN);
-        assert_eq!(recall.names_time_out_at(Some(late)), late + NAME_IS_GONE_IN);
-        assert!(recall.names_time_out_at(None) > NOW + TAKEN_IN_WITHIN + NAME_TIMEOUT);
-    }
-
-    #[test]
-    fn an_answer_overtaken_by_its_revocation_is_not_cached() {
-        let mut ledger = Ledger::new();
-        let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
-        revoke(&mut ledger, "a");
-        let kind = Some(Kind::Directory);
-        let mut timeout = |text| ledger.promise_name(&context, (&name(text), kind), LEASE, NOW);
-        assert!(timeout("a").is_zero() && !timeout("b").is_zero());
-    }
-
-    #[test]
-    fn a_contended_directory_caches_only_its_subdirectories() {
-        let mut ledger = Ledger::new();
-        revoke(&mut ledger, "another frame.exr");
-        assert!(promise(&mut ledger, "frame.exr", Some(Kind::File)).is_zero());
-        assert!(!promise(&mut ledger, "logs", Some(Kind::Directory)).is_zero());
-    }
-
-    #[test]
-    fn our_own_change_first_clears_the_names_that_it_could_run_into() {
-        let (mut ledger, dirs) = (Ledger::new(), &[NodeId::ROOT]);
-        promise(&mut ledger, "absent", None);
-        let in_the_way = ledger.begin_change(dirs, true).unwrap();
-        assert_eq!(in_the_way.names[&NodeId::ROOT], [name("absent")]);
-        assert!(promise(&mut ledger, "absent", None).is_zero());
-
-        ledger.cleared(dirs);
-        assert_eq!(ledger.begin_change(dirs, true), None);
-    }
-
-    #[test]
-    fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
-        let mut ledger = Ledger::new();
-        let entry = Entry { id: Id::ROOT.file(Ino(9)), ino: Ino(9), kind: Kind::File };
-        let (context, inode) = (ledger.begin(NodeId::ROOT, 7, NOW).unwrap(), Inode::default());
-        let node = ledger.remember(entry, &inode);
-        ledger.promise_attrs(&context, (node, &inode), false, LEASE, NOW);
-        promise(&mut ledger, "a", Some(Kind::File));
-        assert!(ledger.revoke_all().attrs.contains(&node));
-
-        ledger.sweep(NOW + LEASE + MARGIN);
-        assert_eq!(ledger.revoke_all(), Recall::default());
-        ledger.forget(node, 1);
-        assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.len()), (1, 1, 0));
     }
 }

@@ -1,0 +1,111 @@
+//! Names that the kernel keeps until they are revoked, with the option `long_names`.
+//!
+//! The kernel asks for a directory's timed-out attributes before it uses any name there. While a
+//! revoked name has yet to be dropped, we hold that request back. `baton-kernel-cache` calls this
+//! the directory's gate, and decides when it is shut.
+//!
+//! Dropping a name needs the directory's lock, and the lock's holder may send the very same request.
+//! Holding that one back would be a deadlock. The thread's kernel stack tells the two apart.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_fuse::{Errno, NodeId, Operation};
+use baton_kernel_cache::{Place, RequestContext};
+use baton_net::clock::tick as now;
+use baton_protocol::Name;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::convert::Result;
+use crate::serve::FileSystem;
+use crate::threads::{self, Position};
+
+/// Most drops are over before it is worth reading a stack.
+const FIRST_LOOK_AFTER: Duration = Duration::from_millis(1);
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+/// How long we hold a thread that may have the lock. `ESTALE` then makes it unlock and try again.
+const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
+
+impl FileSystem {
+    /// Returns once a request for a directory's attributes may be answered. `is_leased` says
+    /// whether the client gave those attributes under a lease.
+    pub async fn pass_gate(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
+        let (caches, dir) = (&self.caches, context.node);
+        if !caches.ledger().allows_long_names() {
+            // Names stay short until we have seen that this kernel's stacks show a path walk.
+            if threads::is_walking(context.thread) {
+                tracing::info!("the kernel will keep names until they are revoked");
+                caches.ledger().allow_long_names();
+            }
+            return Ok(());
+        }
+        if !caches.ledger().has_long_names(dir) {
+            return Ok(());
+        }
+        if !is_leased && !self.client.has_lease_on(context.id) {
+            let recall = caches.ledger().lacks_lease(dir);
+            caches.recall(recall).await;
+        }
+        let Some(doubt) = caches.ledger().arrive_at_gate(dir) else { return Ok(()) };
+        let (mut pause, mut last_seen) = (FIRST_LOOK_AFTER, now());
+        let mut opened = pin!(caches.until_dropped(dir, doubt));
+        while timeout(pause, &mut opened).await.is_err() {
+            match threads::position(context.thread) {
+                Position::Walking => last_seen = now(),
+                Position::Elsewhere => break,
+                Position::Unknown if now() - last_seen > UNKNOWN_THREAD_PATIENCE => {
+                    return Err(Errno::STALE.into());
+                }
+                Position::Unknown => {}
+            }
+            pause = LOOK_AT_LEAST_EVERY.min(pause * 2);
+        }
+        Ok(())
+    }
+
+    /// The names that the request changes, in the directories for which stand-ins stand.
+    pub fn changed_names(&self, dir: NodeId, operation: &Operation) -> Vec<Place> {
+        use Operation::*;
+        let names = match operation {
+            _ if !self.long_names => return Vec::new(),
+            Make { name, .. }
+            | Symlink { name, .. }
+            | Create { name, .. }
+            | Link { name, .. }
+            | Unlink { name }
+            | RemoveDir { name } => vec![(dir, name)],
+            Rename { name, to_dir, to_name, .. } => vec![(dir, name), (*to_dir, to_name)],
+            _ => return Vec::new(),
+        };
+        let ledger = self.caches.ledger();
+        let place = |(dir, name): (NodeId, &bytes::Bytes)| {
+            Some((ledger.stands_in_for(dir).unwrap_or(dir), Name::new(&name[..]).ok()?))
+        };
+        names.into_iter().filter_map(place).collect()
+    }
+
+    /// For a change that goes ahead with the directory locked: walks there wait until it is over.
+    pub async fn withdraw_long_names(&self, places: &[Place]) {
+        if !places.is_empty() {
+            let recall = self.caches.ledger().withdraw_long_names(places, now());
+            if !recall.gates.is_empty() {
+                self.caches.recall(recall).await;
+            }
+        }
+    }
+
+    /// The kernel has asked for a file's attributes. If it keeps asking about files in that
+    /// directory, we list the directory ourselves, which renews them all at a fraction of the cost.
+    pub fn renew_neighbours(&self, file: &RequestContext) {
+        let Some(inode_probe) = &self.caches.inode_probe else { return };
+        let Some((dir, limit)) = self.caches.ledger().start_renewal(file, now()) else { return };
+        let (caches, inode_probe) = (self.caches.clone(), inode_probe.clone());
+        spawn_blocking(move || {
+            if let Err(error) = inode_probe.visit(dir).and_then(|dir| dir.list(limit)) {
+                tracing::debug!(%error, dir = dir.0, "could not renew attributes by a listing");
+            }
+            caches.ledger().end_renewal(dir);
+        });
+    }
+}
