@@ -26,6 +26,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
+| [Long names](long-names.md) | Names that last until they are revoked, with the directory's attributes as the lease check |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |

@@ -22,6 +22,8 @@ mount's `mkdir` took most of a minute.
 Attributes and pages keep the whole lease, since dropping them takes no directory's lock. An expired name costs a round trip to the
 mount, which answers from its own cache; no server hears of it.
 
+[Long names](long-names.md) later built the third option, as a mount option.
+
 ## What it costs
 `eaac9ff` on an idle machine of 32 cores, built twice: with `NAME_TIMEOUT` at 2 s, so that the lease decides as it used to, and at
 0.25 s. Three rounds in turn, on the directory store. A third build, at 0.1 s, did not fit in the time.

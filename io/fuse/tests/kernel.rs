@@ -16,6 +16,7 @@ struct State {
     content: Option<&'static str>,
     requests: usize,
     syncs: usize,
+    forgets: usize,
 }
 
 struct OneFile {
@@ -78,7 +79,8 @@ fn answer(state: &mut State, request: Request, reply: Reply) {
             state.syncs += 1;
             reply.done()
         }
-        Operation::Forget(_) | Operation::Interrupt(_) => {}
+        Operation::Forget(_) => state.forgets += 1,
+        Operation::Interrupt(_) => {}
         _ => reply.error(Errno::NOSYS),
     }
 }
@@ -110,6 +112,24 @@ fn an_absent_name_is_cached_until_the_kernel_is_told() {
     assert!(mount.kernel.notify(Notice::Name(NodeId::ROOT, b"file")));
     assert_eq!(fs::read_to_string(mount.file()).unwrap(), "here now");
     assert!(!mount.kernel.notify(Notice::Name(NodeId::ROOT, b"never asked for")));
+}
+
+#[test]
+fn unused_inodes_are_forgotten_when_pruned() {
+    let mount = OneFile::mount(true, Some("text"));
+    let in_use = File::open(mount.file()).unwrap();
+    if !mount.kernel.notify(Notice::Prune(&[FILE])) {
+        return eprintln!("this kernel is older than Linux 6.18");
+    }
+    assert_eq!((text(&in_use), mount.state().forgets), ("text".into(), 0));
+    drop(in_use);
+    // The file is in use until its release has been answered.
+    let is_forgotten = |_| {
+        mount.kernel.notify(Notice::Prune(&[FILE]));
+        std::thread::sleep(Duration::from_millis(10));
+        mount.state().forgets > 0
+    };
+    assert!((0..6000).any(is_forgotten));
 }
 
 #[test]

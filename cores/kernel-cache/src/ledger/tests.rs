@@ -87,3 +87,41 @@ fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
     ledger.forget(node, 1);
     assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.len()), (1, 1, 0));
 }
+
+#[test]
+fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is() {
+    let (mut ledger, root) = (Ledger::new(), NodeId::ROOT);
+    let gate_timeout = |ledger: &mut Ledger| {
+        let context = ledger.begin(root, 8, NOW).unwrap();
+        ledger.promise_attrs(&context, (root, &Inode::default()), true, LEASE, NOW)
+    };
+    ledger.allow_long_names();
+    assert_eq!(promise(&mut ledger, "a", None), LONG_NAME_TIMEOUT);
+    promise(&mut ledger, "b", None);
+
+    let recall = revoke(&mut ledger, "a");
+    assert!(recall.names.is_empty() && recall.attrs.contains(&root));
+    assert!(gate_timeout(&mut ledger).is_zero());
+    let doubt = ledger.arrive_at_gate(root).unwrap();
+    let doubtful = ledger.start_drop(root).unwrap();
+    assert_eq!(doubtful.names, [name("a")]);
+
+    // A walk does not wait for a doubt that arose after it had arrived.
+    revoke(&mut ledger, "b");
+    ledger.end_drop(doubtful);
+    assert!(!ledger.is_shut_by(root, doubt) && gate_timeout(&mut ledger).is_zero());
+    let doubtful = ledger.start_drop(root).unwrap();
+    ledger.end_drop(doubtful);
+    assert!(!ledger.has_long_names(root) && !gate_timeout(&mut ledger).is_zero());
+}
+
+#[test]
+fn a_kernel_that_forgets_the_surplus_keeps_the_ledger_bounded() {
+    let mut ledger = Ledger::new();
+    for ino in (2..100_000).map(Ino) {
+        ledger.remember(Entry { id: Id::ROOT.file(ino), ino, kind: Kind::File }, &Inode::default());
+        ledger.surplus(100, 10).into_iter().for_each(|node| ledger.forget(node, 1));
+        assert!(ledger.nodes.len() <= 100 && ledger.by_age.len() <= 200);
+    }
+    ledger.check_invariants();
+}
