@@ -30,6 +30,7 @@ the paper design that we were given, which had the five promises, shards with a 
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |
+| [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
 | [Damage](damage.md) | Telling a lost object from an absent one, and a copy from the original |
 | [Quarantine](quarantine.md) | Work that kills one server does not kill the next |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |
