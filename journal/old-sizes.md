@@ -50,9 +50,10 @@ merely opened and closed the file. These were the causes:
 | A file was opened again while the release of its hold was on its way. The open saw a hold and asked for none, so for a second no writer knew of it | A hold that is being released does not count. The wish for one stays on record until it is met |
 | A revocation could not send its request for a hold, since a file has one change in flight at a time | A `Watching` message goes ahead of the acknowledgement, and the shard counts its sender as a holder for a read lease |
 | A mount that had been cut off was skipped by the syncs of that time, and nothing made up for them afterwards | The client notes until when each open file is covered, and catches up after any gap |
+| An eviction ended the hold, and the mount believed in it until its next renewal, up to 5 s later | A broken link makes it renew at once. The shard counts an evicted holder for one more read lease |
 | A mount's own `link` or `chmod` ended its capability without a revocation | It takes a hold if the answer brings no new capability |
 
-We found the second and the fourth by reading. The rule now lives in one place, `cores/client/src/files/watch.rs`.
+We found the second and the last by reading. The rule now lives in one place, `cores/client/src/files/watch.rs`.
 
 | Median of 500, in µs, in two rounds | Before | After |
 |---|---:|---:|

@@ -359,8 +359,8 @@ impl Core {
             // A file may move while we cannot be told, and its importer will wait for us only
             // a read lease from when we were last heard. A flush finds it.
             self.files.seal_all(&mut self.session);
-            // Open files need new capabilities, before a writer can overlook them.
-            self.session.turn.wake_by(self.session.turn.now);
+            // Open files need to be covered again, before a writer can overlook them.
+            self.files.poll(&mut self.session);
         }
     }
 

@@ -98,6 +98,10 @@ impl File {
         if self.watch.covered_until <= now && now < until {
             session.turn.effects.push(Effect::CatchUp(self.id, None));
         }
+        // An eviction breaks the link and ends the hold, and only a renewal would tell us that.
+        if self.keeps_its_hold() && until == Tick(0) && self.watch.covered_until > until {
+            self.refresh(session);
+        }
         self.watch.covered_until = until;
     }
 }

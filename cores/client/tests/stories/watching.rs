@@ -93,3 +93,16 @@ fn an_open_file_takes_a_hold_when_our_own_change_leaves_it_without_a_capability(
     grant_the_hold(&mut story);
     assert_eq!(story.catch_ups, 1);
 }
+
+#[test]
+fn a_holder_whose_link_breaks_finds_out_at_once_that_it_needs_a_new_hold() {
+    let mut story = mount();
+    open(&mut story);
+    grant_the_hold(&mut story);
+    story.break_link(A);
+    story.wait(400);
+    let renewal = story.request(A);
+    story.refuse(&renewal, baton_protocol::Error::Expired);
+    grant_the_hold(&mut story);
+    assert_ne!(story.catch_ups, 0);
+}

@@ -27,12 +27,18 @@ pub fn expire_hold(
     if clients.liveness.has_expired(cx, id, session) {
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
-        if cx.state.own.holds[&(id, session)].buffers() {
+        let hold = &cx.state.own.holds[&(id, session)];
+        let is_evicted = hold.is_evicted;
+        if hold.buffers() {
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
         }
         draft.set_hold(id, session, None);
         clients.commit(cx, draft.change, session, |_| None)?;
+        // An evicted mount is usually alive, has the file open, and is about to take a new hold.
+        if is_evicted {
+            clients.callbacks.expect_hold(cx, id, session);
+        }
         cx.raise_read_barrier();
         cx.io.report(Event::Expired { session, file: id });
     }

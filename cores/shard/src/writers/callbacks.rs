@@ -34,7 +34,7 @@ pub struct Callbacks {
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
-    /// When a session said that it has the file open, and is about to take a hold.
+    /// Since when a session that has the file open has been about to take a hold.
     expected_holds: BTreeMap<(Id, SessionId), ServiceTime>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
@@ -87,7 +87,7 @@ impl Callbacks {
         }
     }
 
-    /// The sessions that have lately announced a hold on the file.
+    /// The sessions that are expected to take a hold on the file.
     pub fn expected_holders(&self, id: Id) -> impl Iterator<Item = SessionId> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         self.expected_holds.range(all).map(|((_, session), _)| *session)
@@ -111,7 +111,7 @@ impl Callbacks {
             let is_silent = if cx.state.own.holds.contains_key(&key) {
                 liveness.is_silent(cx, sessions, id, holder)
             } else {
-                !sessions.is_linked(holder)
+                sessions.of(holder).is_none_or(|it| !it.is_linked() && it.lease_until() <= cx.now())
             };
             if has_waited_enough || is_silent {
                 self.catching_up.remove(&key);

@@ -186,6 +186,23 @@ fn every_way_to_read_sees_a_sync_after_its_file_was_closed_and_opened_again_at_o
 }
 
 #[test]
+fn a_mount_that_has_just_been_evicted_still_sees_each_sync() {
+    let farm = Farm::start();
+    let (_, read) = readers(&farm).remove(1);
+    let [here, there] = farm.both("log");
+    let mut writer = appending(&here);
+    writer.write_all(b"first").unwrap();
+    let file = File::open(&there).unwrap();
+    farm.cluster.baton(&["evict", "mount-1"]);
+    for round in 1..=size(100) as u64 {
+        writer.write_all(b"later").unwrap();
+        writer.sync_all().unwrap();
+        assert_eq!(read(&file, round * 5), b"later", "round {round}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
 fn every_way_to_read_sees_an_unsynced_write_in_the_end() {
     let farm = Farm::start();
     let readers = readers(&farm);
