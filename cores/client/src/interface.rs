@@ -90,7 +90,8 @@ pub enum Stale {
 
 #[derive(Debug)]
 pub enum Effect {
-    /// Connect, then pass each message to `receive`. Report failure, or the end, to `unlinked`.
+    /// Connect, tell `connected`, and then pass each message to `receive`. Report failure, or the
+    /// end, to `unlinked`.
     Dial(LinkId),
     Send(LinkId, ToShard),
     Close(LinkId),

@@ -19,7 +19,7 @@ use crate::{Config, Effect, LinkId};
 const IN_USE_LEASES: u32 = 3;
 const REDIAL_FIRST: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(400);
-/// Only for a dial that neither fails nor is greeted.
+/// Only for a dial that neither fails nor reaches a shard.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) struct Links {
@@ -103,6 +103,16 @@ impl Links {
         } else if was_idle {
             // If this use is a request, its reply will have renewed the lease by then.
             turn.wake_by(turn.now + self.read_lease / 8);
+        }
+    }
+
+    /// The dial has reached a shard, which greets at once unless it has just frozen. A successor
+    /// waits only a read lease for us, so we must give up and find it sooner than that.
+    pub fn connected(&mut self, turn: &mut Turn, id: LinkId) {
+        let dial = self.peers.get_mut(&id.shard).and_then(|peer| peer.dial.as_mut());
+        if let Some((_, deadline)) = dial.filter(|(dial, _)| *dial == id) {
+            *deadline = turn.now + self.read_lease * 3 / 4;
+            turn.wake_by(*deadline);
         }
     }
 

@@ -350,6 +350,11 @@ impl Core {
         }
     }
 
+    /// An [`Effect::Dial`] has reached a shard, and nothing has been received from it yet.
+    pub fn connected(&mut self, link: LinkId) {
+        self.session.links.connected(&mut self.session.turn, link);
+    }
+
     /// The link has ended, or could not be made.
     pub fn unlinked(&mut self, link: LinkId) {
         if self.session.links.broke(&mut self.session.turn, link)

@@ -179,6 +179,7 @@ impl Shard {
                 Stage::Recovering(recovery) => {
                     recovery.poll(now.tick, &self.cx.config, &mut self.cx.io);
                     self.forget_old_links();
+                    self.do_without_anchor();
                 }
                 Stage::New => unreachable!("recovery has begun"),
             }
@@ -374,6 +375,15 @@ impl Shard {
         self.stage = Stage::Running;
         self.clients.liveness.recovered(&self.cx, &self.clients.sessions);
         self.exporter.recovered(&self.cx);
+    }
+
+    fn do_without_anchor(&mut self) {
+        if let Stage::Recovering(recovery) = &self.stage
+            && recovery.gives_up_on_anchor(self.cx.now(), &self.cx.config)
+        {
+            self.cx.io.cancel(|purpose| *purpose == Purpose::Log(LogIo::ReadAnchor));
+            self.logged(LogIo::ReadAnchor, Answer::Missing);
+        }
     }
 
     /// A replay lasts as long as the store is away, and clients go on dialling all that time.

@@ -84,6 +84,11 @@ impl Timing {
         self.0.read / 8
     }
 
+    /// How much longer than for its claim a takeover waits for the anchor.
+    pub fn anchor_patience(self) -> Duration {
+        self.0.read / 4
+    }
+
     /// How often the shard reads its claim, to see whether a successor wants it.
     pub fn claim_poll(self) -> Duration {
         self.0.read / 8

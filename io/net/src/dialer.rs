@@ -22,6 +22,9 @@ use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock};
 const DIAL: Duration = Duration::from_secs(5);
 /// A kernel accepts a connection however busy its server is, so this can be short.
 const CONNECT: Duration = Duration::from_millis(500);
+/// How long the first attempt of a dial waits to be welcomed. The connection may have died while its
+/// server is well, and then no takeover ends the wait. Each further attempt waits twice as long.
+const WELCOME: Duration = Duration::from_secs(1);
 /// However many clients are waiting, a process asks no more often than this.
 const SURVEY_GAP: Duration = Duration::from_millis(50);
 /// How long a server has to answer a survey before another is asked too.
@@ -177,6 +180,8 @@ impl Dialer {
         let mut links = self.0.links.lock();
         let links = links.entry(Path { shard, relay }).or_default();
         if let Purpose::Link { .. } = purpose {
+            // The shard owes us its greeting, so it is suspect even if we say nothing.
+            links.silence.sent();
             connection.silence = Some(links.silence.clone());
         }
         let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
@@ -304,7 +309,7 @@ impl Dialer {
         shard: ShardId,
         purpose: &Purpose,
     ) -> Result<(Connection, u64, Option<ShardId>), Error> {
-        let hello = self.hello(purpose.clone());
+        let (hello, mut patience) = (self.hello(purpose.clone()), WELCOME);
         loop {
             let cluster = self.cluster();
             let overtaken = async {
@@ -314,7 +319,7 @@ impl Dialer {
                 }
             };
             let greeted = tokio::select! {
-                greeted = greet_host(&cluster, shard, self.credential(), &hello) => greeted,
+                greeted = greet_host(&cluster, shard, self.credential(), &hello, &mut patience) => greeted,
                 () = overtaken => continue,
             };
             match greeted {
@@ -330,7 +335,8 @@ impl Dialer {
                 _ => {}
             }
             if self.cluster().host_of(shard) == cluster.host_of(shard) {
-                self.refresh().await;
+                // A survey that began while we were cut off can hang long after the host is back.
+                _ = timeout(SUSPICIOUS, self.refresh()).await;
             }
         }
     }
@@ -342,10 +348,12 @@ async fn greet_host(
     shard: ShardId,
     credential: Option<&Credential>,
     hello: &Hello,
+    patience: &mut Duration,
 ) -> Result<((Connection, Welcome), Option<ShardId>), Error> {
     let host = cluster.host_of(shard).ok_or(Error::Silent)?;
     if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
-        return Ok((greeting::call(stream, None, credential, hello).await?, None));
+        let greeted = timeout(*patience, greeting::call(stream, None, credential, hello)).await;
+        return Ok((greeted.inspect_err(|_| *patience *= 2)??, None));
     }
     let relay = any_but(cluster, host).ok_or(Error::Silent)?;
     let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;

@@ -162,7 +162,15 @@ impl Dialer {
 
 /// The present problems of one process.
 #[derive(Default)]
-pub struct Problems(Mutex<BTreeMap<(Kind, String), Raised>>);
+pub struct Problems(Mutex<BTreeMap<(Witness, Kind, String), Raised>>);
+
+/// Who has seen a problem. What others report is kept apart, so that it can neither replace nor
+/// crowd out what this process has seen for itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Witness {
+    Us,
+    Client,
+}
 
 struct Raised {
     problem: Problem,
@@ -173,22 +181,31 @@ impl Problems {
     /// The problem lasts until it is cleared. Raising it again only renews its detail, and logs
     /// nothing, so this may be called at every failure.
     pub fn raise(&self, kind: Kind, subject: &str, detail: impl fmt::Display) {
-        self.insert(kind, subject, &detail.to_string(), None);
+        self.insert((Witness::Us, kind, subject), &detail.to_string(), None);
     }
 
     /// For a problem whose end nobody will see. It lasts this long after it was last raised.
     pub fn raise_for(&self, lasts: Duration, kind: Kind, subject: &str, detail: impl fmt::Display) {
-        self.insert(kind, subject, &detail.to_string(), Some(lasts));
+        self.insert((Witness::Us, kind, subject), &detail.to_string(), Some(lasts));
     }
 
-    pub fn record(&self, Report { kind, subject, detail }: &Report) {
+    pub fn record(&self, report: &Report) {
+        self.record_of(Witness::Us, report);
+    }
+
+    /// What a client says may be false, or true of that client alone, so it is only ever a warning.
+    pub fn record_from_client(&self, report: &Report) {
+        self.record_of(Witness::Client, report);
+    }
+
+    fn record_of(&self, witness: Witness, Report { kind, subject, detail }: &Report) {
         // A store that goes on saying no is asked again, but writes are lost only once.
         let seconds = if matches!(kind, Kind::LostWrites | Kind::Damaged) { 3600 } else { 10 };
-        self.raise_for(Duration::from_secs(seconds), *kind, subject, detail);
+        self.insert((witness, *kind, subject), detail, Some(Duration::from_secs(seconds)));
     }
 
     pub fn clear(&self, kind: Kind, subject: &str) {
-        if self.0.lock().remove(&(kind, printable(subject))).is_some() {
+        if self.0.lock().remove(&(Witness::Us, kind, printable(subject))).is_some() {
             tracing::info!(kind = kind.name(), subject, "a problem is over");
         }
     }
@@ -200,20 +217,25 @@ impl Problems {
         all.values().map(|raised| raised.problem.clone()).collect()
     }
 
-    fn insert(&self, kind: Kind, subject: &str, detail: &str, mut lasts: Option<Duration>) {
-        let (mut key, mut detail) = ((kind, printable(subject)), printable(detail));
+    fn insert(
+        &self,
+        (witness, kind, subject): (Witness, Kind, &str),
+        detail: &str,
+        mut lasts: Option<Duration>,
+    ) {
+        let (mut key, mut detail) = ((witness, kind, printable(subject)), printable(detail));
         let mut all = self.0.lock();
         forget_ended(&mut all);
-        if !all.contains_key(&key) && all.keys().filter(|key| key.0 == kind).count() >= SUBJECTS_MAX
-        {
-            detail = format!("the latest is {}: {detail}", key.1);
-            (key.1, lasts) = (OVERFLOW.into(), lasts.or(Some(OVERFLOW_LASTS)));
+        let alike = all.keys().filter(|key| (key.0, key.1) == (witness, kind)).count();
+        if !all.contains_key(&key) && alike >= SUBJECTS_MAX {
+            detail = format!("the latest is {}: {detail}", key.2);
+            (key.2, lasts) = (OVERFLOW.into(), lasts.or(Some(OVERFLOW_LASTS)));
         }
         let earlier = all.get(&key).map(|raised| raised.problem.since);
         let problem = Problem {
             kind,
-            severity: kind.severity(),
-            subject: key.1.clone(),
+            severity: if witness == Witness::Us { kind.severity() } else { Severity::Warning },
+            subject: key.2.clone(),
             detail,
             since: earlier.unwrap_or_else(clock::wall),
             advice: kind.advice().into(),
@@ -227,10 +249,10 @@ impl Problems {
     }
 }
 
-fn forget_ended(all: &mut BTreeMap<(Kind, String), Raised>) {
+fn forget_ended(all: &mut BTreeMap<(Witness, Kind, String), Raised>) {
     let now = clock::tick();
     let has_ended = |_: &_, raised: &mut Raised| raised.ends.is_some_and(|ends| ends <= now);
-    for ((kind, subject), _) in all.extract_if(.., has_ended) {
+    for ((_, kind, subject), _) in all.extract_if(.., has_ended) {
         tracing::info!(kind = kind.name(), subject, "a problem has not been seen again");
     }
 }
@@ -255,6 +277,18 @@ mod tests {
         assert_eq!((problem.since, &problem.detail[..]), (since, "second "));
         problems.clear(Kind::StoreFull, "data");
         assert_eq!(problems.list(), []);
+    }
+
+    #[test]
+    fn a_client_can_neither_raise_an_error_nor_hide_one() {
+        let problems = Problems::default();
+        let report = Report::of_store("data/block", &StoreError::Full);
+        let severities = || problems.list().iter().map(|it| it.severity).collect::<Vec<_>>();
+        problems.record_from_client(&report);
+        assert_eq!(severities(), [Severity::Warning]);
+        problems.record(&report);
+        problems.record_from_client(&report);
+        assert_eq!(severities(), [Severity::Error, Severity::Warning]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ struct Farm {
     gate: Arc<Gate>,
     /// The second server then keeps its connections open, and does nothing more.
     freeze: Arc<SetOnce<()>>,
+    /// The next connection that asks for a link is kept open, and never answered.
+    swallows_a_dial: Arc<Mutex<bool>>,
 }
 
 impl Farm {
@@ -40,6 +42,7 @@ impl Farm {
             told: Arc::new(Mutex::new(Cluster { servers, ..Cluster::default() })),
             addresses,
             freeze: Arc::default(),
+            swallows_a_dial: Arc::default(),
         };
         farm.host_on(0, 1);
         for (me, listener) in (0..).zip(listeners) {
@@ -74,6 +77,9 @@ impl Farm {
         let Host { term, server } = cluster.hosts[&ShardId(0)];
         if hello.purpose == Purpose::Survey || server != me {
             return connection.send(&Welcome::Cluster(cluster)).await;
+        }
+        if std::mem::take(&mut *self.swallows_a_dial.lock()) {
+            return pending().await;
         }
         connection.send(&Welcome::Accepted { term }).await?;
         loop {
@@ -239,4 +245,20 @@ async fn a_large_backlog_does_not_close_a_link_whose_other_end_reads() {
         assert!(link.0.backlog() > before, "the link was closed");
     }
     assert_eq!(term_behind(&mut link).await, 1);
+}
+
+#[tokio::test]
+async fn a_dial_outlives_a_connection_that_dies_while_its_server_is_well() {
+    let farm = Farm::start().await;
+    *farm.swallows_a_dial.lock() = true;
+    assert_eq!(term_behind(&mut dial(&farm.dialer().await).await).await, 1);
+}
+
+#[tokio::test]
+async fn a_link_whose_shard_never_greets_breaks_once_that_is_taken_over() {
+    let farm = Farm::start().await;
+    let dialer = farm.dialer().await;
+    let (_sender, mut receiver) = dial(&dialer).await;
+    farm.host_on(1, 2);
+    assert!(timeout(Duration::from_secs(10), receiver.recv()).await.unwrap().is_err());
 }

@@ -269,12 +269,17 @@ impl Driver {
                 let subject = self.options.name.clone();
                 self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
             }
-            Effect::Lost { file, bytes, why } => tracing::error!(
-                %file,
-                bytes,
-                "unsynced changes were lost ({why}); the file cannot be synced or renamed until it \
-                 is written again or removed"
-            ),
+            Effect::Lost { file, bytes, why } => {
+                tracing::error!(
+                    %file,
+                    bytes,
+                    "unsynced changes were lost ({why}); the file cannot be synced or renamed \
+                     until it is written again or removed"
+                );
+                let subject = self.options.name.clone();
+                let detail = format!("{bytes} bytes of {file}, because {why}");
+                self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+            }
             Effect::Unlocked { id, owner } => {
                 if let Some(notify) = state.lock_waiters.get(&(id, owner)).and_then(Weak::upgrade) {
                     notify.notify_waiters();
@@ -307,6 +312,7 @@ impl Driver {
                 if let Some(end) = self.state.lock().links.get_mut(&id) {
                     end.send = Some(link.send);
                 }
+                self.with(|core| core.connected(id));
                 while let Some(message) = link.receive.next().await {
                     self.with(|core| core.receive(id, message));
                 }

@@ -23,9 +23,15 @@ use tokio::time::timeout;
 
 use crate::caches::Caches;
 use crate::convert::Result;
+use crate::threads;
 
-/// A second try that has not reached us after this long has failed in the kernel.
+/// A second try that has not reached us after this long has probably failed in the kernel. The time
+/// that it may have spent there behind another call's locks does not count.
 const SECOND_TRY_WITHIN: Duration = Duration::from_secs(60);
+/// A request that has waited this long may have kept second tries waiting in the kernel.
+const HOLD_UP: Duration = Duration::from_secs(1);
+/// Beyond this many threads, those that have ended are forgotten.
+const THREADS_REMEMBERED: usize = 1024;
 /// How long its directories are kept clear for it.
 const KEPT_CLEAR_FOR: Duration = Duration::from_secs(3);
 /// How long we hold a thread that may have the very lock that we need.
@@ -120,10 +126,24 @@ impl SecondTry {
 impl SecondTries {
     fn note(&self, thread: u32, act: impl FnOnce(&mut SecondTry)) {
         let (mut tries, since) = (self.0.lock(), now());
-        tries.retain(|_, second| since - second.since < SECOND_TRY_WITHIN);
+        // Age alone is no reason to forget a thread. Its second try can wait in the kernel for as
+        // long as an outage lasts, and would fail for good if we took it for a first.
+        if tries.len() >= THREADS_REMEMBERED && tries.len() == tries.capacity() {
+            tries.retain(|thread, second| {
+                since - second.since < SECOND_TRY_WITHIN || threads::exists(*thread)
+            });
+        }
         let second = tries.entry(thread).or_default();
         second.since = since;
         act(second);
+    }
+
+    /// A request is about to be answered, and the kernel may have held locks for it all this time.
+    pub fn held_up_for(&self, waited: Duration) {
+        if waited >= HOLD_UP {
+            let now = now();
+            self.0.lock().values_mut().for_each(|it| it.since = now.min(it.since + waited));
+        }
     }
 
     /// We have answered `ESTALE`.
@@ -193,5 +213,22 @@ impl SecondTries {
             let _ = timeout(PATIENCE, futures::future::join_all(clearing)).await;
         }
         reparent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_try_is_remembered_through_an_outage_that_keeps_it_in_the_kernel() {
+        let (tries, outage) = (SecondTries::default(), SECOND_TRY_WITHIN + HOLD_UP);
+        let thread = std::process::id();
+        tries.expect(thread);
+        tries.0.lock().get_mut(&thread).unwrap().since = now().earlier_by(outage);
+        (1..3 * THREADS_REMEMBERED as u32).for_each(|other| tries.expect(thread + other));
+        assert!(tries.0.lock().contains_key(&thread));
+        tries.held_up_for(outage);
+        assert!(tries.is_on_one(thread));
     }
 }

@@ -100,6 +100,7 @@ impl FileSystem {
             tokio::select! {
                 biased;
                 answer = &mut answer => {
+                    this.second_tries.held_up_for(now() - began);
                     this.finish(&context, answer, reply);
                     tracing::trace!(caller.thread, "waited {:?}", now() - began);
                     return this.waits.record(now() - began);

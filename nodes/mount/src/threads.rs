@@ -16,6 +16,10 @@ fn has_bit(thread: u32, field: usize, bit: u64) -> bool {
         .is_some_and(|n| n & bit != 0)
 }
 
+pub fn exists(thread: u32) -> bool {
+    std::path::Path::new(&format!("/proc/{thread}")).exists()
+}
+
 pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
 }

@@ -112,7 +112,7 @@ async fn serve(
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
-            node.problems.record(&timeout(GREETING, connection.recv()).await??);
+            node.problems.record_from_client(&timeout(GREETING, connection.recv()).await??);
             timeout(GREETING, connection.send(&())).await?
         }
         Purpose::Admin => {

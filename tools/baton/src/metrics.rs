@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -44,26 +44,50 @@ pub trait Watched: Send + Sync + 'static {
     fn health(&self) -> BoxFuture<'_, Result<(), String>>;
 }
 
-/// Bound before the process does anything else, so that a port in use stops it at once.
-pub struct Endpoint(Option<TcpListener>);
+/// Bound before the process does anything else, so that a port in use stops it at once. It answers
+/// from then on, because a start lasts for as long as the store is away.
+#[derive(Clone, Default)]
+pub struct Endpoint(Arc<OnceLock<Box<dyn Watched>>>);
 
-impl Endpoint {
-    pub async fn bind(watching: &Watching) -> Result<Endpoint> {
-        let Some(address) = watching.metrics else { return Ok(Endpoint(None)) };
-        let taken = || format!("cannot listen on {address}; choose another with --metrics");
-        let listener = TcpListener::bind(address).await.with_context(taken)?;
-        tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
-        Ok(Endpoint(Some(listener)))
+/// What is watched until the process has started.
+struct Starting;
+
+impl Watched for Starting {
+    fn measure(&self, _: &mut Metrics) {}
+
+    fn problems(&self) -> Vec<Problem> {
+        Vec::new()
     }
 
-    pub fn serve(self, watched: impl Watched) {
-        let Some(listener) = self.0 else { return };
-        let routes = Router::new().route("/metrics", get(scrape)).route("/health", get(health));
-        tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(watched))).into_future());
+    fn health(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Err("starting, or waiting for the store; the log says which".into()) })
     }
 }
 
-async fn scrape(State(watched): State<Arc<dyn Watched>>) -> impl axum::response::IntoResponse {
+impl Endpoint {
+    pub async fn bind(watching: &Watching) -> Result<Endpoint> {
+        let endpoint = Endpoint::default();
+        let Some(address) = watching.metrics else { return Ok(endpoint) };
+        let taken = || format!("cannot listen on {address}; choose another with --metrics");
+        let listener = TcpListener::bind(address).await.with_context(taken)?;
+        tracing::info!(address = %listener.local_addr()?, "serving /metrics and /health");
+        let routes = Router::new().route("/metrics", get(scrape)).route("/health", get(health));
+        tokio::spawn(axum::serve(listener, routes.with_state(endpoint.clone())).into_future());
+        Ok(endpoint)
+    }
+
+    /// The process has started.
+    pub fn serve(self, watched: impl Watched) {
+        self.0.get_or_init(|| Box::new(watched));
+    }
+
+    fn watched(&self) -> &dyn Watched {
+        self.0.get().map_or(&Starting, Box::as_ref)
+    }
+}
+
+async fn scrape(State(endpoint): State<Endpoint>) -> impl axum::response::IntoResponse {
+    let watched = endpoint.watched();
     let (mut metrics, mut body) = (Metrics::default(), String::new());
     watched.measure(&mut metrics);
     metrics.problems(&watched.problems());
@@ -86,7 +110,8 @@ fn to_prometheus_text(open_metrics: &str) -> String {
     text
 }
 
-async fn health(State(watched): State<Arc<dyn Watched>>) -> (StatusCode, String) {
+async fn health(State(endpoint): State<Endpoint>) -> (StatusCode, String) {
+    let watched = endpoint.watched();
     let (health, problems) = (watched.health().await, watched.problems());
     let has_errors = problems.iter().any(|problem| problem.severity == Severity::Error);
     let (code, verdict) = match health {

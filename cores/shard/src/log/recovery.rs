@@ -147,6 +147,16 @@ impl Recovery {
         }
     }
 
+    /// Whether to go on without the anchor, because the data store is down or refuses. Only a
+    /// successor that has seen its predecessor run may do so. After any other start the metadata
+    /// could be an older copy, and nothing but the anchor would show that.
+    pub fn gives_up_on_anchor(&self, now: Tick, config: &Config) -> bool {
+        self.anchor.is_none()
+            && self.early_claim.is_some()
+            && config.sighting.is_some()
+            && self.stalled_for(now) >= config.timing().anchor_patience()
+    }
+
     pub fn answered(
         &mut self,
         now: Tick,

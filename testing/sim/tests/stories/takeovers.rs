@@ -9,7 +9,7 @@ use baton_shard::{Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Machine, Rule, Traffic, Verdict, ms, secs, sleep};
+use baton_sim::world::{Gate, Machine, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within};
 
 use crate::stage::*;
 
@@ -106,5 +106,31 @@ fn a_store_that_is_slow_to_delete_does_not_lengthen_the_replay() {
         file.write(0..4).await.and(file.sync().await).unwrap();
         let is_long = |event: &Event| matches!(event, Event::Serving { replayed: 450.., .. });
         assert_eq!(stage.cluster.count_events(is_long), 0);
+    });
+}
+
+#[test]
+fn a_greeting_that_never_comes_holds_a_client_up_for_less_than_a_read_lease() {
+    tell(async |stage| {
+        let (client, greeting) = (stage.cluster.client(), Gate::default());
+        stage.blame(&client);
+        let rule = Rule::hold(&greeting, sent_to(&client, Some(A), anything));
+        let (took, ()) = futures::join!(timed(client.stat(stage.file)), async {
+            greeting.reached().await;
+            drop(rule);
+        });
+        assert!(READ_LEASE / 2 < took && took < READ_LEASE, "it took {took:?}");
+    });
+}
+
+#[test]
+fn a_data_store_that_refuses_does_not_block_a_takeover() {
+    tell(async |stage| {
+        let refusing = stage.cluster.make_store_refuse(Refusing::Blocks);
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        let changed = within(secs(4), stage.operator.chgrp(stage.file)).await;
+        assert_eq!(changed.map(|it| it.is_ok()), Some(true));
+        refusing.heal();
+        killed.heal();
     });
 }
