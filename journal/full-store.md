@@ -35,8 +35,26 @@ each piece as it was freed.
 Reading its claim already gave a shard short leases to hand out while appends stall, but it answered no request. The successor waits those leases
 out, so it is as safe to answer a lookup as to let a client use a cached one. Shards now do, and a read-only store can be read.
 
-Changes still wait. A refusal has to be logged like any other outcome, or a stray copy of the request could succeed after its caller had been told
-`ENOSPC` and had deleted the blocks that it names. We chose the wait, which loses nothing, and made it loud.
+## Failing a change without a log
+At first changes waited. A refusal has to be logged like any other outcome, or a stray copy of the request could succeed after its caller had been told
+`ENOSPC` and had deleted the blocks that it names. But the independent check filled a disk to its last byte, and renames then waited 69 s, until it made room.
+We considered four ways to make a refusal final, and built only the last.
+
+| Option | Why not |
+|---|---|
+| Wait until the change's deadline has passed | A deadline is up to 10 s away, and the bound on a call is 4 s |
+| Queue the refusal in the log, and answer before it is stored | The queue grows with every call for as long as the store refuses |
+| Fail the caller, and go on sending the change | A `rename` that had failed would be made hours later, when the keys came back |
+| **The client withdraws the change** | It costs one more round trip, and only in this case |
+
+The shard keeps nothing. It drops the request, and says whether the change is unmade so far. The client sends it again marked as withdrawn. A link delivers in order, so once the shard
+has dropped that copy too, no other is left, provided that the change went by one link only. Otherwise, or if the change is in a record that the store has yet to take, the caller
+is told that the outcome is unknown. The client then goes on sending the withdrawn copy until the answer is logged, because its caches depend on it.
+
+A flush of writes that have returned is never withdrawn. Only the syncs that wait for it fail, so the data survives the refusal.
+
+The same run showed a second fault. A mount answers a change with `ESTALE` to make the kernel try again, and forgot after 60 s that it had done so. A second try that had
+waited longer than that behind another call's lock was taken for a first, and the second `ESTALE` reached the program. Such threads are now remembered for as long as they live.
 
 ## A refusal is an unknown outcome
 It is tempting to say that a refused write did not happen. But librados and our S3 backend both resend, and the first copy may have landed before the keys

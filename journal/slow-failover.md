@@ -28,7 +28,15 @@ Other work was using the disk. We take that for a stall of the store, which the 
 ## Wrong guesses
 - The listener's queue overflows: the kernel counted no overflow.
 - Moves put checkpoints off: they can, up to twice the bytes, but these runs had too few moves.
-- A dial hangs for its whole 5 s, which would fit the figure: no run showed it. It is not ruled out.
+
+## A dial that hangs
+That would fit the figure, though no run on real processes showed it. The simulator then did (seed 11563 with `--buffer-names`, at 554ab08): a writer reached a candidate
+that froze before it greeted, waited 8 s for the greeting, and was taken for silent. Reading the real dialer gave three ways to hang, all now closed.
+
+- The shard froze between its server's welcome and its own greeting. The client had said nothing, so the dialer saw no silence and asked for no news. It now
+  counts the greeting as owed, and the core gives up after three quarters of a read lease.
+- The connection died after it was accepted, while its server stayed well. No takeover ended the wait, so it took the dial's whole 5 s. An attempt now gets 1 s, and each further one twice as long.
+- A dial that had failed waited for a survey before it tried again, and a survey that began during a cut could take 3 s. It now waits 0.3 s for one.
 
 ## A frozen client in a shared dialer
 A dialer asked for news of the cluster under a lock, in its caller's task. The benchmark freezes a client by not polling its tasks. One that

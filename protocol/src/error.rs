@@ -56,4 +56,6 @@ pub enum Error {
     NoSpace,
     #[error("the request has killed a server, and is not tried again; the servers' logs name it")]
     Quarantined,
+    #[error("the client withdrew the change before it was made")]
+    Withdrawn,
 }

@@ -35,6 +35,8 @@
 //!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.
 //! 10. Keep the last [`Reply::early`] mark of each shard until [`ToClient::Settled`] covers it. Send it
 //!     in [`ToShard::Settle`] ahead of any request on a new link, and before a sync succeeds.
+//! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
+//!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 
 use std::time::Duration;
 
@@ -170,7 +172,7 @@ pub struct Request {
     pub seq: Seq,
     /// The watermark: every change of this session before it has been answered.
     pub answered_below: Seq,
-    /// Seconds since the request was first sent.
+    /// Seconds since the request was first sent, or [`Request::WITHDRAWN`].
     pub age: u32,
     /// Capabilities that this change ends, and that the client sees to itself, so that the shard
     /// need not revoke them from it. It drops them before it sends, except that a buffering
@@ -178,6 +180,28 @@ pub struct Request {
     #[serde(deserialize_with = "at_most::<_, _, HANDLED_MAX>")]
     pub handled: Vec<Cap>,
     pub op: Op,
+}
+
+impl Request {
+    /// The age of a change that its client no longer wants. Unless it has been made already, it is
+    /// refused with `Error::Withdrawn`. Every later copy must have this age too.
+    pub const WITHDRAWN: u32 = u32::MAX;
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.age == Request::WITHDRAWN
+    }
+}
+
+/// What a shard knows of a request that it has had to drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It has changed nothing so far, but another copy still could.
+    Unmade,
+    /// It has changed nothing, and this copy was withdrawn. A link delivers in order, so the change
+    /// will never be made, unless it has been sent by some other link too.
+    Void,
+    /// The change may be in a record that the store has not taken yet.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,6 +261,13 @@ pub enum ToClient {
     Parked {
         seq: Seq,
         kept: bool,
+    },
+    /// The request needs something that the store has been refusing for a read lease, so the shard
+    /// has dropped it and any reply to it. Unlike a reply, this needs no record in the log.
+    StoreRefuses {
+        seq: Seq,
+        is_full: bool,
+        fate: Fate,
     },
     /// So many bytes of bulk replies have gone before on this link. Answer with [`ToShard::Ack`].
     AckRequest {

@@ -14,6 +14,8 @@ pub enum Error {
     StoreFull,
     #[error("the store failed: {0}")]
     Store(String),
+    #[error("the store is full or refuses, and it is not known whether the change has been made")]
+    OutcomeUnknown { is_full: bool },
     #[error("{key} is damaged ({why}); restore it from a replica or a backup")]
     Damaged { key: String, why: Damaged },
     #[error("the server's answer does not fit the question")]
@@ -31,6 +33,15 @@ pub enum Error {
 impl Error {
     pub fn is_not_found(&self) -> bool {
         matches!(self, Error::Refused(Refusal::NotFound))
+    }
+
+    /// For a call that has made its change, and then fails at a later step. The error must not
+    /// suggest that nothing has changed.
+    pub fn after_a_change(self) -> Error {
+        match self {
+            Error::Store(_) => Error::OutcomeUnknown { is_full: false },
+            error => error,
+        }
     }
 
     pub fn errno(&self) -> i32 {
@@ -56,10 +67,12 @@ impl Error {
                 | Refusal::Corrupt
                 | Refusal::Overdue
                 | Refusal::Quarantined
+                | Refusal::Withdrawn
                 | Refusal::Forgotten => libc::EIO,
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
-            Error::StoreFull => libc::ENOSPC,
+            Error::StoreFull | Error::OutcomeUnknown { is_full: true } => libc::ENOSPC,
+            Error::OutcomeUnknown { is_full: false } => libc::EIO,
             Error::BadHandle => libc::EBADF,
             Error::TooManyLinks => libc::ELOOP,
             Error::NoData => libc::ENXIO,

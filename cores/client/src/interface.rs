@@ -95,6 +95,7 @@ pub enum Effect {
     Dial(LinkId),
     Send(LinkId, ToShard),
     Close(LinkId),
+    /// Only the first for a ticket counts. Another can follow [`Error::OutcomeUnknown`].
     Done(Ticket, Result<Answer, Error>),
     /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
     Watched(Id),

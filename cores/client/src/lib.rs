@@ -27,6 +27,7 @@ mod losses;
 mod requests;
 mod route;
 mod session;
+mod stranded;
 mod unsettled;
 mod upper;
 mod write_lease;

@@ -1,4 +1,4 @@
-//! What has been asked and not yet answered. Nothing is ever given up.
+//! What has been asked and not yet answered. A request is sent until its outcome is certain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use crate::interface::Turn;
 use crate::lane::{Lane, Size};
 use crate::links::Links;
 use crate::route::SubtreeMap;
+use crate::stranded::StoreRefusal;
 use crate::{Handle, LinkId, Stale, Ticket};
 
 const PROMPT_REDIRECTS: u32 = 3;
@@ -41,6 +42,10 @@ pub(crate) struct Pending {
     pub first_sent: Option<Tick>,
     /// Whether the grants in its reply may be taken.
     pub trusted: bool,
+    /// Why its caller no longer wants it.
+    pub withdrawn: Option<StoreRefusal>,
+    /// Its caller has been given an error, and will not hear whether the change was made.
+    pub is_abandoned: bool,
     /// The link that it went by, if there has been just one.
     only_link: Option<LinkId>,
     /// `None` while it rests after a redirect.
@@ -90,6 +95,8 @@ impl Requests {
             told,
             first_sent: None,
             trusted: true,
+            withdrawn: None,
+            is_abandoned: false,
             only_link: None,
             lane: None,
             due: Tick(0),
@@ -173,6 +180,7 @@ impl Requests {
                 pending.only_link.take_if(|only| *only != link);
             }
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
+            let age = pending.withdrawn.map_or(age, |_| Request::WITHDRAWN);
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
             turn.send(link, ToShard::Request(Request { seq, answered_below, age, handled, op }));
         }
@@ -267,6 +275,32 @@ impl Requests {
             self.dispatch(turn, links, seq);
         }
         self.pump(turn, links, by.shard);
+    }
+
+    /// The shard has dropped the request, so it is sent again after a pause.
+    pub fn rest(
+        &mut self,
+        turn: &mut Turn,
+        links: &mut Links,
+        (by, seq): (LinkId, Seq),
+    ) -> Option<&mut Pending> {
+        let pending = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))?;
+        pending.first_sent?;
+        pending.due = turn.now + self.read_lease / 4;
+        turn.wake_by(pending.due);
+        self.leave_lane(seq);
+        self.pump(turn, links, by.shard);
+        self.pending.get_mut(&seq)
+    }
+
+    /// Withdraws the callers' guarded changes, each from the next time that it is sent.
+    pub fn withdraw_calls(&mut self, why: StoreRefusal) {
+        for pending in self.pending.values_mut() {
+            let is_call = matches!(pending.purpose, Purpose::Call(_) | Purpose::CreateOpen(..));
+            if is_call && pending.op.is_guarded() && why.fails(&pending.op) {
+                pending.withdrawn = Some(why);
+            }
+        }
     }
 
     /// The client has expired. Only the shards know which of its unanswered changes they have made,

@@ -1,6 +1,6 @@
 //! The core itself: calls and messages come in here, and go to the part that they concern.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use crate::interface::{NEVER, Turn};
 use crate::links::{Heard, Links};
 use crate::losses::{Losses, Missing};
 use crate::requests::{Pending, Purpose, Requests};
+use crate::stranded::StoreRefusal;
 use crate::unsettled::Unsettled;
 use crate::upper::Upper;
 use crate::write_lease::WriteLease;
@@ -41,6 +42,8 @@ pub(crate) struct Session {
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
+    /// The files whose requests a shard has dropped since the last poll, because of its store.
+    pub stranded: BTreeMap<Id, StoreRefusal>,
     pub unsettled: Unsettled,
     pub requests: Requests,
     upper: Upper,
@@ -58,6 +61,7 @@ impl Core {
             },
             losses: Losses::default(),
             has_expired: false,
+            stranded: BTreeMap::new(),
             unsettled: Unsettled::default(),
             links: Links::new(&config),
             cache: Cache::new(&config),
@@ -99,8 +103,9 @@ impl Core {
 
     pub fn poll(&mut self) {
         self.session.links.mute().into_iter().for_each(|link| self.unlinked(link));
+        self.session.turn.wake = NEVER;
+        self.fail_stranded_calls();
         let session = &mut self.session;
-        session.turn.wake = NEVER;
         self.files.poll(session);
         session.requests.poll(&mut session.turn, &mut session.links);
         session.unsettled.poll(&mut session.turn, &mut session.links);
@@ -282,6 +287,9 @@ impl Core {
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id),
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
+            ToClient::StoreRefuses { seq, is_full, fate } => {
+                self.stranded((link, seq), StoreRefusal { is_full }, fate);
+            }
             ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
             ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
             ToClient::Moved { id, region, to } => {
@@ -303,7 +311,7 @@ impl Core {
         }
     }
 
-    fn replied(&mut self, link: LinkId, reply: Reply) {
+    pub(crate) fn replied(&mut self, link: LinkId, reply: Reply) {
         let session = &mut self.session;
         let pending = session.requests.answered(&mut session.turn, &mut session.links, reply.seq);
         let Some(pending) = pending else { return };
@@ -320,6 +328,7 @@ impl Core {
         let answer = answer.map_err(|refusal| match refusal {
             // It tells of the expiry that we know of, and not of another.
             Refusal::Expired if is_void && pending.op.is_guarded() => Error::Lost,
+            Refusal::Withdrawn => pending.withdrawn.map_or(Error::BadAnswer, StoreRefusal::error),
             refusal => Error::Refused(refusal),
         });
         if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
@@ -483,7 +492,8 @@ impl Session {
             self.requests.distrust_sent(Some(link));
         }
         for told in &pending.told {
-            let dropped_above = outcome.is_some() && is_replaced_above(&pending.op, told);
+            let dropped_above =
+                outcome.is_some() && !pending.is_abandoned && is_replaced_above(&pending.op, told);
             if !dropped_above && !self.cache.guard(told) {
                 self.cache.stale.push(told.clone());
             }

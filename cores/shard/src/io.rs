@@ -17,6 +17,8 @@ use crate::ids::Window;
 use crate::interface::{Counters, Effect, Event, LinkId, Stop, Ticket};
 use crate::peer::{Message, PeerMessage};
 
+const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
+
 /// Which of the log's operations an answer from the store belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogIo {
@@ -75,6 +77,22 @@ struct Pending {
     op: StoreOp,
     reading_back: bool,
     failures: u32,
+    /// Set for as long as the store has said no to every try.
+    refusal: Option<Refusal>,
+}
+
+#[derive(Clone, Copy)]
+struct Refusal {
+    first: Tick,
+    last: Tick,
+    cause: StoreRefusal,
+}
+
+/// How the store has said no.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreRefusal {
+    Full,
+    Denied,
 }
 
 #[derive(Default)]
@@ -85,6 +103,8 @@ pub struct Io {
     tickets: u64,
     pending: BTreeMap<Ticket, Pending>,
     backing_off: Vec<(Tick, Pending)>,
+    /// The operations that were found to be refused for good at the last tick.
+    refused: Vec<(Purpose, StoreRefusal)>,
 }
 
 impl Io {
@@ -121,7 +141,7 @@ impl Io {
     }
 
     fn store(&mut self, purpose: Purpose, op: StoreOp) {
-        self.issue(Pending { purpose, op, reading_back: false, failures: 0 });
+        self.issue(Pending { purpose, op, reading_back: false, failures: 0, refusal: None });
     }
 
     fn issue(&mut self, pending: Pending) {
@@ -165,7 +185,14 @@ impl Io {
                 if pending.failures == 0 {
                     self.report(Event::StoreFailed { why: error.to_string() });
                 }
-                let backoff = Duration::from_millis(5 << pending.failures.min(6));
+                let cause = match error {
+                    StoreError::Full => Some(StoreRefusal::Full),
+                    StoreError::Refused(_) => Some(StoreRefusal::Denied),
+                    StoreError::Lost | StoreError::Unavailable(_) => None,
+                };
+                let first = pending.refusal.map_or(now, |it| it.first);
+                pending.refusal = cause.map(|cause| Refusal { first, last: now, cause });
+                let backoff = LONGEST_BACKOFF / (64 >> pending.failures.min(6));
                 pending.failures += 1;
                 // A second copy could land after the head has been deleted, and where a version is
                 // a hash of the content, let in a late swap that was meant for the first.
@@ -174,7 +201,25 @@ impl Io {
                 return None;
             }
         };
+        self.refused.retain(|(purpose, _)| *purpose != pending.purpose);
         Some((pending.purpose, answer))
+    }
+
+    /// Finds the operations that the store has refused for `patience` on end, and still does. A
+    /// store that is merely silent has refused nothing.
+    pub fn review_refusals(&mut self, now: Tick, patience: Duration) {
+        let all = self.pending.values().chain(self.backing_off.iter().map(|(_, it)| it));
+        let refused = all.filter_map(|pending| {
+            let Refusal { first, last, cause } = pending.refusal?;
+            let is_lasting = last - first >= patience && now - last < LONGEST_BACKOFF + patience;
+            is_lasting.then_some((pending.purpose, cause))
+        });
+        self.refused = refused.collect();
+    }
+
+    /// Why the store will not do one of the operations that are `needed`, if it will not.
+    pub fn refusal_of(&self, needed: impl Fn(Purpose) -> bool) -> Option<StoreRefusal> {
+        self.refused.iter().find(|(purpose, _)| needed(*purpose)).map(|(_, cause)| *cause)
     }
 
     pub fn retry(&mut self, now: Tick) {

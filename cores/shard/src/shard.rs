@@ -173,6 +173,8 @@ impl Shard {
         if now.tick >= self.next_tick {
             self.next_tick = now.tick + interval;
             self.cx.io.retry(now.tick);
+            self.cx.io.review_refusals(now.tick, self.cx.timing().refusal_patience());
+            self.clients.sessions.drop_stranded_replies(&mut self.cx);
             match &mut self.stage {
                 Stage::Running => self.tick(),
                 Stage::Deposed(_) => self.wind_up(),

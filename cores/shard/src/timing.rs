@@ -84,6 +84,12 @@ impl Timing {
         self.0.read / 8
     }
 
+    /// The store may say no for this long before calls fail, as while keys are replaced or a server
+    /// gives up its ballast.
+    pub fn refusal_patience(self) -> Duration {
+        self.0.read
+    }
+
     /// How much longer than for its claim a takeover waits for the anchor.
     pub fn anchor_patience(self) -> Duration {
         self.0.read / 4

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::driver::Driver;
-use crate::{Client, File, Result};
+use crate::{Client, Error, File, Result};
 
 /// The files that were lately flushed while open elsewhere. Each has a task that removes it.
 #[derive(Default)]
@@ -45,7 +45,9 @@ impl Driver {
     async fn announce_in_the_background(self: Arc<Self>, id: Id) {
         loop {
             self.host.sleep(self.host.leases().read / 4).await;
-            let has_failed = self.announce(id).await.is_err();
+            // A sync still owes the announcement after the store has stopped refusing.
+            let has_failed =
+                self.announce(id).await.is_err_and(|it| !matches!(it, Error::Store(_)));
             let mut watched = self.watched.files.lock();
             if has_failed || watched.get(&id).is_none_or(|it| it.announced >= it.committed) {
                 watched.remove(&id);
@@ -87,7 +89,10 @@ impl File {
     /// up. So each write ends with this.
     pub async fn announce_if_written_through(&self) -> Result<()> {
         let driver = self.client.driver();
-        if driver.options.write_through { driver.announce(self.id).await } else { Ok(()) }
+        if !driver.options.write_through {
+            return Ok(());
+        }
+        driver.announce(self.id).await.map_err(Error::after_a_change)
     }
 
     /// Takes a hold, so that the file's writers will have this client catch up. It is needed only

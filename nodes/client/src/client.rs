@@ -132,7 +132,7 @@ impl Client {
         }
         // A shard's answer would lack what we have buffered.
         if self.driver().with(|core| core.is_dirty(id)) {
-            self.driver().flush_and_wait(id).await?;
+            self.driver().flush_for_reading(id).await?;
             if let Some(cached) = self.cached_attr(id) {
                 return Ok(cached);
             }
@@ -162,14 +162,14 @@ impl Client {
             .driver()
             .with(|core| generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at))
         {
-            return self.getattr(id).await.map(Some);
+            return self.getattr(id).await.map(Some).map_err(Error::after_a_change);
         }
         let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
         match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
             Some(attr) => Ok(Some(attr)),
             None => match self.getattr(id).await {
                 Err(Error::Refused(baton_protocol::Error::Stale)) => Ok(None),
-                attr => attr.map(Some),
+                attr => attr.map(Some).map_err(Error::after_a_change),
             },
         }
     }
@@ -186,8 +186,12 @@ impl Client {
     }
 
     /// Flushes and releases everything, and tells the shards that nobody need wait for this
-    /// client again. It waits for as long as the cluster is down.
+    /// client again. It waits for as long as the cluster is down, or its store refuses.
     pub async fn shutdown(&self) -> Result<()> {
+        let is_kept = |flushed| matches!(flushed, Err(Error::StoreFull | Error::Store(_)));
+        let dirty = self.driver().with(|core| core.dirty_files());
+        let flush = async |id| while is_kept(self.driver().flush_and_wait(id).await) {};
+        futures::future::join_all(dirty.into_iter().map(flush)).await;
         let synced = self.sync_all().await;
         self.driver().end().await;
         synced.and(self.driver().with(|core| core.report_any_loss()))

@@ -149,6 +149,16 @@ impl Driver {
         self.begin(|core, ticket| core.flush_and_wait(ticket, id)).1.await.map(drop)
     }
 
+    /// The same for a reader, whom a full store must not fail.
+    pub async fn flush_for_reading(self: &Arc<Self>, id: Id) -> Result<()> {
+        loop {
+            match self.flush_and_wait(id).await {
+                Err(Error::StoreFull) => {}
+                flushed => return flushed,
+            }
+        }
+    }
+
     /// Notified when it is the owner's turn to take a lock on the file.
     pub fn unlocks_of(&self, id: Id, owner: u64) -> Arc<Notify> {
         let waiters = &mut self.state.lock().lock_waiters;

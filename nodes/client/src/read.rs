@@ -148,7 +148,7 @@ impl File {
             return Ok(view);
         }
         // A shard's answer would lack what we have buffered.
-        driver.flush_and_wait(id).await?;
+        driver.flush_for_reading(id).await?;
         if let Some(view) = cached()? {
             return Ok(view);
         }

@@ -222,12 +222,13 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
 fn a_server_that_waits_for_its_store_answers_for_its_health() {
     let cluster = watched(1);
     let silent_store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("s3://films?endpoint=http://{}", silent_store.local_addr().unwrap());
+    let endpoint = format!("http://{}", silent_store.local_addr().unwrap());
     let log = fs::File::create(cluster.dir().join("log/late.log")).unwrap();
     let mut server =
-        cluster.command(&["server", &url, "--name", "late", "--listen", "127.0.0.1:0"]);
+        cluster.command(&["server", "s3://films", "--name", "late", "--listen", "127.0.0.1:0"]);
     server.envs([("BATON_METRICS", "127.0.0.1:0"), ("BATON_LOG_FORMAT", "json")]);
     server.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    server.envs([("AWS_ENDPOINT", &endpoint[..]), ("AWS_ALLOW_HTTP", "true")]);
     let _server = Running(server.stderr(log).spawn().unwrap());
     eventually("it listens", || cluster.log("late").contains("/health"));
     let (code, why) = get(&cluster, "late", "/health");

@@ -301,10 +301,10 @@ impl File {
                 let end = self.batches.iter().map(Batch::end).fold(granted, u64::max);
                 self.acquire(session, Some(end));
             }
-            // The refusal is logged, so no copy of the flush can succeed.
-            Err(error @ Error::Refused(Refusal::NoSpace)) => {
-                self.discard_batches(session, 0, error)
-            }
+            // The refusal is final, so no copy of the flush can succeed.
+            Err(
+                error @ (Error::Refused(Refusal::NoSpace) | Error::StoreFull | Error::Store(_)),
+            ) => self.discard_batches(session, 0, error),
             Ok(_) => self.drop_batches(session, 0, Error::BadAnswer),
             Err(error) => self.drop_batches(session, 0, error),
         }

@@ -11,6 +11,7 @@ mod flush;
 mod hold;
 mod locks;
 mod reports;
+mod stranded;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};

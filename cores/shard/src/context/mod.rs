@@ -16,7 +16,7 @@ use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 use crate::budget::Budget;
 use crate::format::Key;
 use crate::interface::{Config, Event, Limits};
-use crate::io::{Answer, Io, LogIo};
+use crate::io::{Answer, Io, LogIo, Purpose, StoreRefusal};
 use crate::log::{Log, Recovered, Recovery};
 use crate::quarantine::Quarantine;
 use crate::state::{Edit, Lsn, ServiceTime, State};
@@ -129,6 +129,16 @@ impl Context {
             Op::Lookup { .. } | Op::GetAttr { .. } | Op::ReadDir { .. } | Op::Layout { .. }
         );
         self.is_serving() || (only_reads && self.now.tick < self.log.lease_until())
+    }
+
+    /// Why the log cannot go on, if that is because the store says no.
+    pub fn log_refusal(&self) -> Option<StoreRefusal> {
+        let is_recovering = self.log.term == 0;
+        self.io.refusal_of(|purpose| match purpose {
+            Purpose::Log(LogIo::Append(_)) => true,
+            Purpose::Log(_) => is_recovering,
+            _ => false,
+        })
     }
 
     /// Whether changes that take room in the store are to be refused.

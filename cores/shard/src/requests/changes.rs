@@ -26,6 +26,7 @@ impl Handler<'_> {
             _ if self.cx.state.own.transactions.contains_key(&(id, call)) => {
                 return Err(Wait::File(id).into());
             }
+            Progress::New if admitted.request.is_withdrawn() => self.cx.may_change()?,
             Progress::Hoarding => return Err(Error::TooLarge.into()),
             Progress::New
                 if u64::from(age) > SESSION_MEMORY.as_secs() / 2 && op.token().is_none() =>
@@ -87,6 +88,9 @@ impl Handler<'_> {
     /// A change under a hold that has ended is refused for good, however late it is: that answer
     /// may be the very one that its client needs in order to find out that it has expired.
     fn check_deadline(&self, admitted: &Admitted) -> Result<(), Error> {
+        if admitted.request.is_withdrawn() {
+            return Err(Error::Withdrawn);
+        }
         let Request { seq, ref op, .. } = admitted.request;
         let client = self.clients.sessions.get(admitted.client).filter(|_| op.is_guarded());
         let vouched = client.map_or(Ok(()), |client| client.vouches_for(seq, self.cx.now()));

@@ -3,6 +3,7 @@
 mod changes;
 mod intake;
 mod reads;
+mod stranded;
 
 use std::time::Duration;
 
@@ -56,6 +57,7 @@ impl Handler<'_> {
     /// Answers or redirects the request, or says what it must wait for before it is tried again.
     pub fn serve(&mut self, admitted: &Admitted) -> Result<(), Wait> {
         match self.try_request(admitted) {
+            Err(wait) if self.drop_if_stranded(admitted, wait) => Ok(()),
             Err(wait @ (Wait::File(_) | Wait::Revocation(_))) => self.park(admitted, wait),
             tried => tried,
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Cap, Deadline, Fact, Reply, Request, Rights, ToClient};
+use baton_protocol::message::{Cap, Deadline, Fact, Fate, Reply, Request, Rights, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Seq, SessionId, ShardId, Tick};
 
@@ -10,7 +10,7 @@ use super::replies::{EarlyReplies, Keeper};
 use super::window::{Admission, FlowWindow};
 use crate::context::Context;
 use crate::interface::{ClientStatus, LinkId};
-use crate::io::Io;
+use crate::io::{Io, StoreRefusal};
 use crate::state::{Lsn, ServiceTime};
 
 /// How many messages are kept for a client that came with a move and has not linked yet.
@@ -182,6 +182,12 @@ impl ClientSession {
     /// On its present link, the client wants every reply to wait for the store.
     pub fn refuse_early_replies(&mut self) {
         self.early.is_refused = true;
+    }
+
+    /// The request cannot be answered, because the store says no.
+    pub fn drop_request(&mut self, seq: Seq, cause: StoreRefusal, fate: Fate, io: &mut Io) {
+        self.window.complete(seq);
+        self.send(ToClient::StoreRefuses { seq, is_full: cause == StoreRefusal::Full, fate }, io);
     }
 
     pub fn mark_visiting(&mut self) {

@@ -5,7 +5,7 @@
 //! A client that has had an early reply is later told what became of it.
 
 use baton_protocol::Id;
-use baton_protocol::message::{Fact, Reply, ToClient};
+use baton_protocol::message::{Fact, Fate, Reply, ToClient};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
 
@@ -125,6 +125,19 @@ impl Sessions {
             } else {
                 cx.need_store(Lsn(mark.lsn));
                 self.inquiring.insert(id);
+            }
+        }
+    }
+
+    /// While the store refuses the log, no parked reply can leave. Its client is told so instead,
+    /// and gets the same answer if it asks again once the log has gone on.
+    pub fn drop_stranded_replies(&mut self, cx: &mut Context) {
+        let Some(cause) = cx.log_refusal() else { return };
+        for (_, id) in std::mem::take(&mut self.parked) {
+            let Some(client) = self.all.get_mut(&id) else { continue };
+            for (_, reply) in std::mem::take(&mut client.parked) {
+                client.window.reply_dropped(reply.bulk_bytes());
+                client.drop_request(reply.seq, cause, Fate::Unknown, &mut cx.io);
             }
         }
     }

@@ -101,6 +101,10 @@ impl FlowWindow {
         self.made += bulk_bytes as u64;
     }
 
+    pub fn reply_dropped(&mut self, bulk_bytes: usize) {
+        self.made -= bulk_bytes as u64;
+    }
+
     /// Returns the total that the client should now be asked to acknowledge, if any.
     pub fn reply_sent(&mut self, bulk_bytes: usize) -> Option<u64> {
         self.sent += bulk_bytes as u64;

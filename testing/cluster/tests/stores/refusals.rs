@@ -144,17 +144,30 @@ fn keys_that_are_withdrawn_and_given_back_give_eio_and_lose_nothing_that_was_syn
 }
 
 #[test]
-fn keys_to_everything_that_are_withdrawn_and_given_back_cost_only_time() {
+fn keys_to_everything_that_are_withdrawn_and_given_back_give_eio_and_lose_no_write() {
     let cluster = on(&CEPH.bucket_of_a_new_user("suspended")).start();
     let mut file = fs::File::create(cluster.mount(0).join("note")).unwrap();
-    CEPH.tool("radosgw-admin", &["user", "suspend", "--uid", "suspended"]);
-    await_problem(&cluster, Kind::StoreRefuses);
-    let writer = thread::spawn(move || file.write_all(b"patient").and_then(|()| file.sync_all()));
-    thread::sleep(Duration::from_secs(2));
+    // A writer that keeps writing keeps its right to buffer.
+    let (mut written, mut write) = (0, || file.write_all(b"patient").is_ok());
+    thread::scope(|threads| {
+        let suspending = threads.spawn(|| {
+            CEPH.tool("radosgw-admin", &["user", "suspend", "--uid", "suspended"]);
+            await_problem(&cluster, Kind::StoreRefuses);
+        });
+        while !suspending.is_finished() {
+            written += usize::from(write());
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+    written += usize::from(write());
+    assert_eq!(errno(file.sync_all()), libc::EIO);
+    assert_eq!(errno(fs::create_dir(cluster.mount(0).join("refused"))), libc::EIO);
+
     CEPH.tool("radosgw-admin", &["user", "enable", "--uid", "suspended"]);
-    writer.join().unwrap().unwrap();
-    assert_holds(&cluster.mount(1).join("note"), b"patient");
     await_recovery(&cluster);
+    file.sync_all().unwrap();
+    assert_holds(&cluster.mount(1).join("note"), &b"patient".repeat(written));
+    assert!(!cluster.mount(1).join("refused").exists());
 }
 
 #[test]
@@ -194,8 +207,12 @@ fn a_disk_that_turns_read_only_says_so_and_is_still_read() {
     assert_eq!(fs::read_dir(cluster.mount(1).join("shot")).unwrap().count(), 1);
     assert_eq!(errno(fs::read(cluster.mount(1).join("shot/absent"))), libc::ENOENT);
     assert_holds(&cluster.mount(1).join("shot/plate"), &plate);
+    assert_eq!(errno(fs::create_dir(cluster.mount(0).join("shot/take"))), libc::EIO);
+    assert_eq!(errno(fs::remove_file(cluster.mount(0).join("shot/plate"))), libc::EIO);
     remount("remount,rw");
     await_recovery(&cluster);
+    assert_eq!(fs::read_dir(cluster.mount(1).join("shot")).unwrap().count(), 1);
+    assert_holds(&cluster.mount(1).join("shot/plate"), &plate);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use super::Cluster;
 use super::host::SimulatedHost;
 use super::kernel::Kernel;
-use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
+use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told, Victim};
 use crate::trace;
 use crate::world::{Machine, Pid, Task, moment, world};
 
@@ -102,7 +102,17 @@ impl Actor {
             calls.len() - 1
         };
         let result = call.await;
-        let call = &mut self.cluster.history.borrow_mut().calls[index];
+        let history = &mut *self.cluster.history.borrow_mut();
+        if let Err(Error::OutcomeUnknown { is_full }) = result {
+            let victim = if is_full { Victim::Room } else { Victim::Store };
+            let lately = history.calls[index].start.saturating_sub(history.leases.write)..moment();
+            assert!(!history.troubled(victim, lately).is_zero(), "a call blamed a healthy store");
+            world().trace.count("calls: outcome unknown");
+            // It stays on record as a call that may or may not take effect.
+            trace!(self.machine(), "RETURN {:?} -> unknown", history.calls[index].ask);
+            return result;
+        }
+        let call = &mut history.calls[index];
         call.told = result.as_ref().map_or_else(|error| Told::Failed(error.clone()), told);
         call.end = moment();
         trace!(self.machine(), "RETURN {:?} -> {:?}", call.ask, call.told);

@@ -10,6 +10,7 @@ mod expiry;
 mod fairness;
 mod gateways;
 mod pages;
+mod refusals;
 mod scale;
 mod seeds;
 mod stage;

@@ -1,0 +1,58 @@
+//! Requests that wait for something that the store refuses.
+//!
+//! An ordinary refusal is logged, so that no other copy of the request can succeed later. Without a
+//! log the shard can only drop the request and say what it knows. The client decides the rest.
+
+use baton_protocol::message::Fate;
+
+use super::Handler;
+use crate::io::{Purpose, StoreRefusal};
+use crate::state::Progress;
+use crate::waiting::{Admitted, Wait};
+
+impl Handler<'_> {
+    /// Returns whether the request has been dropped, because the store is why it must `wait`.
+    pub(super) fn drop_if_stranded(&mut self, admitted: &Admitted, wait: Wait) -> bool {
+        let Some(cause) = self.refusal_behind(wait) else { return false };
+        let fate = if admitted.request.op.is_change() {
+            self.fate_of_change(admitted)
+        } else if self.cx.now() - admitted.since >= self.cx.timing().refusal_patience() / 4 {
+            Fate::Unmade
+        } else {
+            // A read may need no more than a word from a writer that has nothing to flush.
+            return false;
+        };
+        let client = self.clients.sessions.get_mut(admitted.client).expect("it is linked");
+        client.drop_request(admitted.request.seq, cause, fate, &mut self.cx.io);
+        true
+    }
+
+    fn refusal_behind(&self, wait: Wait) -> Option<StoreRefusal> {
+        let cx = &*self.cx;
+        let has_no_room = cx.writable_bytes() >= cx.config.limits.dirty_bytes;
+        match wait {
+            Wait::Page(page) => cx.io.refusal_of(|it| it == Purpose::Load(page)),
+            Wait::AnyPage => cx.io.refusal_of(|it| matches!(it, Purpose::Load(_))),
+            Wait::Log if has_no_room => cx.log_refusal().or_else(|| {
+                use Purpose::{CreateHead, WriteHead, WriteLeaf};
+                cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
+            }),
+            Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
+            Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried => None,
+        }
+    }
+
+    fn fate_of_change(&self, admitted: &Admitted) -> Fate {
+        let (request, own) = (&admitted.request, &self.cx.state.own);
+        let (id, call) = (request.op.target(), admitted.call());
+        // What is known of a change moves with its target.
+        let is_unmade = self.cx.owns(id)
+            && matches!(own.progress(call, None, request.answered_below), Progress::New)
+            && !own.transactions.contains_key(&(id, call));
+        match is_unmade {
+            true if request.is_withdrawn() => Fate::Void,
+            true => Fate::Unmade,
+            false => Fate::Unknown,
+        }
+    }
+}
