@@ -24,7 +24,8 @@ fn bytes_under(path: &Path) -> u64 {
 fn block_bytes(data: &Path) -> u64 {
     match fs::read_dir(data) {
         Ok(entries) => entries.flatten().map(|entry| block_bytes(&entry.path())).sum(),
-        Err(_) => Some(bytes_under(data)).filter(|bytes| *bytes > 64).unwrap_or(0),
+        Err(_) if data.file_name().unwrap().to_string_lossy().starts_with("anchor.") => 0,
+        Err(_) => bytes_under(data),
     }
 }
 

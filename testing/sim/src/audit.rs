@@ -139,7 +139,14 @@ pub async fn nothing_is_left_behind(cluster: &Cluster) {
     cluster.clients().for_each(Machine::kill);
     let leases = cluster.settings.leases;
     sleep(2 * (leases.write + 3 * leases.read)).await;
-    for status in cluster.running().iter().map(|running| running.status()) {
+    for running in cluster.running() {
+        let mut status = running.status();
+        if status.holds == 0 && status.waiting > 0 && status.dirty_bytes > 0 {
+            // The last write-back may be reading its pages just now. It must then finish.
+            sleep(secs(1)).await;
+            status = running.status();
+            assert_eq!(status.dirty_bytes, 0, "left behind: {status:?}");
+        }
         assert_eq!((status.holds, status.waiting), (0, 0), "left behind: {status:?}");
     }
     let sweeper = cluster.client();

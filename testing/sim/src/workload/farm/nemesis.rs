@@ -53,6 +53,7 @@ enum Kind {
     JumpClock,
     StallStore,
     FillStore,
+    RefusingStore,
     UnsettleStore,
     UnsettleNetwork,
 }
@@ -62,7 +63,8 @@ impl Kind {
         use Kind::*;
         let cuts = [IsolateServer, CutClient, StallLink, UnsettleNetwork];
         cuts.contains(&self)
-            || [KillClient, PauseClient, SlowClient, Blink, Evict, FillStore].contains(&self)
+            || [KillClient, PauseClient, SlowClient, Blink, Evict, FillStore, RefusingStore]
+                .contains(&self)
     }
 }
 
@@ -103,6 +105,7 @@ pub async fn run(farm: &Rc<Farm>, until: Duration) {
         (JumpClock, 2),
         (StallStore, 1),
         (FillStore, 1),
+        (RefusingStore, 1),
         (UnsettleStore, 3),
         (UnsettleNetwork, 2),
     ];
@@ -192,7 +195,10 @@ impl Nemesis {
 
     async fn inflict(self: Rc<Nemesis>, kind: Kind) {
         let duration = self.how_long();
-        let alone = matches!(kind, Kind::FillStore | Kind::UnsettleStore | Kind::UnsettleNetwork);
+        let alone = matches!(
+            kind,
+            Kind::FillStore | Kind::RefusingStore | Kind::UnsettleStore | Kind::UnsettleNetwork
+        );
         if alone && self.in_force.borrow().contains(&kind) {
             return;
         }
@@ -308,7 +314,7 @@ impl Nemesis {
                 return Some(cluster.slow_client(actor, dice.spread(ms(10), secs(2))));
             }
             Kind::StallStore => return Some(cluster.stall_store(duration)),
-            Kind::FillStore if dice.chance(0.5) => {
+            Kind::RefusingStore => {
                 let refusals = [Refusing::Blocks, Refusing::Writes, Refusing::Everything];
                 return Some(cluster.make_store_refuse(dice.pick(&refusals)));
             }
