@@ -38,6 +38,12 @@ that froze before it greeted, waited 8 s for the greeting, and was taken for sil
 - The connection died after it was accepted, while its server stayed well. No takeover ended the wait, so it took the dial's whole 5 s. An attempt now gets 1 s, and each further one twice as long.
 - A dial that had failed waited for a survey before it tried again, and a survey that began during a cut could take 3 s. It now waits 0.3 s for one.
 
+The independent check then had renames stall for 5 s after four shards had resigned from one server. No mount had logged a failed dial, which left the dials between shards. The survey's task, from
+the section below, ran on its caller's runtime. Each shard has a runtime of its own, so a shard that stopped during a survey took the task with it, and the dialer believed for ever that a
+survey was under way. From then on, any dial of that server that was misdirected once hung for its whole 5 s. Surveys now run on the runtime that made the dialer. The first slow failover is older than that fault.
+
+In the same run a successor lost its swap of the claim, probably to the resigner's last checkpoint, and started again 0.3 s later. It now reads the claim again instead, and a shard that is resigning begins no checkpoint.
+
 ## A frozen client in a shared dialer
 A dialer asked for news of the cluster under a lock, in its caller's task. The benchmark freezes a client by not polling its tasks. One that
 held the lock, or was next in its queue, kept every client of the process from finding a new server, so their writers looked silent.

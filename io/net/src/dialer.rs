@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +51,9 @@ struct Shared {
     links: Mutex<BTreeMap<Path, Links>>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     surveys: watch::Sender<Surveys>,
+    /// Surveys run here. A caller's runtime may end first, as a shard's does, and a survey that
+    /// ended with it would never wake the other callers.
+    runtime: Handle,
 }
 
 #[derive(Default)]
@@ -121,6 +125,7 @@ impl Dialer {
             links: Mutex::default(),
             sessions: Mutex::default(),
             surveys: watch::Sender::default(),
+            runtime: Handle::current(),
         });
         tokio::spawn(watch_for_silence(Arc::downgrade(&shared)));
         Dialer(shared)
@@ -240,7 +245,7 @@ impl Dialer {
             false
         });
         if let Some(begins_at) = begins_at {
-            tokio::spawn(self.clone().survey_at(begins_at));
+            self.0.runtime.spawn(self.clone().survey_at(begins_at));
         }
         surveys.changed().await.expect("this dialer has the sender");
     }

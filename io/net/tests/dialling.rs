@@ -262,3 +262,15 @@ async fn a_link_whose_shard_never_greets_breaks_once_that_is_taken_over() {
     farm.host_on(1, 2);
     assert!(timeout(Duration::from_secs(10), receiver.recv()).await.unwrap().is_err());
 }
+
+#[tokio::test]
+async fn a_shard_that_ends_while_it_asks_for_news_holds_up_no_other() {
+    let dialer = Farm::start().await.dialer().await;
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async { _ = futures::poll!(pin!(dialer.refresh())) });
+        });
+    });
+    timeout(Duration::from_secs(10), dialer.refresh()).await.unwrap();
+}

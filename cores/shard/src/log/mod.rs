@@ -345,7 +345,8 @@ impl Log {
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
         self.in_flight.push_back(Append { started: now, dated, completes, is_won: false });
         self.unfinished = completes.is_none().then_some(group);
-        if is_new && !self.is_deposed() {
+        // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
+        if is_new && !self.is_deposed() && self.last_promise.is_none() {
             // Only now does the state match a whole number of groups.
             self.checkpoints.appended(now, (end, bytes), config, state, io);
         }

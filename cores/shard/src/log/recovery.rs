@@ -208,6 +208,11 @@ impl Recovery {
                     None => self.read_ahead(config, io),
                 }
             }
+            // The old owner may only have noted a checkpoint. A rival would have raised the term,
+            // and `stake` then gives way.
+            (Phase::Claiming, LogIo::WriteClaim, Answer::Lost) if config.succeeds.is_some() => {
+                self.read_claim(Phase::ReadingClaim { log_exists: true }, config, io);
+            }
             (Phase::Claiming, LogIo::ReadCheckpoint, answer) => {
                 let key = checkpoint_key(config.id, self.claim.checkpoint.unwrap_or_default());
                 if let Answer::Found(body, _) = answer {

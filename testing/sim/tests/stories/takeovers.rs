@@ -4,12 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use baton_client::RenameMode;
-use baton_protocol::store::StoreOp;
-use baton_shard::{Event, Input, Limits};
+use baton_protocol::store::{Condition, StoreOp, StoreReply};
+use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
-use baton_sim::world::{Gate, Machine, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within};
+use baton_sim::world::{
+    Gate, Machine, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
+};
 
 use crate::stage::*;
 
@@ -132,5 +134,49 @@ fn a_data_store_that_refuses_does_not_block_a_takeover() {
         assert_eq!(changed.map(|it| it.is_ok()), Some(true));
         refusing.heal();
         killed.heal();
+    });
+}
+
+#[test]
+fn a_successor_whose_claim_loses_to_a_last_checkpoint_need_not_start_again() {
+    tell(async |stage| {
+        let (claim, key) = (Gate::default(), Claim::key(A));
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        let starts = Tally::of(
+            |it| matches!(it, Traffic::Store { op: StoreOp::Get { key }, .. } if key == "data/anchor.1"),
+        );
+        let _held = Rule::hold(
+            &claim,
+            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if *key == Claim::key(A)),
+        );
+        claim.reached().await;
+        let apply = |op| world().store.apply(Machine::Director, &op).unwrap();
+        let StoreReply::Found { body, .. } = apply(StoreOp::Get { key: key.clone() }) else {
+            panic!("there is no claim")
+        };
+        apply(StoreOp::Put { key, body, when: Condition::Always });
+        claim.open();
+        stage.publish().await;
+        assert_eq!(starts.get(), 1);
+        killed.heal();
+    });
+}
+
+#[test]
+fn no_checkpoint_hides_a_resignation() {
+    let limits = Limits { log_records: 1, dirty_bytes: 1, ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let server = stage.server_of(A);
+        let checkpoints = Tally::of(move |it| {
+            matches!(it, Traffic::Store { by, op: StoreOp::Put { key, .. } }
+                if by == Machine::Server(server) && key.starts_with("snap/"))
+        });
+        stage.operator.stat(stage.file).await.unwrap();
+        let (stopped, before) = futures::join!(stage.cluster.stop_server(server, secs(3)), async {
+            sleep(ms(200)).await;
+            checkpoints.get()
+        });
+        assert_eq!(checkpoints.get(), before);
+        stopped.heal();
     });
 }
