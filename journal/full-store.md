@@ -51,6 +51,9 @@ The shard keeps nothing. It drops the request, and says whether the change is un
 has dropped that copy too, no other is left, provided that the change went by one link only. Otherwise, or if the change is in a record that the store has yet to take, the caller
 is told that the outcome is unknown. The client then goes on sending the withdrawn copy until the answer is logged, because its caches depend on it.
 
+Our first version trusted the link's order alone. The independent check has a client that repeats its old requests, and a `chown` that had failed was made after all. So the shard also queues the refusal for its log
+while that has room, and the client follows up with its watermark, also on every later link.
+
 A flush of writes that have returned is never withdrawn. Only the syncs that wait for it fail, so the data survives the refusal.
 
 The same run showed a second fault. A mount answers a change with `ESTALE` to make the kernel try again, and forgot after 60 s that it had done so. A second try that had

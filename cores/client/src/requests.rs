@@ -70,6 +70,8 @@ pub(crate) struct Requests {
     /// How many unanswered changes see to each capability.
     handled: BTreeMap<Cap, u32>,
     last: Seq,
+    /// Some change has been taken as refused on a shard's word alone, without a stored record.
+    has_voided: bool,
     read_lease: Duration,
 }
 
@@ -81,6 +83,7 @@ impl Requests {
             lanes: BTreeMap::new(),
             handled: BTreeMap::new(),
             last: Seq(0),
+            has_voided: false,
             read_lease,
         }
     }
@@ -188,6 +191,9 @@ impl Requests {
 
     /// The shard has a new link, so whatever went by the old one goes again.
     pub fn relinked(&mut self, turn: &mut Turn, links: &mut Links, shard: ShardId) {
+        if let Some(link) = links.current(shard).filter(|_| self.has_voided) {
+            self.tell_of_voided(turn, link);
+        }
         let lane = self.lanes.entry(shard).or_default();
         lane.relinked();
         // A link that is slow to give its first lease is given up, so that must not wait for data.
@@ -291,6 +297,13 @@ impl Requests {
         self.leave_lane(seq);
         self.pump(turn, links, by.shard);
         self.pending.get_mut(&seq)
+    }
+
+    /// Sends the watermark, so that no stray copy of a void change passes for a new one. A successor
+    /// may have no record of such a change, so every later link begins with the watermark too.
+    pub fn tell_of_voided(&mut self, turn: &mut Turn, link: LinkId) {
+        self.has_voided = true;
+        turn.send(link, ToShard::Answered(watermark(&self.pending, Seq(self.last.0 + 1))));
     }
 
     /// Withdraws the callers' guarded changes, each from the next time that it is sent.

@@ -64,9 +64,13 @@ impl Core {
             return;
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();
-        if !pending.op.is_change() || fate == Fate::Void && pending.went_only_by(link) {
+        let is_void = fate == Fate::Void && pending.went_only_by(link);
+        if is_void || !pending.op.is_change() {
             let (outcome, facts, lease) = (Err(Refusal::Withdrawn), Vec::new(), Default::default());
             self.replied(link, Reply { seq, outcome, facts, lease, early: None });
+            if is_void {
+                self.session.requests.tell_of_voided(&mut self.session.turn, link);
+            }
         } else if fate != Fate::Unmade {
             pending.is_abandoned = true;
             match caller {

@@ -3,11 +3,12 @@
 //! An ordinary refusal is logged, so that no other copy of the request can succeed later. Without a
 //! log the shard can only drop the request and say what it knows. The client decides the rest.
 
+use baton_protocol::Error;
 use baton_protocol::message::Fate;
 
 use super::Handler;
 use crate::io::{Purpose, StoreRefusal};
-use crate::state::Progress;
+use crate::state::{Completion, Edit, Progress};
 use crate::waiting::{Admitted, Wait};
 
 impl Handler<'_> {
@@ -22,9 +23,23 @@ impl Handler<'_> {
             // A read may need no more than a word from a writer that has nothing to flush.
             return false;
         };
+        if fate == Fate::Void {
+            self.queue_refusal(admitted);
+        }
         let client = self.clients.sessions.get_mut(admitted.client).expect("it is linked");
         client.drop_request(admitted.request.seq, cause, fate, &mut self.cx.io);
         true
+    }
+
+    /// Guards against a network that repeats an old copy. The queue is bounded, and beyond that only
+    /// the watermark that the client sends next does so.
+    fn queue_refusal(&mut self, admitted: &Admitted) {
+        let (call, request) = (admitted.call(), &admitted.request);
+        if !self.cx.log.is_backed_up(&self.cx.config) && !self.cx.log.is_deposed() {
+            let record = Completion { id: request.op.target(), outcome: Err(Error::Withdrawn) };
+            let answered_below = request.answered_below.min(call.seq);
+            self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+        }
     }
 
     fn refusal_behind(&self, wait: Wait) -> Option<StoreRefusal> {

@@ -1,10 +1,13 @@
 //! A store that says no to a shard's log fails the calls that need it, and loses nothing.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use baton_client::{Access, Error};
 use baton_protocol::Kind;
-use baton_protocol::message::IN_FLIGHT_MAX;
+use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
 use baton_sim::nodes::name;
-use baton_sim::world::{Refusing, Room, secs, sleep, within};
+use baton_sim::world::{Refusing, Room, Rule, Traffic, ms, secs, sleep, within};
 use futures::future::join_all;
 
 use crate::stage::*;
@@ -41,6 +44,15 @@ fn changes_fail_for_good_unless_they_are_in_a_record_that_may_yet_be_stored() {
         let client = stage.bystander().await;
         client.lookup(stage.shot, &name("file")).await.unwrap();
         let create = async |text: String| client.create(stage.shot, &name(&text), Kind::File).await;
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let (number, record) = (client.number, sent.clone());
+        let recorder = Rule::watch(move |traffic| {
+            if let Traffic::Up { client, message: message @ ToShard::Request(_), .. } = traffic
+                && client == number
+            {
+                record.borrow_mut().push(message.clone());
+            }
+        });
         let full = stage.cluster.fill_store(Room::None);
         let unknown = Error::OutcomeUnknown { is_full: true };
         assert_eq!(failure_of(create("early".into())).await, unknown);
@@ -49,6 +61,10 @@ fn changes_fail_for_good_unless_they_are_in_a_record_that_may_yet_be_stored() {
         assert_eq!(failure_of(client.truncate(stage.file, 1)).await, Error::StoreFull);
         assert_eq!(client.stat(stage.file).await.unwrap().size, 4);
         full.heal();
+        drop(recorder);
+        sleep(ms(400)).await;
+        // Not even a network that repeats every request can bring one of them back.
+        sent.take().iter().for_each(|message| stage.cluster.inject(number, message));
         sleep(2 * READ_LEASE).await;
         assert_eq!(client.list(stage.shot).await.unwrap().len(), 2);
         assert_eq!(client.stat(stage.file).await.unwrap().size, 4);

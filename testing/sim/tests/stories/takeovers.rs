@@ -164,7 +164,7 @@ fn a_successor_whose_claim_loses_to_a_last_checkpoint_need_not_start_again() {
 
 #[test]
 fn no_checkpoint_hides_a_resignation() {
-    let limits = Limits { log_records: 1, dirty_bytes: 1, ..Limits::default() };
+    let limits = Limits { log_records: 1, ..Limits::default() };
     tell_with(Settings { limits, ..Settings::default() }, async |stage| {
         let server = stage.server_of(A);
         let checkpoints = Tally::of(move |it| {
