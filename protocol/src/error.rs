@@ -58,4 +58,6 @@ pub enum Error {
     Quarantined,
     #[error("the client withdrew the change before it was made")]
     Withdrawn,
+    #[error("the client, or all clients together, hold too many files and locks on this server")]
+    TooManyHolds,
 }

@@ -57,6 +57,7 @@ impl Error {
                 Refusal::NameTooLong | Refusal::TooDeep => libc::ENAMETOOLONG,
                 Refusal::NoAttribute => libc::ENODATA,
                 Refusal::TooLarge => libc::EFBIG,
+                Refusal::TooManyHolds => libc::ENFILE,
                 Refusal::NoSpace => libc::ENOSPC,
                 Refusal::ReadOnly => libc::EROFS,
                 Refusal::Denied => libc::EPERM,

@@ -65,6 +65,11 @@ pub struct Limits {
     pub keys_per_turn: usize,
     /// No log record is longer. A group commit that would be is spread over several records.
     pub record_bytes: usize,
+    /// Holds and locks together. A checkpoint, a move and an eviction each pass over all of them in
+    /// one turn. One session may have a quarter.
+    pub holds: usize,
+    /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
+    pub leaves: usize,
 }
 
 impl Default for Limits {
@@ -79,6 +84,8 @@ impl Default for Limits {
             fragments: 128,
             keys_per_turn: 1 << 16,
             record_bytes: 4 << 20,
+            holds: 1 << 19,
+            leaves: 1 << 16,
         }
     }
 }

@@ -287,6 +287,7 @@ impl Shard {
                 transactions.deliver(cx, (routing, &clients.sessions), to, txn_message, hops)
             }
             Message::Offer { .. } if self.resignation != Resignation::None => {}
+            Message::Offer { .. } if cx.state.hold_counts.total() >= cx.config.limits.holds => {}
             Message::Offer { dir } => importer.offered(cx, routing, from, dir),
             Message::Withdraw { dir } => importer.withdrawn(cx, routing, from, dir),
             Message::PrecopyChunk { dir, cursor, dirty } => {

@@ -25,7 +25,7 @@ use super::{Log, PIPELINE, Record, record_key};
 use crate::format::{Claim, Stored, open};
 use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
-use crate::state::{Edit, Lsn, ServiceTime, State};
+use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, State};
 
 const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
@@ -399,6 +399,7 @@ impl Recovery {
 
     fn finish(&mut self, now: Tick, started: Tick, config: &Config) -> Recovered {
         let mut state = std::mem::take(&mut self.state);
+        state.hold_counts = HoldCounts::of(&state.own.holds);
         state.own.clocks().for_each(|clock| *clock = ServiceTime::START);
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
             if let Some(hold) = state.own.holds.get_mut(key) {

@@ -301,15 +301,18 @@ impl ExtentEditor<'_, '_> {
     fn fold_cuts(&mut self) -> Result<(), Halt> {
         let mut inode = self.draft.inode(self.file)?;
         while !self.draft.budget.is_half_spent()
-            && let Some(Cut { range, layer }) = self.backlog.cuts.pop_front()
+            && let Some(Cut { range, layer }) = self.backlog.cuts.pop_back()
         {
-            let (removed, cleared) = self.remove(Layer::BASE, range.clone())?;
+            let (below, stretch) = self.backlog.layers().at(range.start);
+            let (removed, cleared) = self.remove(below, range.start..range.end.min(stretch.end))?;
             self.backlog.surplus -= removed as i64;
             let (newer, reached) = self.take(layer, range.start..cleared)?;
-            newer.iter().for_each(|extent| self.put_in(Layer::BASE, extent));
+            newer.iter().for_each(|extent| self.put_in(below, extent));
             if reached < range.end {
-                self.backlog.cuts.push_front(Cut { range: reached..range.end, layer });
+                self.backlog.cuts.push_back(Cut { range: reached..range.end, layer });
             }
+            // Finding the layer below took a pass over the cuts.
+            self.draft.budget.charge(self.backlog.cuts.len().min(self.draft.budget.limit() / 4));
         }
         self.layers = self.backlog.layers();
         if self.backlog.cuts.is_empty() {

@@ -2,7 +2,9 @@
 //! gets the first answer wherever the file has moved meanwhile.
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
-use baton_protocol::{AttrChange, Delegation, Error, Flush, Ino, Kind, Op, Outcome, Token};
+use baton_protocol::{
+    AttrChange, Delegation, Error, Flush, Ino, Kind, LockMode, Op, Outcome, Source, Token,
+};
 
 use super::{Handler, Response};
 use crate::ids::ClientId;
@@ -235,8 +237,32 @@ impl Handler<'_> {
             }
         }
         draft.check_writable()?;
+        self.check_room(op, &draft.change)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
         Ok((draft.change, outcome, written))
+    }
+
+    /// Enforces the limits that bound the work which is not done a step at a time.
+    fn check_room(&self, op: &Op, change: &Change) -> Result<(), Error> {
+        let limits = &self.cx.config.limits;
+        // A reader's hold keeps promises and an unlock can split a lock. Both are refused last.
+        let holds_max = match op {
+            Op::Acquire { write_to: None, .. } => 2 * limits.holds,
+            Op::Lock { lock, .. } if lock.mode == LockMode::Unlock => 2 * limits.holds,
+            _ => limits.holds,
+        };
+        self.cx.state.check_room_for_holds(&change.edits, holds_max)?;
+        let grows = match op {
+            Op::Flush(flush) if flush.extents.iter().any(|it| it.source != Source::Hole) => {
+                flush.id
+            }
+            Op::Rename(rename) if rename.from_dir != rename.to_dir => rename.to_dir,
+            op if op.properties().takes_room => op.target(),
+            _ => return Ok(()),
+        };
+        let head = self.cache.head(grows.home());
+        let is_full = head.is_ok_and(|(head, _)| head.leaves.len() >= limits.leaves);
+        if is_full { Err(Error::NoSpace) } else { Ok(()) }
     }
 
     fn note_new_inode(&mut self, op: &Op, outcome: &Outcome, creator: ClientId) {

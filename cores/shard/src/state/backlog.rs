@@ -4,8 +4,10 @@
 //! **cut**: from now on, that range of the file is read and written in a new, empty **layer** of
 //! keys, which hides what was there. The change is whole and durable at once, whatever it hides.
 //!
-//! In the background the oldest cut is **folded**, a bounded step at a time: the extents that it
-//! hides are removed from the base layer, those written since are moved down, and the cut shrinks.
+//! In the background the newest cut is **folded**, a bounded step at a time: the extents that it
+//! hides are removed from the layer below, those written since are moved down, and the cut shrinks.
+//! The newest goes first so that a program which keeps rewriting a file does not run out of layers
+//! while the millions of extents that the file once had are being freed.
 //! Folding changes no byte of the file. A file with no backlog has only the base layer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -80,7 +82,7 @@ impl Backlog {
 #[derive(Default)]
 pub struct Layers(BTreeMap<u64, Stack>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Stack {
     visible: Layer,
     /// One bit for each layer that a cut uses here, hidden or not.
@@ -90,7 +92,7 @@ struct Stack {
 impl Layers {
     fn stack_at(&self, offset: u64) -> (u64, Stack) {
         let last = self.0.range(..=offset).next_back();
-        last.map_or_else(Default::default, |(start, stack)| (*start, *stack))
+        last.map_or((0, Stack { visible: Layer::BASE, used: 0 }), |(start, stack)| (*start, *stack))
     }
 
     /// The layer that is visible at `offset`, and a stretch of the file over which it stays so.

@@ -9,6 +9,7 @@ mod completions;
 mod dirty;
 mod gaps;
 mod hold;
+mod hold_counts;
 mod ownership;
 mod precopy;
 mod terms;
@@ -30,6 +31,7 @@ pub use self::completions::{Call, Completion, Progress, SESSION_MEMORY};
 use self::completions::{Part, Session};
 pub use self::dirty::Dirty;
 pub use self::hold::Hold;
+pub use self::hold_counts::HoldCounts;
 pub use self::ownership::{Ownership, longest_prefix};
 use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
@@ -180,6 +182,8 @@ pub struct ExportedState {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
     pub own: SubtreeState,
+    #[serde(skip)]
+    pub hold_counts: HoldCounts,
     pub ownership: Ownership,
     /// Every head that the shard writes carries its epoch. The epoch rises past the last owner's
     /// with every takeover and import.
@@ -216,6 +220,7 @@ impl State {
         {
             assert!(self.ownership.owns(*id), "state is kept for {id}, which is not owned");
         }
+        assert_eq!(self.hold_counts, HoldCounts::of(holds));
         let buffered = holds.iter().filter(|(_, hold)| hold.buffers()).map(|((id, _), _)| id);
         assert!(buffered.is_sorted_by(|a, b| a < b), "two sessions may buffer one file");
         assert_eq!(dirty.bytes(), dirty.homes.values().map(|home| home.bytes).sum::<usize>());
@@ -228,6 +233,7 @@ impl State {
         match edit {
             Edit::Put { home, key, value } => own.dirty.put(home, key, value, lsn, now),
             Edit::Hold { id, session, hold } => {
+                self.hold_counts.replace(session, own.holds.get(&(id, session)), hold.as_ref());
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
             }
             Edit::Evict(session, ordered) => {
@@ -252,6 +258,9 @@ impl State {
                 self.ownership.assign(&region, false);
                 self.exports += 1;
                 let subtree = own.split_off(&region);
+                for ((_, session), hold) in &subtree.holds {
+                    self.hold_counts.replace(*session, Some(hold), None);
+                }
                 let (epoch, blind_fences) = (self.epoch, self.blind_fences);
                 let exported = ExportedState { region, epoch, blind_fences, served: now, subtree };
                 self.outbox.insert(to, (self.exports, Arc::new(exported)));
@@ -271,6 +280,9 @@ impl State {
                 self.blind_fences = self.blind_fences.max(blind_fences);
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
+                for ((_, session), hold) in &subtree.holds {
+                    self.hold_counts.replace(*session, None, Some(hold));
+                }
                 own.absorb(subtree, lsn, now);
             }
             Edit::PrecopyBuffer { from, chunk: Some((cursor, dirty)) } => {

@@ -326,3 +326,50 @@ fn a_change_that_spans_several_records_counts_only_if_all_of_them_are_there() {
         file.write((0..SIZE).step_by(20).map(|at| (at, at + 1)));
     }
 }
+
+#[test]
+fn rewriting_a_file_again_and_again_does_not_wait_for_an_old_cut_to_be_freed() {
+    let mut file = Modelled::new();
+    let id = file.entry.id;
+    for start in (0..20_000).step_by(200) {
+        let extents =
+            (start..start + 200).map(|at| Extent::inline(2 * WINDOW + 2 * at, "x".into()));
+        file.call(Op::Flush(flush(id, file.token, extents.collect())));
+    }
+    file.truncate(0);
+    for _ in 0..20 {
+        file.write((0..40).step_by(2).map(|at| (at, at + 1)));
+        file.truncate(0);
+    }
+    let Ok(inode) = file.stage.inode(A, id) else { panic!("the file is gone") };
+    assert!(inode.is_freeing, "the rewriting has waited until the first cut was freed");
+}
+
+#[test]
+fn neither_a_session_nor_a_shard_can_have_holds_without_bound() {
+    let mut stage = Stage::with(Limits { holds: 8, ..Limits::default() });
+    let open = |stage: &mut Stage, client, at, n: u64| {
+        let op = create(Id::ROOT, &format!("{client}.{n}"), Kind::File, true);
+        stage.call(Client(client), at, op).outcome.map(drop)
+    };
+    for client in 1..=4 {
+        let outcomes = [0, 1, 2].map(|n| open(&mut stage, client, A, n));
+        assert_eq!(outcomes, [Ok(()), Ok(()), Err(Error::TooManyHolds)]);
+    }
+    let successor = stage.start(ShardId(0));
+    assert_eq!(open(&mut stage, 5, successor, 0), Err(Error::TooManyHolds));
+    stage.pass(LEASES.write + 3 * SECOND);
+    assert_eq!(open(&mut stage, 5, successor, 0), Ok(()));
+}
+
+#[test]
+fn a_directory_whose_head_is_full_takes_no_new_name_but_gives_old_ones_up() {
+    let mut stage = Stage::with(Limits { page_bytes: 256, leaves: 4, ..Limits::default() });
+    let made = (0..40).map(|n| stage.make(A, Id::ROOT, &n.to_string(), Kind::File));
+    let made: Vec<_> = made.collect();
+    stage.pass(2 * stage.limits.dirty_age);
+    let refused = stage.call_once(A, create(Id::ROOT, "more", Kind::File, false));
+    assert_eq!(refused.outcome, Err(Error::NoSpace));
+    let unlink = Op::Unlink { dir: Id::ROOT, name: name("0"), entry: made[0] };
+    assert_eq!(stage.call_once(A, unlink).outcome, Ok(Outcome::Done));
+}

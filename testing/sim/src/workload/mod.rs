@@ -29,6 +29,7 @@ fn tiny_limits(cell: u64) -> Limits {
         fragments: dice.pick(&[3, 8, 128]),
         keys_per_turn: dice.pick(&[8, 8, 40, 1 << 16]),
         record_bytes: dice.pick(&[64 * cell as usize, 4 << 20]),
+        ..Limits::default()
     }
 }
 
