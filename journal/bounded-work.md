@@ -17,7 +17,7 @@ jobs each have one budget a turn, and work that was not tried goes first in the 
 
 **Cuts and layers.** A truncate, punch or write removes what half a budget allows. For the rest it logs a *cut*: that range is read and
 written in a new, empty layer of keys from now on. The change is one small edit, so it is atomic across moves and takeovers like any other.
-The background *folds* the oldest cut: it removes what is hidden and moves the newer extents down. The layer is the top four bits of an
+The background *folds* one cut at a time: it removes what is hidden and moves the newer extents down. The layer is the top four bits of an
 extent's key, so pages did not change. Extents are moved as opaque values and every block leaves a file through one function, which is
 where a block's hash and a snapshot's claim on it will go.
 
@@ -57,6 +57,25 @@ phase took, and the longest `fsync` of another client in the same directory.
 | truncate | 0.13 s, 39 ms | 0.05 s, 31 ms | 0.07 s, 32 ms |
 | freeing after it | 14 s, 211 ms | 5.5 s, 58 ms | 2.5 s, 39 ms |
 | remove, with the 22 s for which an orphan is kept | 44 s, 143 ms | 32 s, 203 ms | 28 s, 79 ms |
+
+## Work that is done in one turn
+A checkpoint and a move must each see one state, so they are not cut into steps. What they pass over is bounded instead. Dirty keys always were, and now so are holds and locks,
+for a shard and for each session, and so are the leaves of one directory.
+
+    cargo test -p baton-shard --lib longest_turns -- --ignored --nocapture
+
+This is one run of the debug build, on 32 cores with a load average of 175, with 524,288 holds and 48 MiB of dirty keys in one directory. We have no figure for a release build.
+
+| Checkpoint (36 MB) | Eviction | Export | Encoding the bundle | Import | A head of 65,536 leaves |
+|---:|---:|---:|---:|---:|---:|
+| 230 ms | 40 ms | 333 ms | 167 ms | 654 ms | 9 ms |
+
+A move reads and sends no clean page, so the number of names in a directory adds nothing to it.
+
+## The newest cut first
+We first folded the oldest cut, into the base layer. A program that truncates a huge file and then rewrites it again and again used up its 14 layers, and then waited for all of the
+old extents. Now the newest cut is folded into whatever lies below it. That cut hides only what was written since the one before, and freeing is about three times as fast as writing.
+The price is that an extent can be moved down more than once. The benchmark was run before this change, but with one cut the two orders are the same.
 
 ## Wrong guesses
 The simulator found all of these as late calls, the worst of 90 s, and none as a wrong answer.

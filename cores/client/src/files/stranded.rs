@@ -6,7 +6,6 @@ use baton_protocol::{Id, LockMode};
 use super::Files;
 use super::buffer::Waiter;
 use super::file::{Change, File, Job};
-use crate::Answer;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::stranded::StoreRefusal;
@@ -59,8 +58,6 @@ impl File {
             self.drop_batches(session, 0, why.error());
         }
         let turn = &mut session.turn;
-        // A file can be read without the hold, which only asks its writers for news.
-        self.awaiting_hold.drain(..).for_each(|ticket| turn.done(ticket, Ok(Answer::at(0))));
         let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
         for waiters in batches.chain([&mut self.after_async_creates]) {
             waiters.retain(|waiter| {
