@@ -8,6 +8,8 @@
 
 mod exporter;
 mod importer;
+#[cfg(test)]
+mod longest_turns;
 mod precopy;
 
 pub use self::exporter::Exporter;
