@@ -203,7 +203,7 @@ fn cuts_upon_cuts_match_a_model_and_free_exactly_the_unused_blocks() {
 }
 
 #[test]
-fn a_change_fails_rather_than_wait_for_a_backlog_that_a_lost_page_has_stopped() {
+fn changes_neither_wait_nor_fail_behind_a_cut_that_a_lost_page_has_stopped() {
     let (dirty_age, page_bytes) = (SECOND / 10, 2000);
     let mut file = Modelled::with(Limits { cache_bytes: 0, page_bytes, dirty_age, ..small() });
     file.shred();
@@ -226,7 +226,8 @@ fn a_change_fails_rather_than_wait_for_a_backlog_that_a_lost_page_has_stopped() 
             file.stage.await_reply(WRITER, A, &request).0.outcome.err().map(|error| (round, error))
         })
     });
-    assert!(matches!(refusal, Some((10.., Error::Corrupt))), "{refusal:?}");
+    assert_eq!(refusal, None);
+    assert!(file.stage.inode(A, id).unwrap().is_freeing);
 
     file.stage.store.extend(lost);
     file.stage.pass(60 * SECOND);
