@@ -64,6 +64,23 @@ We found the second and the last by reading. The rule now lives in one place, `c
 So a watcher costs a sync about 0.75 ms there, and the rest is lost in the noise. Opening, reading and closing a quiet file 200 times
 sends 200 `OPEN` and 200 `RELEASE`, before and after.
 
+### What it would cost to be exact about unsynced writes
+Every write to a file that is open elsewhere would have to be committed and then wait for `CatchUp`, which is just what `write` and `fsync` do now.
+So we measured that. One mount appends 500 lines of 80 bytes, 5 ms apart, while another has the file open. The counts are from `baton status --json`,
+and the times are from a debug build with its store in memory, at a load of 180.
+
+| | Requests to shards | Changes logged | Median time of a line |
+|---|---:|---:|---:|
+| As it is | 20 | 7 | 76 µs |
+| Exact | 1,510 | 505 | 992 µs |
+
+That is three requests and a commit for every line of every log that somebody tails, and a viewer that freezes would stop the render for a read lease.
+It would buy nothing for `tail`, which uses `read`. So the lag stays.
+
+The holds cost less than we feared, because a hold lasts until the file is closed. With three mounts that keep a file open, the first overwrite logged 6 changes
+and each later one 3. So each reader costs one change at the first revocation and one when it closes, and a renewal every quarter of a write lease.
+Each sync also asks each reader to catch up. `baton bench fanout` shows none of this with library clients, which have no kernel and take no such hold.
+
 ## Requests that hide what they mean
 **The rollback.** When an asynchronous write beyond `i_size` fails, `fuse_do_truncate` sets the size to `i_size`. Our first idea was to
 know it by its missing mtime, but `ftruncate` sends none either. The second was to ignore a truncate that follows a failed write. But
