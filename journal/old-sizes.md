@@ -134,6 +134,9 @@ Linux 7.3, and a cached read 10 ms. To let go of the lock we must answer, and ev
 **A frozen mount.** The three checks in the first table consult no timeout, and only the mount can change `i_size`.
 
 **A store beside another mount's write.** A write-back carries whole pages, and the kernel does not record which bytes were stored. Only a copy of every page that
-we ever gave it could tell, and that would double the memory of the page cache.
+we ever gave it could tell, and we first kept none. An attack showed what that costs: one byte stored a second earlier undid 4,000 that another mount
+then wrote and synced, with no fault at all, because the dirty page is written back only when it is recalled, and so queues behind the write that recalls it. A frozen mount did the same
+after any length of time. Only files that are open for reading and writing need copies, and such descriptors use pages only when they are mapped. So `originals.rs` keeps
+the last 256 MiB of those, and a write-back lays just the changed bytes over what the file has now. A hash of each page would need less memory, but could only fail the write-back.
 
 **Flags through io_uring and libaio.** `fuse_write_flags` passes on the descriptor's flags and those for syncing. The call's own are in memory that the kernel has already consumed.

@@ -157,6 +157,9 @@ impl FileSystem {
             };
             let is_short = fills_pages && end < offset + size as u64;
             if !(is_short && self.caches.pages(open.node, is_overtaken)) {
+                if fills_pages && self.keeps_originals(open.node) {
+                    self.originals.remember(open.node, offset, &pieces.concat(), size as usize);
+                }
                 return Ok(Answer::Pieces(pieces));
             }
         }
@@ -232,12 +235,47 @@ impl FileSystem {
         join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
     }
 
+    /// Mapping a handle that bypasses the page cache drops the file's pages, so each page that is
+    /// stored into has been filled while such a handle was open. Before Linux 6.6 that is not so.
+    fn keeps_originals(&self, node: NodeId) -> bool {
+        self.maps_direct_files && self.files.any_of(node, OpenFile::may_be_stored_into)
+    }
+
+    /// Writes what was stored into these pages, and leaves their other bytes as the file has them.
+    async fn write_stores(
+        &self,
+        open: &OpenFile,
+        offset: u64,
+        pages: Bytes,
+    ) -> baton_client::Result<()> {
+        let Some(stores) = self.originals.compare(open.node, offset, &pages) else {
+            return open.file.write_back(offset, pages).await;
+        };
+        let is_alone = || open.file.size_while_sole_writer().is_some();
+        let was_alone = is_alone();
+        let merged = stores.merge(&pages, &open.file.read(offset, pages.len()).await?);
+        if was_alone && is_alone() {
+            // No other mount can be writing, and whole pages make fewer extents.
+            open.file.write_back(offset, merged).await?;
+        } else {
+            let write = |span: std::ops::Range<usize>| {
+                open.file.write_back(offset + span.start as u64, merged.slice(span))
+            };
+            join_all(stores.spans().into_iter().map(write))
+                .await
+                .into_iter()
+                .try_for_each(|it| it)?;
+        }
+        self.originals.remember(open.node, offset, &pages, pages.len());
+        Ok(())
+    }
+
     /// The stores into these pages have returned long ago, so a failure here is a lost write.
     async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
         let bytes = offset..offset + data.len() as u64;
         let written = async {
             self.check_write_back(open.node)?;
-            open.file.write_back(offset, data).await
+            self.write_stores(open, offset, data).await
         };
         Ok(written.await.inspect_err(|why| {
             open.file.lost(bytes, why);
@@ -358,6 +396,9 @@ impl FileSystem {
         let open = self.files.remove(handle)?;
         if open.uses_pages() {
             self.caches.pages(open.node, Pages::closed);
+        }
+        if open.may_be_stored_into() && !self.keeps_originals(open.node) {
+            self.originals.forget(open.node);
         }
         self.locks.released(&open, handle).await;
         Ok(Answer::Done)

@@ -33,6 +33,7 @@ mod long_names;
 mod moved;
 mod names;
 mod old_calls;
+mod originals;
 mod serve;
 mod threads;
 mod write_back;
@@ -117,6 +118,7 @@ impl Mount {
             handle_table: options
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
+            originals: Default::default(),
             second_tries: Default::default(),
             sync_close: options.sync_close,
             long_names: options.long_names,

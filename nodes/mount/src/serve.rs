@@ -24,6 +24,7 @@ use crate::files::OpenFile;
 use crate::handles::Handles;
 use crate::locks::Locks;
 use crate::names::OpenDirectory;
+use crate::originals::Originals;
 use crate::threads;
 use crate::write_back::BypassTable;
 
@@ -43,6 +44,7 @@ pub struct FileSystem {
     pub locks: Locks,
     pub bypasses: BypassTable,
     pub handle_table: Option<Arc<HandleTable>>,
+    pub originals: Originals,
     pub second_tries: SecondTries,
     pub sync_close: bool,
     pub long_names: bool,

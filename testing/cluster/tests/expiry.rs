@@ -292,6 +292,30 @@ fn no_new_name_or_mapped_page_hides_a_lost_write() {
 }
 
 #[test]
+fn a_dirty_page_does_not_undo_what_another_mount_has_synced_beside_its_stores() {
+    let farm = farm();
+    for is_frozen in [false, true] {
+        let [here, there] = [&farm.here, &farm.there].map(|it| it.join(is_frozen.to_string()));
+        put(&there, b'0');
+        assert_holds(&here, b'0');
+        // This gives the mount no claim, so it does not expire however long it is frozen.
+        let mapping = Mapping::of(&read_write(&here));
+        [0, 2, 4000].into_iter().for_each(|at| mapping.store(at, b'A'));
+        let frozen = is_frozen.then(|| Frozen::new(&farm));
+        let theirs = read_write(&there);
+        theirs.write_all_at(&[b'B'; 3000], 100).unwrap();
+        theirs.sync_all().unwrap();
+        drop(frozen);
+        mapping.sync().unwrap();
+
+        let mut expected = [b'0'; SIZE];
+        expected[100..3100].fill(b'B');
+        [0, 2, 4000].into_iter().for_each(|at| expected[at] = b'A');
+        assert!(fs::read(&there).unwrap() == expected, "frozen: {is_frozen}");
+    }
+}
+
+#[test]
 fn an_evicted_mount_changes_nothing_through_an_old_descriptor() {
     let farm = farm();
     let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
