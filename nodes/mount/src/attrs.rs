@@ -1,15 +1,19 @@
 //! Requests about attributes, extended ones too.
 
+use std::time::Duration;
+
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, HandleId, SetAttr, SetTime, Space};
 use baton_kernel_cache::RequestContext;
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
+use tokio::time::timeout;
 
 use crate::acl::{self, Acl};
 use crate::answer::Answer;
 use crate::caller::{self, Credentials, Truncater};
 use crate::convert::{self, Result};
+use crate::files::Transfer;
 use crate::serve::{FileSystem, done};
 
 /// What `df -i` shows. Nothing limits or counts the files.
@@ -17,6 +21,7 @@ const FILES: u64 = 1 << 40;
 const SETID: u16 = acl::SETUID | acl::SETGID;
 /// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
 const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
+const MAPPED_TRUNCATE_PATIENCE: Duration = Duration::from_millis(250);
 
 impl FileSystem {
     pub async fn getattr(
@@ -69,10 +74,19 @@ impl FileSystem {
                 change.mtime = Some(now);
             }
         }
+        // Until we answer a truncate, the kernel cannot drop the file's dirty pages. Another mount
+        // that is truncating it too may be waiting for just that, so neither may wait long for the other.
+        let node = asked.size.and_then(|_| self.caches.ledger().node(id));
+        let mapped = node.filter(|node| self.is_mapped_for_writing(*node));
+        let holds_pages = mapped.map(|node| Transfer::start(&self.caches, node));
         let attr = self.change(id, change).await?.ok_or(Errno::STALE)?;
         // During a truncate the kernel writes no page back, so dropping one could wait for ever.
         if asked.size.is_none() {
             self.caches.before_telling(&attr.value).await;
+        } else if holds_pages.is_some() {
+            timeout(MAPPED_TRUNCATE_PATIENCE, self.client.let_others_catch_up(id))
+                .await
+                .unwrap_or(Ok(()))?;
         } else {
             self.client.let_others_catch_up(id).await?;
         }

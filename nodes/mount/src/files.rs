@@ -67,11 +67,11 @@ impl OpenFile {
     }
 }
 
-/// A read or write for which the kernel has locked pages that it will then keep.
-struct Transfer<'a>(&'a Caches, NodeId);
+/// A request during which the kernel cannot drop pages that it will then keep.
+pub struct Transfer<'a>(&'a Caches, NodeId);
 
 impl<'a> Transfer<'a> {
-    fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+    pub fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.pages(node, Pages::start_transfer);
         Transfer(caches, node)
     }
@@ -226,6 +226,11 @@ impl FileSystem {
         let mut nodes = self.files.nodes_with(OpenFile::may_be_stored_into);
         nodes.retain(|node| self.caches.pages(*node, |pages| pages.may_be_mapped()));
         nodes
+    }
+
+    pub fn is_mapped_for_writing(&self, node: NodeId) -> bool {
+        self.caches.pages(node, |pages| pages.may_be_mapped())
+            && self.files.any_of(node, OpenFile::may_be_stored_into)
     }
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so

@@ -316,6 +316,32 @@ fn a_dirty_page_does_not_undo_what_another_mount_has_synced_beside_its_stores() 
 }
 
 #[test]
+fn two_mounts_that_truncate_a_file_with_dirty_pages_do_not_wait_out_each_others_leases() {
+    let (_turn, lease) = (turn(), Duration::from_secs(8));
+    let cluster = Cluster::builder().leases(lease, lease * 10).start();
+    put(&cluster.mount(0).join("f"), b'0');
+    let together = &std::sync::Barrier::new(2);
+    let slowest = std::thread::scope(|scope| {
+        let mounts = [0, 1].map(|mount| {
+            let file = read_write(&cluster.mount(mount).join("f"));
+            scope.spawn(move || {
+                let mapping = Mapping::of(&file);
+                let round = |round| {
+                    mapping.store(mount * SIZE / 2, round as u8);
+                    together.wait();
+                    let began = std::time::Instant::now();
+                    file.set_len(SIZE as u64 + round).unwrap();
+                    began.elapsed()
+                };
+                (1..6).map(round).max().unwrap()
+            })
+        });
+        mounts.map(|mount| mount.join().unwrap())
+    });
+    assert!(slowest.iter().all(|took| *took < lease / 2), "{slowest:?}");
+}
+
+#[test]
 fn an_evicted_mount_changes_nothing_through_an_old_descriptor() {
     let farm = farm();
     let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
