@@ -36,15 +36,22 @@ impl Dentries {
 
     /// Whether a name of this kind, or an absent one, must not be cached just now.
     pub fn is_withheld(&self, kind: Option<Kind>, now: Tick) -> bool {
-        let within = |since: Option<Tick>, span| since.is_some_and(|since| now < since + span);
-        // Each create is preceded by the lookup of an absent name.
-        let ours = match kind {
-            None => within(self.changed_at, UNSETTLED_FOR),
-            Some(_) => within(self.changed_at, BURST_GAP) && self.lookups_since <= BURST_LOOKUPS,
-        };
-        // Every path below a subdirectory needs its name, and few changes touch it.
-        let theirs = kind != Some(Kind::Directory) && within(self.revoked_at, UNSETTLED_FOR);
-        self.changing > 0 || ours || theirs
+        self.is_withheld_for_us(kind, now) || self.is_withheld_for_others(kind, now)
+    }
+
+    pub fn is_withheld_for_us(&self, kind: Option<Kind>, now: Tick) -> bool {
+        let within = |span| self.changed_at.is_some_and(|at| now < at + span);
+        self.changing > 0
+            || match kind {
+                // Each create is preceded by the lookup of an absent name.
+                None => within(UNSETTLED_FOR),
+                Some(_) => within(BURST_GAP) && self.lookups_since <= BURST_LOOKUPS,
+            }
+    }
+
+    /// Every path below a subdirectory needs its name, and few changes touch it, so it is exempt.
+    pub fn is_withheld_for_others(&self, kind: Option<Kind>, now: Tick) -> bool {
+        kind != Some(Kind::Directory) && self.revoked_at.is_some_and(|at| now < at + UNSETTLED_FOR)
     }
 
     /// Whether we have just changed the directory, and so are likely to change it again.

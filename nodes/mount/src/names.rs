@@ -276,7 +276,8 @@ impl FileSystem {
             Some(kept) => kept,
             None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
         };
-        let with_entries = with_entries && !self.caches.ledger().is_contended(context.node, now());
+        let with_entries =
+            with_entries && self.caches.ledger().is_worth_entries(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
             let is_fresh = || {
                 let node = NodeId(entry.ino.0);

@@ -74,11 +74,12 @@ impl Ledger {
         now: Tick,
     ) -> bool {
         let Some(dir) = self.nodes.get_mut(&context.node) else { return false };
-        // Thread 0 is in another pid namespace, where we cannot watch it.
+        // Thread 0 is in another pid namespace, where we cannot watch it. A directory's attributes
+        // share a lease with its names, but revoked ones may hold the gate open under an older lease.
         let is_long = self.allows_long_names
             && context.thread != 0
             && !dir.names.is_ours_to_change(now)
-            && dir.attrs_until <= until + SAME_LEASE_WITHIN
+            && dir.revoked_attrs_until <= until + SAME_LEASE_WITHIN
             && !dir.gate.as_ref().is_some_and(|gate| gate.is_shut());
         if is_long {
             dir.gate.get_or_insert_default().promise(name);
@@ -171,6 +172,12 @@ impl Ledger {
 
     pub fn end_renewal(&mut self, dir: NodeId) {
         self.gate_mut(dir).into_iter().for_each(Gate::end_renewal);
+    }
+
+    /// Whether the entries in a listing of the directory are likely to be cached.
+    pub fn is_worth_entries(&self, dir: NodeId, now: Tick) -> bool {
+        let may_be_long = |dir: &Node| self.allows_long_names && !dir.names.is_ours_to_change(now);
+        !self.is_contended(dir, now) || self.nodes.get(&dir).is_some_and(may_be_long)
     }
 
     /// Whether a listing can leave out the entry for this name, because the kernel probably has it.

@@ -49,6 +49,8 @@ struct Node {
     /// The stand-ins for this directory, which keep it in the ledger.
     stand_ins: u32,
     attrs_until: Tick,
+    /// The same, as of their last revocation. That recall may still be at work.
+    revoked_attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
     /// Mode, user and group, as last told.
@@ -69,6 +71,7 @@ impl Node {
             lookups: 0,
             stand_ins: 0,
             attrs_until: Tick(0),
+            revoked_attrs_until: Tick(0),
             acl: access_acl(inode).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
             is_unleased: false,
@@ -80,6 +83,7 @@ impl Node {
     }
 
     fn recall_inode(&mut self, node: NodeId, recall: &mut Recall) {
+        self.revoked_attrs_until = self.revoked_attrs_until.max(self.attrs_until);
         recall.attrs.extend((self.attrs_until > Tick(0)).then_some(node));
         recall.pages.extend(self.pages.revoked().then_some(node));
     }
@@ -273,13 +277,18 @@ impl Ledger {
         dir.names.looked_up();
         if timeout.is_zero()
             || context.node.0 > STAND_INS
-            || dir.names.is_withheld(kind, now)
+            || dir.names.is_withheld_for_us(kind, now)
             || self.places.is_uprooted(context.node)
         {
             return Duration::ZERO;
         }
-        if self.promise_long_name(context, name, until, now) {
+        // A long name never makes another client wait. But in a directory that others are filling,
+        // an absent name is likely to be revoked, and to shut the gate for every walk.
+        let is_contended = dir.names.is_withheld_for_others(kind, now);
+        if (kind.is_some() || !is_contended) && self.promise_long_name(context, name, until, now) {
             return LONG_NAME_TIMEOUT;
+        } else if is_contended {
+            return Duration::ZERO;
         }
         let dir = self.nodes.get_mut(&context.node).expect("it was there a moment ago");
         dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));

@@ -121,7 +121,7 @@ fn a_name_that_a_rename_has_brought_along_is_revoked_in_its_new_place() {
     assert_eq!(said, "old\nold\nnew\n");
 }
 
-/// A mount gives long names only in a directory that is at rest, so each round has a fresh one.
+/// A mount gives no long names in a directory that it has just changed, so each round has a fresh one.
 /// Readers check links against the versions that the other mount's changes have acknowledged,
 /// while other threads of their own mount change names beside them, and the mount is frozen.
 #[test]
