@@ -54,6 +54,7 @@ use crate::caches::{Caches, KernelCache};
 use crate::expiry::Arrivals;
 pub use crate::file_handles::HandleTable;
 use crate::handles::Handles;
+use crate::long_names::LOOKS_FOR_A_WALK;
 use crate::serve::FileSystem;
 
 /// Threads that read requests. None of them ever waits for the cluster.
@@ -122,6 +123,7 @@ impl Mount {
             second_tries: Default::default(),
             sync_close: options.sync_close,
             long_names: options.long_names,
+            looks_for_a_walk: if options.long_names { LOOKS_FOR_A_WALK } else { 0 }.into(),
             waits: Arc::default(),
             squash_root: options.squash_root,
             maps_direct_files: session.maps_direct_files(),

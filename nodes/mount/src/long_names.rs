@@ -8,6 +8,7 @@
 //! Holding that one back would be a deadlock. The thread's kernel stack tells the two apart.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_fuse::{Errno, NodeId, Operation};
@@ -21,6 +22,8 @@ use crate::convert::Result;
 use crate::serve::FileSystem;
 use crate::threads::{self, Position};
 
+/// After so many requests with no path walk in their stacks, we conclude that none will show.
+pub const LOOKS_FOR_A_WALK: u32 = 10_000;
 /// Most drops are over before it is worth reading a stack.
 const FIRST_LOOK_AFTER: Duration = Duration::from_millis(1);
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
@@ -28,18 +31,22 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
 
 impl FileSystem {
+    /// Names stay short until we have seen that this kernel's stacks show a path walk.
+    pub async fn look_for_a_walk(&self, thread: u32) {
+        let has_a_look_left = || {
+            self.looks_for_a_walk.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+        };
+        if has_a_look_left() && threads::is_walking(thread).await {
+            self.looks_for_a_walk.store(0, Relaxed);
+            self.caches.ledger().allow_long_names();
+            tracing::info!("the kernel will keep names until they are revoked");
+        }
+    }
+
     /// Returns once a request for a directory's attributes may be answered. `is_leased` says
     /// whether the client gave those attributes under a lease.
     pub async fn pass_gate(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
         let (caches, dir) = (&self.caches, context.node);
-        if !caches.ledger().allows_long_names() {
-            // Names stay short until we have seen that this kernel's stacks show a path walk.
-            if threads::is_walking(context.thread) {
-                tracing::info!("the kernel will keep names until they are revoked");
-                caches.ledger().allow_long_names();
-            }
-            return Ok(());
-        }
         if !caches.ledger().has_long_names(dir) {
             return Ok(());
         }

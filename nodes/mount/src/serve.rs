@@ -4,6 +4,7 @@
 //! client has cached is answered there and then; only what must wait goes to the runtime.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub struct FileSystem {
     pub second_tries: SecondTries,
     pub sync_close: bool,
     pub long_names: bool,
+    /// How many more stacks to read before giving up on long names.
+    pub looks_for_a_walk: AtomicU32,
     pub waits: Arc<Recorder>,
     pub squash_root: bool,
     pub maps_direct_files: bool,
@@ -161,6 +164,9 @@ impl FileSystem {
             && let Some(reparent) = self.second_tries.prepare(&context).await
         {
             self.finish_reparent(&context, reparent).await;
+        }
+        if matches!(operation, Lookup { .. } | GetAttr { .. }) && id.is_directory() {
+            self.look_for_a_walk(caller.thread).await;
         }
         self.check_descriptor(&context, &operation).await?;
         let changed_names = self.changed_names(node, &operation);

@@ -143,8 +143,9 @@ fn stack(thread: u32) -> Option<String> {
     std::fs::read_to_string(format!("/proc/{thread}/stack")).ok()
 }
 
-pub fn is_walking(thread: u32) -> bool {
-    stack(thread).is_some_and(|stack| stack.contains(PATH_WALK))
+pub async fn is_walking(thread: u32) -> bool {
+    // This waits for the thread to fall asleep, before which its stack is empty.
+    system_call(thread).await.is_some() && stack(thread).is_some_and(|it| it.contains(PATH_WALK))
 }
 
 pub fn position(thread: u32) -> Position {

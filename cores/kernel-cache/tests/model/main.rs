@@ -128,11 +128,11 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
         (LateThreadsAreNotWatched, false, 75, "stale"),
         (AttributesAreNotDropped, true, 19, "stale"),
         (WalksAreNotHeld, true, 19, "stale"),
-        (LockHoldersAreHeld, true, 5, "deadlock"),
-        (LateThreadsAreNotWatched, true, 63, "stale"),
-        (LedgerHearsLate, true, 689, "stale"),
+        (LockHoldersAreHeld, true, 7, "deadlock"),
+        (LateThreadsAreNotWatched, true, 72, "stale"),
+        (LedgerHearsLate, true, 691, "stale"),
         (LeaseIsNotChecked, true, 906, "stale"),
-        (OwnChangesKeepLongNames, true, 28, "stale"),
+        (OwnChangesKeepLongNames, true, 32, "stale"),
     ] {
         let fault =
             (first_seed..20_000).find_map(|seed| run(seed, long_names, Some(sabotage)).err());

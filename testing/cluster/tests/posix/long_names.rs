@@ -114,8 +114,10 @@ fn a_name_that_a_rename_has_brought_along_is_revoked_in_its_new_place() {
     let farm = farm(2, Duration::from_secs(2));
     farm.bash("mkdir a b; ln -s old a/link");
     sleep(AT_REST);
+    // Having just changed `b`, the mount gives no long names of its own there.
     let said = farm.bash(
-        "readlink $THERE/a/link; mv $THERE/a/link $THERE/b/link; readlink $THERE/b/link
+        "touch $THERE/b/other; sleep 1.2
+         readlink $THERE/a/link; mv $THERE/a/link $THERE/b/link; readlink $THERE/b/link
          ln -sfn new b/link; readlink $THERE/b/link",
     );
     assert_eq!(said, "old\nold\nnew\n");
