@@ -39,8 +39,9 @@ pub fn read(
     while filled < len {
         let read = read_some(file, means, scratch, offset + filled as u64, &mut bytes[filled..])?;
         filled += read;
-        // A plain read has no other reason to be short.
-        if read == 0 || means == Means::Plain {
+        // A plain read or a small copy has no other reason to be short, so that is judged as the end.
+        // Each copy costs a commit, and copying on would chase a log for as long as it grew.
+        if read == 0 || matches!(means, Means::Plain | Means::CopyFileRange) {
             break;
         }
     }
