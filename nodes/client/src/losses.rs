@@ -68,19 +68,31 @@ impl Client {
         let dirty = self.driver().with(|core| core.dirty_files());
         try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
         let incomplete: Vec<Id> = self.driver().with(|core| core.incomplete_files(None).collect());
-        let mut known = BTreeMap::from([(id, true), (parent, false), (Id::ROOT, false)]);
-        let mut born_elsewhere = BTreeSet::new();
-        for suspect in incomplete {
-            if self.is_at_or_below(suspect.home(), &mut known).await? {
-                self.check_unless_removed(suspect).await?;
-            } else if !suspect.is_directory() {
-                born_elsewhere.insert(suspect);
-            }
-        }
-        for suspect in self.may_be_named_below(id, born_elsewhere).await? {
+        for suspect in self.published_with(id, parent, incomplete).await? {
             self.check_unless_removed(suspect).await?;
         }
         self.driver().with(|core| core.check_losses_are_known())
+    }
+
+    /// Those of `files` that a rename of the directory `top`, which is in `parent`, may publish:
+    /// the ones that were created below it, or have a name there.
+    pub async fn published_with(
+        &self,
+        top: Id,
+        parent: Id,
+        files: Vec<Id>,
+    ) -> Result<BTreeSet<Id>> {
+        let mut known = BTreeMap::from([(top, true), (parent, false), (Id::ROOT, false)]);
+        let (mut below, mut born_elsewhere) = (BTreeSet::new(), BTreeSet::new());
+        for file in files {
+            if self.is_at_or_below(file.home(), &mut known).await? {
+                below.insert(file);
+            } else if !file.is_directory() {
+                born_elsewhere.insert(file);
+            }
+        }
+        below.extend(self.may_be_named_below(top, born_elsewhere).await?);
+        Ok(below)
     }
 
     /// Those of `files` that have been renamed or linked into the tree below `top`. If the tree is

@@ -15,7 +15,7 @@ use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode, Tick};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -41,6 +41,8 @@ pub struct Caches {
     promising: RwLock<()>,
     /// Notified whenever doubtful long names have been dropped.
     dropped: Notify,
+    /// The nodes for which [`Caches::try_to_drop_pages`] is waiting for the kernel.
+    being_dropped: Mutex<FxHashSet<NodeId>>,
 }
 
 /// What the client calls when it loses a capability or expires, and when another client has changed a file.
@@ -101,6 +103,7 @@ impl Caches {
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
             dropped: Notify::new(),
+            being_dropped: Mutex::default(),
         })
     }
 
@@ -254,6 +257,20 @@ impl Caches {
             caches.pages(node, |pages| pages.end_drop(dropping, version));
         })
         .await;
+    }
+
+    /// Returns whether the node's pages were dropped within `patience`. A drop that takes longer goes
+    /// on, and no other is begun here meanwhile, since each holds a thread.
+    pub async fn try_to_drop_pages(self: &Arc<Self>, node: NodeId, patience: Duration) -> bool {
+        if !self.being_dropped.lock().insert(node) {
+            return false;
+        }
+        let caches = self.clone();
+        let dropping = tokio::spawn(async move {
+            caches.drop_pages(node, None).await;
+            caches.being_dropped.lock().remove(&node);
+        });
+        timeout(patience, dropping).await.is_ok()
     }
 
     /// For a write of our own, which may lengthen the file once it is answered.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use baton_client::{Access, File};
 use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
@@ -20,6 +21,8 @@ use crate::write_back::{Bypass, Bypasses};
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
+/// How long the rename of a directory waits for the mapped files that may be elsewhere.
+const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
 
 pub struct OpenFile {
     pub file: File,
@@ -235,8 +238,20 @@ impl FileSystem {
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so
     /// that those stores are committed first as writes are. A directory may hold any file.
-    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry) {
+    ///
+    /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
+    /// which files are really below the directory, which is in `parent`, and wait only for those.
+    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
         mapped.retain(|node| published.id.is_directory() || node.0 == published.ino.0);
+        if published.id.is_directory() {
+            let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
+            let mut were_dropped = join_all(tries).await.into_iter();
+            mapped.retain(|_| were_dropped.next() == Some(false));
+            let slow = mapped.iter().filter_map(|node| self.id(*node).ok()).collect();
+            if let Ok(below) = self.client.published_with(published.id, parent, slow).await {
+                mapped.retain(|node| self.id(*node).is_ok_and(|id| below.contains(&id)));
+            }
+        }
         join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
     }
 

@@ -196,7 +196,7 @@ impl FileSystem {
         Ok(Answer::Created(found, open))
     }
 
-    fn id(&self, node: NodeId) -> Result<Id> {
+    pub fn id(&self, node: NodeId) -> Result<Id> {
         Ok(self.caches.ledger().id(node).ok_or(Errno::STALE)?)
     }
 
@@ -204,7 +204,7 @@ impl FileSystem {
         let id = self.id(target)?;
         let inode = self.client.getattr(id).await?.value;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
-        self.collect_stores(self.mapped_for_writing(), entry).await;
+        self.collect_stores(self.mapped_for_writing(), entry, Id::ROOT).await;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(&created.attr.value).await;
         Ok(Answer::Made(found(name, created)))
@@ -232,7 +232,7 @@ impl FileSystem {
             [Some((from_dir, from.1)), (mode == RenameMode::Exchange).then_some((to_dir, to.1))];
         for (dir, name) in published.into_iter().flatten().filter(|_| !mapped.is_empty()) {
             if let Some(entry) = self.client.lookup(dir, name).await.map_err(in_directory)?.value {
-                self.collect_stores(mapped.clone(), entry).await;
+                self.collect_stores(mapped.clone(), entry, dir).await;
             }
         }
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;

@@ -418,3 +418,39 @@ fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed(
     fs::remove_file(&draft).unwrap();
     eventually("the closed file is forgotten", || syncfs(&cluster.mount(0)).is_ok());
 }
+
+#[test]
+fn a_mapping_that_waits_for_a_dead_writer_holds_up_only_the_rename_of_its_own_directory() {
+    let _turn = turn();
+    // The write lease outlasts the test.
+    let cluster =
+        Cluster::builder().leases(Duration::from_secs(2), Duration::from_secs(600)).start();
+    let (dead, here) = (cluster.mount(0), cluster.mount(1));
+    ["other", "own"].into_iter().for_each(|dir| fs::create_dir(here.join(dir)).unwrap());
+    let theirs = read_write(&dead.join("own/cache"));
+    theirs.write_all_at(&[1; SIZE], 0).unwrap();
+    theirs.sync_all().unwrap();
+    theirs.write_all_at(&[2], 0).unwrap();
+    cluster.kill("mount-0");
+    let mapping = Mapping::of(&read_write(&here.join("own/cache")));
+    mapping.store(1, 3);
+
+    let (other, own) = std::thread::scope(|scope| {
+        let rename = |dir: &str| {
+            let (from, to) = (here.join(dir), here.join(format!("{dir}.done")));
+            scope.spawn(move || fs::rename(from, to))
+        };
+        let other = rename("other");
+        let has_returned = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            eventually("the other directory is renamed", || other.is_finished());
+        }));
+        let own = rename("own");
+        std::thread::sleep(Duration::from_secs(1));
+        let is_waiting = !own.is_finished();
+        // This is what ends the waits, whether or not the test has failed.
+        cluster.kill("mount-1");
+        (has_returned.is_ok() && other.join().unwrap().is_ok(), is_waiting)
+    });
+    assert!(other, "a rename waited for a file that it does not publish");
+    assert!(own, "a directory was published without the stores into a file in it");
+}
