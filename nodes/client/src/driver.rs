@@ -286,9 +286,12 @@ impl Driver {
                     "unsynced changes were lost ({why}); the file cannot be synced or renamed \
                      until it is written again or removed"
                 );
-                let subject = self.options.name.clone();
-                let detail = format!("{bytes} bytes of {file}, because {why}");
-                self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+                // The server that ends a write lease reports that itself.
+                if why != Error::Lost {
+                    let subject = self.options.name.clone();
+                    let detail = format!("{bytes} bytes of {file}, because {why}");
+                    self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+                }
             }
             Effect::Unlocked { id, owner } => {
                 if let Some(notify) = state.lock_waiters.get(&(id, owner)).and_then(Weak::upgrade) {

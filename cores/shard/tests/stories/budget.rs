@@ -374,3 +374,29 @@ fn a_directory_whose_head_is_full_takes_no_new_name_but_gives_old_ones_up() {
     let unlink = Op::Unlink { dir: Id::ROOT, name: name("0"), entry: made[0] };
     assert_eq!(stage.call_once(A, unlink).outcome, Ok(Outcome::Done));
 }
+
+#[test]
+fn a_change_fails_rather_than_wait_for_a_backlog_that_lost_pages_have_stopped() {
+    let (dirty_age, page_bytes) = (SECOND / 10, 400);
+    let mut file = Modelled::with(Limits { cache_bytes: 0, page_bytes, dirty_age, ..small() });
+    let (id, token) = (file.entry.id, file.token);
+    let offset = |stretch: u64, at: u64| WINDOW + 2 * (200 * stretch + at);
+    for stretch in 0..40 {
+        let extents = (0..200).map(|at| Extent::inline(offset(stretch, at), "x".into()));
+        file.call(Op::Flush(flush(id, token, extents.collect())));
+    }
+    file.stage.pass(5 * SECOND);
+    // Each stretch loses a leaf, which its punch does not read and its freeing does.
+    for stretch in 0..40 {
+        let middle = codec::encode(&(offset(stretch, 100), 1u64));
+        let has_it = |body: &[u8]| body.windows(middle.len()).any(|it| *it == *middle);
+        file.stage.store.retain(|key, it| !(key.starts_with("leaf/") && has_it(&it.0)));
+    }
+    let refusal = (0..40).find_map(|stretch| {
+        let hole = Extent { offset: offset(stretch, 0), len: 300, source: Source::Hole };
+        let punch = Op::Flush(flush(id, token, vec![hole]));
+        let request = file.stage.ask_handling(WRITER, A, punch, vec![Cap::Inode(id)]);
+        file.stage.await_reply(WRITER, A, &request).0.outcome.err().map(|error| (stretch, error))
+    });
+    assert!(matches!(refusal, Some((30.., Error::Corrupt))), "{refusal:?}");
+}
