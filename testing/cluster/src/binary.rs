@@ -2,13 +2,19 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
+use std::sync::OnceLock;
+
+static BINARY: OnceLock<PathBuf> = OnceLock::new();
 
 /// Built from this tree, in the test's own profile, unless `BATON_BINARY` names another.
 pub fn binary() -> &'static Path {
-    static BINARY: LazyLock<PathBuf> =
-        LazyLock::new(|| std::env::var_os("BATON_BINARY").map_or_else(build, PathBuf::from));
-    &BINARY
+    BINARY.get_or_init(|| std::env::var_os("BATON_BINARY").map_or_else(build, PathBuf::from))
+}
+
+/// Makes this process ignore `BATON_BINARY`, for tests that need a switch which a release build
+/// lacks. Each test of such a process must call it before it starts anything.
+pub fn use_own_build() {
+    BINARY.get_or_init(build);
 }
 
 fn build() -> PathBuf {

@@ -26,7 +26,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use baton_net::admin::Status;
-pub use binary::binary;
+pub use binary::{binary, use_own_build};
 pub use clients::{Clients, Writers};
 pub use load::Load;
 use rustix::process::{Pid, Signal, kill_process};

@@ -12,6 +12,7 @@ const EIO: Option<i32> = Some(5);
 
 /// `/poisoned` is the first directory that is made, so its id is `i05`.
 fn cluster(poison: &str) -> Cluster {
+    baton_testing::use_own_build();
     let builder = Cluster::builder().mounts(1).env("BATON_TEST_POISON", poison);
     let cluster = builder.leases(Duration::from_secs(1), Duration::from_secs(10)).start();
     cluster.baton(&["balancer", "off"]);
