@@ -1,3 +1,5 @@
+//! Campaigns of random runs. Even seeds run with the default options, and odd seeds with witnesses.
+
 use baton_sim::campaign::Campaign;
 use baton_sim::workload;
 use baton_sim::world::simulate;
@@ -5,7 +7,7 @@ use baton_sim::world::simulate;
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(0..600, threads, false, |_, _| {});
+    let campaign = Campaign::run(0..1200, threads, false, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!("seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --trace {seed}");
     }
@@ -48,7 +50,7 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
 #[test]
 fn random_runs_with_buffered_names_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(0..200, threads, true, |_, _| {});
+    let campaign = Campaign::run(0..400, threads, true, |_, _| {});
     assert!(campaign.counts.contains_key("lease: buffered creates lost"));
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
@@ -60,7 +62,7 @@ fn random_runs_with_buffered_names_keep_every_promise() {
 #[test]
 fn random_runs_with_damaged_objects_give_right_answers_or_errors_and_lose_nothing() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::of(0..150, threads, workload::damage::run, |_, _| {});
+    let campaign = Campaign::of(0..300, threads, workload::damage::run, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --damage --trace {seed}"
