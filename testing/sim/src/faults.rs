@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_protocol::Timestamp;
 use baton_shard::Input;
 
-use crate::history::Victim;
+use crate::history::{NEVER, Victim};
 use crate::nodes::{Actor, Cluster, Running, session_of};
 use crate::trace;
 use crate::world::{
@@ -204,7 +204,12 @@ impl Cluster {
 
     pub fn make_store_refuse(&self, refusing: Refusing) -> Fault {
         world().store.refusing.set(Some(refusing));
-        self.fault("fault: store refuses", Victim::Store, || world().store.refusing.set(None))
+        let (cluster, index) = (self.clone(), self.history.borrow().store_refused.len());
+        self.history.borrow_mut().store_refused.push(now()..NEVER);
+        self.fault("fault: store refuses", Victim::Store, move || {
+            world().store.refusing.set(None);
+            cluster.history.borrow_mut().store_refused[index].end = now();
+        })
     }
 
     pub fn unsettle_store(&self, weather: Weather) -> Fault {

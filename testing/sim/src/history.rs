@@ -135,6 +135,11 @@ pub struct History {
     pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
     /// When each server was dead, paused, or cut off from another or from the store.
     pub outages: Vec<(usize, Range<Duration>)>,
+    /// When the store denied requests, as opposed to being slow, silent or full.
+    pub store_refused: Vec<Range<Duration>>,
+    /// The calls that failed with [`Error::OutcomeUnknown`], as their callers saw them. In `calls`
+    /// they have no end, because they may yet take effect.
+    pub unknown_outcomes: Vec<Call>,
 }
 
 impl Ask {
@@ -204,6 +209,17 @@ impl History {
             trouble.during.end.min(during.end).saturating_sub(start)
         };
         theirs.map(overlap).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Whether the store was full, or else denied requests, during a call or shortly before it.
+    pub fn store_said_no(&self, is_full: bool, call: &Call) -> bool {
+        let lately = call.start.saturating_sub(self.leases.write)..call.end;
+        match is_full {
+            true => !self.troubled(Victim::Room, lately).is_zero(),
+            false => {
+                self.store_refused.iter().any(|it| it.start < lately.end && lately.start < it.end)
+            }
+        }
     }
 
     /// Whether a create or a change of attributes may have returned before it was durable.

@@ -1,5 +1,5 @@
 //! An early answer is lost only if three servers were, and then its client's next `syncfs` says so.
-//! No inode number and no id is given out again after a blind fence.
+//! No inode number and no id is given out twice, whatever has been lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +24,7 @@ pub(super) fn check(history: &History) -> Verdict {
             return violation("a sync hid a lost answer", answered.chain([sync]));
         }
     }
-    if history.blind_fences.is_empty() { Ok(()) } else { numbers_are_given_out_once(history) }
+    numbers_are_given_out_once(history)
 }
 
 /// A store that is in trouble counts as the loss of the owner, which cannot then store its edits.

@@ -19,18 +19,18 @@ pub fn bound(leases: Leases, ask: &Ask) -> Duration {
 }
 
 pub(super) fn check(history: &History) -> Verdict {
+    let calls = || history.calls.iter().chain(&history.unknown_outcomes);
     let slow = |call: &&Call| {
         let bound = bound(history.leases, &call.ask);
         is_bounded(call) && call.end - call.start > bound && longest_calm(history, call) > bound
     };
-    if let Some(call) = history.calls.iter().find(slow) {
+    if let Some(call) = calls().find(slow) {
         return violation("a call took too long, with no fault to blame", [call]);
     }
-    if let Some(call) = history.calls.iter().find(|call| passes_the_documented_bound(history, call))
-    {
+    if let Some(call) = calls().find(|call| passes_the_documented_bound(history, call)) {
         return violation("a call took too long by the formula in docs/semantics.md", [call]);
     }
-    match history.calls.iter().find(|call| dawdled(history, call)) {
+    match calls().find(|call| dawdled(history, call)) {
         Some(call) => {
             violation("a call waited for a timer or a lease, though all was well", [call])
         }

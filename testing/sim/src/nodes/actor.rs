@@ -14,7 +14,7 @@ use bytes::Bytes;
 use super::Cluster;
 use super::host::SimulatedHost;
 use super::kernel::Kernel;
-use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told, Victim};
+use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
 use crate::world::{Machine, Pid, Task, moment, world};
 
@@ -104,9 +104,10 @@ impl Actor {
         let result = call.await;
         let history = &mut *self.cluster.history.borrow_mut();
         if let Err(Error::OutcomeUnknown { is_full }) = result {
-            let victim = if is_full { Victim::Room } else { Victim::Store };
-            let lately = history.calls[index].start.saturating_sub(history.leases.write)..moment();
-            assert!(!history.troubled(victim, lately).is_zero(), "a call blamed a healthy store");
+            let told = Told::Failed(Error::OutcomeUnknown { is_full });
+            let failed = Call { told, end: moment(), ..history.calls[index].clone() };
+            assert!(history.store_said_no(is_full, &failed), "the store had not said no: {failed}");
+            history.unknown_outcomes.push(failed);
             world().trace.count("calls: outcome unknown");
             // It stays on record as a call that may or may not take effect.
             trace!(self.machine(), "RETURN {:?} -> unknown", history.calls[index].ask);

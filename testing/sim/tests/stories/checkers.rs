@@ -67,6 +67,35 @@ fn is_caught(history: &History, as_what: &str) {
 }
 
 #[test]
+fn an_inode_number_is_given_out_once_even_if_nothing_was_lost() {
+    is_caught(&history([create(Id::ROOT, "other", file())]), "given out twice");
+}
+
+#[test]
+fn a_call_with_an_unknown_outcome_is_timed_to_its_failure() {
+    let failing_after = |wait| {
+        let mut history = history([sync(1, Told::Nothing)]);
+        history.calls[1].end = NEVER;
+        let (call, told) =
+            (history.calls[1].clone(), Told::Failed(Error::OutcomeUnknown { is_full: true }));
+        history.unknown_outcomes.push(Call { told, end: call.start + wait, ..call });
+        history
+    };
+    check::all(&failing_after(secs(1))).unwrap();
+    is_caught(&failing_after(secs(100)), "took too long");
+}
+
+#[test]
+fn a_stalled_store_is_no_excuse_for_an_unknown_outcome() {
+    let mut history = history([]);
+    history.troubles.push(Trouble { victim: Victim::Store, during: secs(0)..NEVER });
+    assert!(!history.store_said_no(false, &history.calls[0]));
+    history.store_refused.push(secs(0)..NEVER);
+    assert!(history.store_said_no(false, &history.calls[0]));
+    assert!(!history.store_said_no(true, &history.calls[0]));
+}
+
+#[test]
 fn only_the_unsynced_write_of_a_client_in_trouble_may_go_missing() {
     let unsynced = history([write(1, 1), write(1, 2), read(2, 1)]);
     is_caught(&unsynced, "still answers");
@@ -125,7 +154,7 @@ fn two_holders_of_one_lock_are_caught() {
 
 #[test]
 fn two_renames_that_make_a_cycle_are_caught_even_if_they_overlap() {
-    let [a, b] = [1, 2].map(|serial| Id::ROOT.subdirectory(serial, Ino(9)));
+    let [a, b] = [3, 4].map(|serial| Id::ROOT.subdirectory(serial, Ino(9)));
     let rename = |text, into| {
         (
             1,
