@@ -65,3 +65,11 @@ were withdrawn. So `Refused` promises nothing, the shard retries it as it does s
 
 Looking for other errors in disguise found two. librados reports a deleted pool as `ENOENT`, which we took for a missing object or a lost swap. And
 `object_store` reports a swap in a deleted bucket as a failed condition.
+
+## A test that mistook a client's report for a refusal
+The test in which twelve shards fill a disk looks for "the store is full" in the servers' logs, and it began to fail in eight runs of eight. We suspected
+checkpoints, which no longer wait for trimming. But the only line with those words was a server passing on a client's report that a buffered write had been
+refused, which is how shards keep the reserve. The test now leaves out that one report, and prints any other line that it finds.
+
+The same logs showed `store_full` and `store_nearly_full` taking turns up to ten times a second, as logs grew and were trimmed. The metadata store is now reported as full
+until it has had room for 5 s. What the shards are told is not delayed.

@@ -23,6 +23,9 @@ const OTHERWISE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A store with less than this part of its capacity left is nearly full.
 const NEARLY_FULL: u64 = 10;
+/// Logs grow and are trimmed, so a full store has a little room every other moment. It is reported
+/// as full until it has had room for this long.
+const STILL_FULL: Duration = Duration::from_secs(5);
 /// A shard that has waited this long for the store is reported.
 const STALL: Duration = Duration::from_secs(5);
 
@@ -34,6 +37,7 @@ pub fn start(node: &Arc<Node>) {
 
 async fn watch_metadata(node: Arc<Node>) {
     let (mut lives_on_reserve, mut reserve_check_due) = (false, Tick(0));
+    let mut shown_full_until = Tick(0);
     loop {
         if clock::tick() >= reserve_check_due {
             match timeout(PATIENCE, node.store.keep_reserve()).await {
@@ -46,7 +50,11 @@ async fn watch_metadata(node: Arc<Node>) {
         if let Ok(Ok(usage)) = timeout(PATIENCE, node.store.metadata_usage()).await {
             let room = if lives_on_reserve { 0 } else { usage.available };
             node.room.store(room, Relaxed);
-            publish(&node, METADATA_STORE, usage, room == 0);
+            let now = clock::tick();
+            if room == 0 {
+                shown_full_until = now + STILL_FULL;
+            }
+            publish(&node, METADATA_STORE, usage, now < shown_full_until);
         }
         sleep(if node.room.load(Relaxed) < CLOSE { WHEN_CLOSE } else { OTHERWISE }).await;
     }

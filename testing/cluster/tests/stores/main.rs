@@ -157,8 +157,13 @@ fn many_busy_shards_together_leave_the_room_that_deletions_need() {
     clients.run(try_join_all(names.map(fill)));
     // By then all that was dirty has been written back.
     thread::sleep(Duration::from_secs(12));
-    let mut logs = (0..12).map(|shard| cluster.log(&format!("server-{shard}")));
-    assert!(!logs.any(|log| log.contains("the store is full")));
+    let logs: String = (0..12).map(|shard| cluster.log(&format!("server-{shard}"))).collect();
+    // A server also logs what a client reports. The shards refuse the client's last buffered
+    // writes, which is how they keep the reserve. But the store must refuse no server anything.
+    let is_from_the_client = |line: &str| line.contains("lost writes: library: on the client");
+    let refusals = logs.lines().filter(|line| line.contains("the store is full"));
+    let refusals: Vec<_> = refusals.filter(|line| !is_from_the_client(line)).collect();
+    assert!(refusals.is_empty(), "{refusals:#?}");
 
     clients.run(try_join_all(shots.iter().map(|shot| paths.remove_all(shot))));
 }
