@@ -73,3 +73,6 @@ refused, which is how shards keep the reserve. The test now leaves out that one 
 
 The same logs showed `store_full` and `store_nearly_full` taking turns up to ten times a second, as logs grew and were trimmed. The metadata store is now reported as full
 until it has had room for 5 s. What the shards are told is not delayed.
+
+One weakness is open. That test reads the logs before it removes the files. In two of twelve runs on a heavily loaded machine, the removals themselves, on twelve shards at once, used up the
+reserve of 11 MiB for a few seconds, and the store refused the shards' writes. The removals waited and then succeeded. We have not found what took the room, nor shown that it always comes back.
