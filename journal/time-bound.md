@@ -14,6 +14,8 @@ call turned out to be waiting for a timer.
 | The lease of `baton warm`, `gc` or `fsck` | "A writer waited out a reader's lease", for a session that was no mount's, 2.0 s after a move | They get no lease |
 | An append for every part of a transaction | From the code: eight in a row for a rename over a file | Five, between two shards |
 | A writer that had died long before | A `stat` ended 2.0 s after a move that a takeover had interrupted: the importer began the wait afresh | The successor's wait counts |
+| A mapped file that a directory's rename did not publish | Renames on a restarted mount ended with the write-backs that waited for its dead predecessor's holds, after 4 to 5 s | It waits 0.25 s, and then only for the files below it |
+| A frozen reader's lease, twice | The servers waited out one session 2 s after it froze, and again 2 s later. A reply renewed the lease as of when it left, however long its request had waited | A lease ends at most one read lease after the client's last message |
 | Another mount's kernel | See [FUSE](fuse.md) | Names last 0.25 s there |
 | The time that it takes to notice a silent server | See [Takeover](takeover.md) | It passes within the read lease |
 

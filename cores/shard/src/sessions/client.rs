@@ -200,12 +200,17 @@ impl ClientSession {
     }
 
     /// Extends the client's lease as far as the shard's own, and returns what is then left of it.
+    ///
+    /// It reaches no further than one read lease past the client's last message. Otherwise the late
+    /// answer to a client that has frozen would make others wait for that client a second time.
     pub(super) fn extend_lease(&mut self, cx: &Context) -> Duration {
         if self.is_visiting {
             return Duration::ZERO;
         }
-        self.lease_until = self.lease_until.max(cx.log.lease_until());
-        cx.log.lease_until() - cx.now()
+        let left = cx.timing().read_lease().saturating_sub(cx.served().since(self.heard));
+        let until = cx.log.lease_until().min(cx.now() + left);
+        self.lease_until = self.lease_until.max(until);
+        until - cx.now()
     }
 
     /// A revocation or an early reply overtakes the replies that wait for the log, so those must not

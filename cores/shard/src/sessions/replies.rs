@@ -193,3 +193,37 @@ fn send(cx: &mut Context, client: &mut ClientSession, mut reply: Reply, after: L
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use baton_protocol::{Outcome, Seq, SessionId};
+
+    use super::*;
+    use crate::interface::LinkId;
+    use crate::testkit::*;
+
+    #[test]
+    fn a_late_reply_does_not_prolong_the_lease_of_a_client_that_has_fallen_silent() {
+        let (mut cx, mut sessions, session) = (context(), Sessions::default(), SessionId(1));
+        sessions.link(&mut cx, LinkId(0), identity(session), ToClient::Resumed);
+        let (client, heard) = (sessions.id_of(session).unwrap(), cx.now());
+
+        pass(&mut cx, LEASE * 3 / 4);
+        let reply = Reply {
+            seq: Seq(1),
+            outcome: Ok(Outcome::Done),
+            facts: Vec::new(),
+            lease: Duration::ZERO,
+            early: None,
+        };
+        sessions.reply(&mut cx, client, reply, (Keeper::Store, Lsn(0)));
+        assert_eq!(sessions.last_lease(), heard + LEASE);
+        assert!(matches!(sent(&mut cx).last(), Some(ToClient::Reply(it)) if it.lease == LEASE / 4));
+
+        sessions.hear(&cx, LinkId(0));
+        sessions.renew(&mut cx, client, 0);
+        assert_eq!(sessions.last_lease(), cx.log.lease_until());
+    }
+}
