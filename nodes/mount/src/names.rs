@@ -61,8 +61,15 @@ impl FileSystem {
         // The kernel also locks the directories that it moves or removes.
         let subdirectory = |dir, name| self.caches.ledger().places().occupant(dir, name);
         let (locked, names) = match operation {
-            Make { .. } | Symlink { .. } | Create { .. }
+            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Unlink { .. }
                 if self.client.has_delegation(context.id) =>
+            {
+                return Ok(None);
+            }
+            Rename { name, to_dir, to_name, .. }
+                if *to_dir == dir
+                    && self.client.has_delegation(context.id)
+                    && subdirectory(dir, name).or(subdirectory(dir, to_name)).is_none() =>
             {
                 return Ok(None);
             }

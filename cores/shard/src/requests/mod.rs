@@ -1,5 +1,6 @@
 //! A client's request, from its arrival to its reply.
 
+mod batch;
 mod changes;
 mod intake;
 mod reads;
