@@ -48,7 +48,6 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
-| [One queue of buffered changes](change-queue.md) | Why `mkdir`, `rename` and `unlink` are buffered in one ordered queue |
 | [Witnesses](witnesses.md) | Answering a change once two other servers hold it, ahead of the store |
 | [Flow control](flow-control.md) | Windows in bytes, and requests that wait outside them |
 | [Waiting without holding](waiting.md) | The queue for locks, recalls inside transactions, and very deep trees |

@@ -1,7 +1,5 @@
 # Buffering creates, for `tar`
 
-This first design has been replaced by [one queue of buffered changes](change-queue.md).
-
 ## The problem
 Unpacking one file is `create`, `write`, `utimensat`, `chown` and `chmod`. A change of names or attributes is durable when it
 returns, so that is five commits in a row, and one thread cannot share them with anybody. ceph-fuse waits for fewer, because it

@@ -16,7 +16,7 @@
 use bytes::Bytes;
 
 use crate::message::{Fact, Reply};
-use crate::{Buffered, BufferedChange, Extent, NewInode, Op, Outcome, Source};
+use crate::{Extent, NewInode, Op, Outcome, Source};
 
 /// The most requests in the window of one link.
 pub const IN_FLIGHT_MAX: usize = 128;
@@ -38,9 +38,12 @@ impl Op {
         };
         if_bulk(match self {
             Op::Create { new, .. } => new_inode(new),
-            Op::Apply(batch) => batch.changes.iter().map(Buffered::bytes).sum(),
+            Op::Register(create) => new_inode(&create.new),
             Op::SetAttr { change, .. } => xattr(&change.xattr),
-            Op::Flush(flush) => weigh_extents(&flush.extents),
+            Op::Flush(flush) => {
+                weigh_extents(&flush.extents)
+                    + flush.attrs.as_ref().map_or(0, |it| xattr(&it.xattr))
+            }
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
@@ -50,25 +53,7 @@ impl Op {
     /// Whether other clients may be waiting for it, or a write lease depends on it. Both ends keep
     /// room for such requests, however many of the ordinary kind there are.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Op::Flush(_) | Op::Apply(_) | Op::Release { .. } | Op::RenewHold { .. })
-    }
-}
-
-impl Buffered {
-    /// The memory that it takes once decoded, roughly.
-    pub fn bytes(&self) -> usize {
-        size_of::<Buffered>()
-            + match &self.change {
-                BufferedChange::Create { new, .. } => new.target.len() + weigh_xattrs(&new.xattrs),
-                BufferedChange::SetAttr { change, .. } => {
-                    change.xattr.as_ref().map_or(0, |(name, value, _)| {
-                        name.len() + value.as_ref().map_or(0, Bytes::len)
-                    })
-                }
-                BufferedChange::Write(flush) => weigh_extents(&flush.extents),
-                BufferedChange::Rename(rename) => size_of_val(&rename.ancestry[..]),
-                BufferedChange::Link { .. } | BufferedChange::Unlink { .. } => 0,
-            }
+        matches!(self, Op::Flush(_) | Op::Release { .. } | Op::RenewHold { .. })
     }
 }
 

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Id, Ino, Timestamp};
+use crate::{Id, Ino, Timestamp};
 
 /// The most that the names and values of one inode's extended attributes may add up to.
 pub const XATTR_BYTES_MAX: usize = 128 << 10;
@@ -64,11 +64,6 @@ pub struct Inode {
 }
 
 impl Inode {
-    /// The size of its extended attributes and its link target.
-    pub fn extra_bytes(&self) -> usize {
-        self.target.len() + xattr_bytes(&self.xattrs)
-    }
-
     /// Every write does this. The kernel leaves it to us where writes bypass its pages.
     pub fn drop_capabilities(&mut self) {
         self.xattrs.retain(|(name, _)| name != FILE_CAPABILITIES);
@@ -125,36 +120,23 @@ pub struct AttrChange {
 }
 
 impl AttrChange {
+    /// The other changes can fail, or touch the data.
+    pub fn may_ride_in_a_flush(&self) -> bool {
+        self.size.is_none() && self.xattr.is_none()
+    }
+
     pub fn gives_capabilities(&self) -> bool {
         matches!(&self.xattr, Some((name, Some(_), _)) if name == FILE_CAPABILITIES)
     }
 
-    /// Changes everything but the size. After an error the inode must not be kept.
-    pub fn apply_to(&self, inode: &mut Inode, now: Timestamp) -> Result<(), Error> {
-        if let Some((name, value, mode)) = &self.xattr {
-            let existed = inode.xattrs.extract_if(.., |(old, _)| old == name).count() > 0;
-            match mode {
-                XattrMode::MustBeNew if existed => return Err(Error::Exists),
-                XattrMode::MustExist if !existed => return Err(Error::NoAttribute),
-                _ => inode.xattrs.extend(value.clone().map(|value| (name.clone(), value))),
-            }
-            if xattr_bytes(&inode.xattrs) > XATTR_BYTES_MAX {
-                return Err(Error::TooLarge);
-            }
-        }
+    /// Sets the mode, the owner and the times.
+    pub fn apply_to(&self, inode: &mut Inode) {
         inode.mode = self.mode.map_or(inode.mode, |mode| mode & 0o7777);
         inode.uid = self.uid.unwrap_or(inode.uid);
         inode.gid = self.gid.unwrap_or(inode.gid);
         inode.atime = self.atime.unwrap_or(inode.atime);
         inode.mtime = self.mtime.unwrap_or(inode.mtime);
-        inode.ctime = inode.ctime.raised_to(now);
-        Ok(())
     }
-}
-
-/// What counts against [`XATTR_BYTES_MAX`].
-pub fn xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
-    xattrs.iter().map(|(name, value)| name.len().max(1) + value.len()).sum()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

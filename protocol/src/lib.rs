@@ -4,7 +4,6 @@
 
 pub mod block;
 pub mod codec;
-mod delegation;
 mod error;
 pub mod flow;
 mod id;
@@ -23,21 +22,18 @@ mod watermark;
 pub mod witness;
 
 pub use block::BlockHash;
-pub use delegation::{
-    BATCH_CHANGES_MAX, BUFFERED_EXTRAS_MAX, Batch, Buffered, BufferedChange, Delegation,
-};
 pub use error::Error;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use inode::{
     AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, XATTR_BYTES_MAX,
-    XattrMode, xattr_bytes,
+    XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    ANCESTRY_MAX, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush, GARBAGE_BLOCKS_MAX, Grant, Holder,
-    Op, Outcome, Release, Rename,
+    ANCESTRY_MAX, AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
+    GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
 };
 pub use properties::{Needs, Properties, RootCheck};
 pub use region::Region;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::{
-    AttrChange, Batch, BlockId, Delegation, Entry, Extent, Id, Lock, LockMode, Name, NameHash,
-    NewInode, SessionId, ShardId, Timestamp, Token,
+    AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode,
+    SessionId, ShardId, Timestamp, Token,
 };
 
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
@@ -133,9 +133,8 @@ pub enum Op {
         new: NewInode,
         write: bool,
     },
-    /// `Outcome::Applied`, or the refusal of the first change. Facts: the `Inode`s that were touched.
-    /// The names that were changed are granted without a fact, as is a new directory's listing.
-    Apply(Batch),
+    /// A `Create` that has already returned to its caller. Answered in the same way.
+    Register(Box<AsyncCreate>),
     Link {
         dir: Id,
         name: Name,
@@ -158,8 +157,8 @@ pub enum Op {
     /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
     ///
-    /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` if others are
-    /// changing the directory or many cache it. Facts: perhaps its `Listing` too.
+    /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
+    /// else caches any of its names.
     Acquire {
         id: Id,
         token: Option<Token>,
@@ -201,13 +200,18 @@ pub struct Rename {
     pub ancestry: Vec<(Id, Id)>,
 }
 
-impl Rename {
-    /// The inodes that it changes, each once. The first is its target.
-    pub fn inodes(&self) -> Vec<Id> {
-        let to_dir = Some(self.to_dir).filter(|to| *to != self.from_dir);
-        let replaced = self.replaced.map(|entry| entry.id);
-        [self.from_dir, self.entry.id].into_iter().chain(to_dir).chain(replaced).collect()
-    }
+/// A file or symlink that a client has created by itself, under its hold on `dir`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AsyncCreate {
+    pub dir: Id,
+    pub token: Token,
+    pub name: Name,
+    pub new: NewInode,
+    /// One of the delegation's.
+    pub ino: Ino,
+    pub at: Timestamp,
+    /// Also takes a hold on the file, with a delegation to buffer its attributes.
+    pub write: bool,
 }
 
 /// The only way that bytes become visible. A client has one change in flight per inode.
@@ -224,6 +228,8 @@ pub struct Flush {
     pub size_at_least: u64,
     /// The file's mtime becomes `old.raised_to(mtime)`.
     pub mtime: Timestamp,
+    /// Applied after the extents. It needs a [`Delegation`].
+    pub attrs: Option<Box<AttrChange>>,
     pub then: Option<Release>,
 }
 
@@ -234,10 +240,6 @@ pub enum Release {
     /// The grant goes, and the hold and its locks stay.
     Write,
     Hold,
-    /// A directory's hold goes, and the serials from this one on have not been used.
-    Delegation {
-        next_subdirectory: u64,
-    },
 }
 
 /// The right to write.
@@ -248,8 +250,39 @@ pub struct Grant {
     /// Writes may return before they are flushed, while the client also has a usable `Cap::Inode`.
     /// Whenever it loses that, `Op::RenewHold` gets it back, or tells it that the hold has expired.
     pub buffer: bool,
-    /// Only in the hold of a directory, and only with `buffer`.
+    /// Only ever with `buffer`.
     pub delegation: Option<Delegation>,
+}
+
+/// The right to buffer changes of mode, owner and times; and in a directory, [`AsyncCreate`]s.
+///
+/// They are kept coherent as buffered writes are. Whoever reads the directory asks its holder to
+/// flush and is granted none of its names. Whoever changes it, or the file's attributes, recalls
+/// the delegation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation {
+    pub first_ino: Ino,
+    /// The holder's [`Rights::root`](crate::message::Rights), so that it can foresee a refusal.
+    pub root: bool,
+}
+
+impl Delegation {
+    /// How many inode numbers come with it.
+    pub const INOS: u64 = 1024;
+
+    pub fn ino(&self, index: u64) -> Ino {
+        Ino(self.first_ino.0 + index * u64::from(ShardId::LIMIT))
+    }
+
+    pub fn has(&self, ino: Ino) -> bool {
+        let index = ino.0.wrapping_sub(self.first_ino.0) / u64::from(ShardId::LIMIT);
+        index < Delegation::INOS && self.ino(index) == ino
+    }
+
+    /// Whether a change that concerns these owners is sure to be allowed.
+    pub fn covers(&self, uids: [u32; 2]) -> bool {
+        self.root || !uids.contains(&0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,12 +304,6 @@ pub enum Outcome {
         mtime: Timestamp,
         data_version: u64,
         /// Another session holds the file, so an [`Op::CatchUp`] should follow.
-        watched: bool,
-    },
-    /// So many of a batch's first changes have been made. If that is none, the first spans shards,
-    /// and must be sent as a plain request. `watched` is as for a flush, and concerns any of them.
-    Applied {
-        count: usize,
         watched: bool,
     },
     Listed,
@@ -344,18 +371,9 @@ impl Op {
             | Op::Acquire { id, .. }
             | Op::Release { id, .. }
             | Op::Lock { id, .. } => *id,
-            Op::Apply(batch) => batch.dir,
+            Op::Register(create) => create.dir,
             Op::Rename(rename) => rename.from_dir,
             Op::Flush(flush) => flush.id,
-        }
-    }
-
-    /// The inodes that it would change, if it changes names or attributes. Otherwise its target.
-    pub fn inodes(&self) -> Vec<Id> {
-        match self {
-            Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
-            Op::Rename(rename) => rename.inodes(),
-            op => vec![op.target()],
         }
     }
 

@@ -57,6 +57,7 @@ impl Op {
             | Op::AwaitRecall { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
+            | Op::Register(_)
             | Op::Link { .. }
             | Op::Unlink { .. }
             | Op::Rename(_)
@@ -105,8 +106,9 @@ impl Op {
             }
 
             Op::Create { new, .. } => change(Needs::Write, None, RootCheck::Creates(new), true),
-            // Each change in it is checked as the request that it stands for.
-            Op::Apply(batch) => change(Needs::Write, Some(batch.token), RootCheck::None, false),
+            Op::Register(create) => {
+                change(Needs::Write, Some(create.token), RootCheck::Creates(&create.new), true)
+            }
             Op::Link { .. } => change(Needs::Write, None, RootCheck::WritesTarget, true),
             Op::Unlink { .. } | Op::Rename(_) => {
                 change(Needs::Write, None, RootCheck::WritesTarget, false)
@@ -125,9 +127,11 @@ impl Op {
                 change(Needs::Nothing, Some(*token), RootCheck::None, false)
             }
             Op::Flush(flush) => {
+                let root_check =
+                    flush.attrs.as_deref().map_or(RootCheck::None, RootCheck::SetsAttributes);
                 let is_inline =
                     flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_)));
-                change(Needs::Write, Some(flush.token), RootCheck::None, is_inline)
+                change(Needs::Write, Some(flush.token), root_check, is_inline)
             }
             Op::Lock { token, lock, .. } => {
                 let needs = write_if(lock.mode == LockMode::Exclusive);

@@ -54,12 +54,6 @@ defences! {
     SyncsSettleEveryShard,
     SyncsAskTheOwner,
     NewLinksSettleFirst,
-    ALossDropsAllLaterChanges,
-    RequestsWaitForBufferedChanges,
-    RivalsRecallBeforeTheyLook,
-    DelegationsCoverFiles,
-    SubdirectoriesAreReserved,
-    UnmadeDirectoriesDoNotMove,
 }
 
 #[cfg(not(all(feature = "sabotage", debug_assertions)))]

@@ -37,10 +37,6 @@ impl Learned {
         }
     }
 
-    pub fn granted_inode(&self) -> Option<Id> {
-        if let Learned::Inode { id, granted: true, .. } = self { Some(*id) } else { None }
-    }
-
     /// An undecodable listing teaches nothing, so the call that needed it fails.
     pub fn decode(fact: Fact) -> Option<Learned> {
         Some(match fact {

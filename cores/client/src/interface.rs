@@ -24,7 +24,7 @@ pub struct Config {
     pub write_through: bool,
     /// No reply is to come ahead of the store.
     pub waits_for_store: bool,
-    /// Changes of names and attributes may return before they are committed, under a delegation.
+    /// Creates and attribute changes may return before they are committed, under a delegation.
     pub buffer_names: bool,
     /// Somebody keeps our answers, and must be told [`Effect::Forget`].
     pub has_upper_cache: bool,
@@ -149,12 +149,6 @@ pub struct Stats {
     pub cache_hits: u64,
     pub blocks_fetched: u64,
     pub blocks_uploaded: u64,
-    /// Changes that were buffered under a delegation.
-    pub buffered_changes: u64,
-    /// How often the end of the queue of buffered changes has been dropped.
-    pub queue_drops: u64,
-    /// The requests that callers have waited for, other than writes, locks and syncs.
-    pub awaited_requests: u64,
     pub expiries: u64,
     /// How many times some unsynced changes to a file were lost.
     pub lost_writes: u64,

@@ -13,12 +13,10 @@
 //! | `write_lease` | how long all of our holds are sure to last, and the generation |
 //! | `losses` | the files that lack a lost write |
 //! | `unsettled` | the early replies that are not known to be stored |
-//! | `queue`, `delegations` | changes of names and attributes that are buffered, and the right to buffer them |
 //! | `files` | open files, holds, write buffers and locks |
 
 mod answer;
 mod cache;
-mod delegations;
 mod error;
 mod extents;
 mod files;
@@ -26,20 +24,18 @@ mod interface;
 mod lane;
 mod links;
 mod losses;
-mod queue;
 mod requests;
 mod route;
 mod session;
 mod stranded;
 mod unsettled;
 mod upper;
-mod waiter;
 mod write_lease;
 
 pub use answer::Answer;
 pub use error::Error;
 pub use extents::View;
-pub use files::{Unbuffered, Write};
+pub use files::Write;
 pub use interface::{
     Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
 };

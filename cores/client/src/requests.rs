@@ -24,10 +24,7 @@ pub(crate) enum Purpose {
     /// The one change that a file has in flight.
     FileChange(Id),
     FileRefresh(Id),
-    /// Asks for, renews or releases the delegation of a directory.
-    Delegation(Id),
-    /// The first of the queued changes.
-    Batch,
+    AsyncCreate(Id),
 }
 
 impl Purpose {
@@ -93,7 +90,7 @@ impl Requests {
 
     pub fn add(&mut self, op: Op, handled: Vec<Cap>, told: Vec<Stale>, purpose: Purpose) -> Seq {
         self.last.0 += 1;
-        self.protect(&handled);
+        handled.iter().for_each(|cap| *self.handled.entry(*cap).or_default() += 1);
         let pending = Pending {
             op,
             handled,
@@ -117,25 +114,6 @@ impl Requests {
     /// The latest request.
     pub fn last(&self) -> Seq {
         self.last
-    }
-
-    /// No grant of these capabilities is taken until they are unprotected, since a change of ours
-    /// is on its way that would make the grant stale.
-    pub fn protect(&mut self, caps: &[Cap]) {
-        caps.iter().for_each(|cap| *self.handled.entry(*cap).or_default() += 1);
-    }
-
-    pub fn unprotect(&mut self, caps: &[Cap]) {
-        for cap in caps {
-            match self.handled.get_mut(cap) {
-                Some(count @ 2..) => *count -= 1,
-                _ => drop(self.handled.remove(cap)),
-            }
-        }
-    }
-
-    pub fn any(&self, test: impl Fn(&Op) -> bool) -> bool {
-        self.pending.values().any(|pending| test(&pending.op))
     }
 
     pub fn handled(&self) -> &BTreeMap<Cap, u32> {
@@ -252,7 +230,12 @@ impl Requests {
         self.pending.get(&seq)?.first_sent?;
         let left = self.leave_lane(seq);
         let pending = self.pending.remove(&seq)?;
-        self.unprotect(&pending.handled);
+        for cap in &pending.handled {
+            match self.handled.get_mut(cap) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(self.handled.remove(cap)),
+            }
+        }
         if let Some(shard) = left {
             self.pump(turn, links, shard);
         }

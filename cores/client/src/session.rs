@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Listing, Reply, ToClient, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Tick};
+use baton_protocol::{Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Seq, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
-use crate::delegations::Delegations;
 use crate::files::Files;
 use crate::interface::{NEVER, Turn};
 use crate::links::{Heard, Links};
 use crate::losses::{Losses, Missing};
-use crate::queue::Queue;
 use crate::requests::{Pending, Purpose, Requests};
 use crate::stranded::StoreRefusal;
 use crate::unsettled::Unsettled;
@@ -39,7 +37,7 @@ pub(crate) struct Session {
     pub turn: Turn,
     pub links: Links,
     pub cache: Cache,
-    /// Requests that were kept behind something buffered, and may now be sent.
+    /// Requests that were kept behind something buffered, and may now be tried again.
     pub held_back: VecDeque<(Op, Purpose, Generation)>,
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
@@ -47,10 +45,6 @@ pub(crate) struct Session {
     /// The files whose requests a shard has dropped since the last poll, because of its store.
     pub stranded: BTreeMap<Id, StoreRefusal>,
     pub unsettled: Unsettled,
-    pub queue: Queue,
-    pub delegations: Delegations,
-    /// Callers that will try again to buffer a change.
-    pub retries: Vec<Ticket>,
     pub requests: Requests,
     upper: Upper,
 }
@@ -73,9 +67,6 @@ impl Core {
             cache: Cache::new(&config),
             requests: Requests::new(config.leases.read),
             held_back: VecDeque::new(),
-            queue: Queue::default(),
-            delegations: Delegations::default(),
-            retries: Vec::new(),
             upper: Upper::default(),
             config,
         };
@@ -97,10 +88,9 @@ impl Core {
                 {
                     self.session.turn.done(ticket, Err(Error::Lost));
                 }
-                _ => self.ask_now(op, purpose),
+                _ => self.ask_in_order(op, purpose),
             }
         }
-        self.files.send_batch(&mut self.session);
         self.session.cache.shrink();
         self.session.pass_on_stale();
         std::mem::take(&mut self.session.turn.effects)
@@ -191,7 +181,12 @@ impl Core {
 
     /// Asks a shard. Requests that name a hold are the core's own business.
     pub fn call(&mut self, ticket: Ticket, op: Op) {
-        self.ask_in_order(op, Purpose::Call(ticket));
+        match op {
+            Op::SetAttr { id, change } => {
+                self.files.set_attr(&mut self.session, ticket, id, change);
+            }
+            op => self.ask_in_order(op, Purpose::Call(ticket)),
+        }
     }
 
     /// Begins a new generation: fails every change that has not left, and voids those that have.
@@ -205,18 +200,8 @@ impl Core {
     }
 
     fn ask_in_order(&mut self, op: Op, purpose: Purpose) {
-        self.session.turn.stats.awaited_requests += 1;
         if let Some((op, purpose)) = self.files.hold_back(&mut self.session, op, purpose) {
-            self.ask_now(op, purpose);
-        }
-    }
-
-    fn ask_now(&mut self, op: Op, purpose: Purpose) {
-        match (op, purpose) {
-            (Op::SetAttr { id, change }, Purpose::Call(ticket)) => {
-                self.files.set_attr(&mut self.session, ticket, id, change);
-            }
-            (op, purpose) => self.session.ask(op, purpose),
+            self.session.ask(op, purpose);
         }
     }
 
@@ -333,9 +318,6 @@ impl Core {
         let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();
         let asked = pending.first_sent.expect("only what was sent is answered");
         session.links.extend_lease(link, asked, reply.lease);
-        if let Purpose::Batch = pending.purpose {
-            session.confirm_batch(link, &pending, reply.outcome.as_ref().ok(), &facts);
-        }
         session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
         if let Ok(outcome) = &reply.outcome {
             session.unsettled.made((link.shard, reply.early), (reply.seq, &pending.op), outcome);
@@ -349,12 +331,11 @@ impl Core {
             Refusal::Withdrawn => pending.withdrawn.map_or(Error::BadAnswer, StoreRefusal::error),
             refusal => Error::Refused(refusal),
         });
-        if answer.is_ok() && !matches!(pending.purpose, Purpose::Batch) {
-            for cap in &pending.handled {
-                if let Cap::Name(dir, name) = *cap {
-                    session.losses.repair(dir, Missing::Name(name));
-                }
-            }
+        if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
+        }
+        if let (Some((dir, name)), Ok(_)) = (name_removed_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
         }
         match pending.purpose {
             Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
@@ -364,9 +345,9 @@ impl Core {
                 }
                 session.turn.done(ticket, answer);
             }
-            Purpose::Batch => self.files.batch_answered(session, &pending.op, asked, answer),
-            Purpose::Delegation(dir) => {
-                session.delegation_answered(dir, &pending.op, asked, answer)
+            Purpose::AsyncCreate(id) => {
+                let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
+                self.files.registered(session, (id, name), answer);
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
@@ -417,10 +398,7 @@ impl Core {
     pub fn wind_down(&mut self) -> bool {
         let session = &mut self.session;
         self.files.close_all(session);
-        if !self.files.is_empty()
-            || !session.delegations.is_empty()
-            || session.requests.has_changes()
-            || !session.held_back.is_empty()
+        if !self.files.is_empty() || session.requests.has_changes() || !session.held_back.is_empty()
         {
             return false;
         }
@@ -463,10 +441,11 @@ impl Session {
     }
 
     /// Sends a buffered change. We go on using our own copy of what it changes.
-    pub fn ask_keeping(&mut self, op: Op, purpose: Purpose) {
+    pub fn ask_keeping(&mut self, op: Op, purpose: Purpose) -> Seq {
         let handled = ended_by(&op);
         let seq = self.requests.add(op, handled, Vec::new(), purpose);
         self.requests.dispatch(&mut self.turn, &mut self.links, seq);
+        seq
     }
 
     /// Changes to a file that had returned to their callers will never be committed.
@@ -479,6 +458,11 @@ impl Session {
         self.losses.record(file, why, missing);
     }
 
+    pub fn is_absent(&mut self, dir: Id, name: &Name) -> bool {
+        let cached = self.cache.name(&mut self.turn, &mut self.links, dir, name);
+        cached.is_some_and(|name| name.value.is_none())
+    }
+
     fn learn(
         &mut self,
         link: LinkId,
@@ -487,7 +471,7 @@ impl Session {
         outcome: Option<&Outcome>,
         facts: &[Learned],
     ) {
-        if let Op::Flush(_) = &pending.op {
+        if let Op::Flush(_) | Op::Register(_) = &pending.op {
             // Our own copy stands only if the shard grants it again.
             let is_regranted = |cap| pending.trusted && facts.iter().any(|fact| fact.grants(cap));
             let ended = pending.handled.iter().filter(|cap| !is_regranted(**cap));
@@ -503,8 +487,7 @@ impl Session {
             facts.iter().for_each(|fact| self.cache.learn(self.turn.now, &source, fact));
         }
         let may_span = matches!(pending.op, Op::Link { .. } | Op::Unlink { .. } | Op::Rename(_));
-        let ends_caps = !pending.handled.is_empty() || matches!(pending.op, Op::Apply(_));
-        if ends_caps && (may_span || !pending.went_only_by(link)) {
+        if !pending.handled.is_empty() && (may_span || !pending.went_only_by(link)) {
             // Another shard may have made the change, and its earlier grant may be on its way.
             self.requests.distrust_sent(Some(link));
         }
@@ -522,12 +505,33 @@ impl Session {
     }
 }
 
+fn name_made_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Register(create) => Some((create.dir, create.name.hashed())),
+        Op::Rename(rename) => Some((rename.to_dir, rename.to_name.hashed())),
+        _ => None,
+    }
+}
+
+fn name_removed_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Unlink { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Rename(rename) => Some((rename.from_dir, rename.from_name.hashed())),
+        _ => None,
+    }
+}
+
 /// The capabilities that a change ends.
 fn ended_by(op: &Op) -> Vec<Cap> {
     let naming = |dir: Id, name: &Name| [Cap::Name(dir, name.hashed()), Cap::Times(dir)];
     let mut caps = Vec::new();
     match op {
         Op::Create { dir, name, .. } => caps.extend(naming(*dir, name)),
+        Op::Register(create) => {
+            caps.extend(naming(create.dir, &create.name));
+            caps.push(Cap::Inode(create.dir.file(create.ino)));
+        }
         Op::Link { dir, name, entry } | Op::Unlink { dir, name, entry } => {
             caps.extend(naming(*dir, name));
             caps.push(Cap::Inode(entry.id));

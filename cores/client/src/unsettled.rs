@@ -178,6 +178,7 @@ fn lost_without(op: &Op, outcome: &Outcome) -> Vec<Change> {
         Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => {
             vec![naming(*dir, name, AddsName)]
         }
+        Op::Register(create) => vec![naming(create.dir, &create.name, AddsName)],
         Op::Unlink { dir, name, .. } => vec![naming(*dir, name, RemovesName)],
         Op::Rename(it) => vec![
             naming(it.from_dir, &it.from_name, if it.exchange { Other } else { RemovesName }),

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use baton_protocol::{
-    AttrChange, BufferedChange, Entry, Error as Refusal, Id, Name, NameHash, Op, SessionId,
-};
+use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, SessionId};
 
 use crate::driver::Driver;
 use crate::generation;
@@ -33,8 +31,8 @@ pub struct Options {
     pub write_through: bool,
     /// No change of names or attributes returns before it is durable. `write_through` implies it.
     pub dirsync: bool,
-    /// In a directory that nobody else is using, changes of names and attributes are buffered as
-    /// writes are. Others still see them at once, but
+    /// In a directory that nobody else is using, creates of files, and changes to the attributes of
+    /// those and of the directory, are buffered as writes are. Others still see them at once, but
     /// they are durable only after a sync, or about a second.
     pub buffer_names: bool,
     pub upper_cache: Option<Arc<dyn UpperCache>>,
@@ -110,7 +108,7 @@ impl Client {
         self.driver().with(|core| core.has_lease_on(dir))
     }
 
-    /// Whether changes there are buffered, so that they wait for no other client.
+    /// Whether creates there are buffered, so that they wait for no other client.
     pub fn has_delegation(&self, dir: Id) -> bool {
         self.driver().options.buffer_names && self.driver().with(|core| core.has_delegation(dir))
     }
@@ -159,18 +157,15 @@ impl Client {
     /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
     /// `None` if the change was made, and the file was gone by the time that we heard so.
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
-        let call = async {
-            if self
-                .change_buffered(|| BufferedChange::SetAttr { id, change: change.clone() })
-                .await?
-            {
-                return Ok(None);
-            }
-            let answer = self.driver().ask(Op::SetAttr { id, change: change.clone() }).await;
-            answer.map(|answer| answer.attr(id))
-        };
-        let answered = self.as_one_call(call).await?;
-        match self.cached_attr(id).or(answered.map(Leased::uncached)) {
+        let at = self.driver().host.wall();
+        if self
+            .driver()
+            .with(|core| generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at))
+        {
+            return self.getattr(id).await.map(Some).map_err(Error::after_a_change);
+        }
+        let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
+        match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
             Some(attr) => Ok(Some(attr)),
             None => match self.getattr(id).await {
                 Err(Error::Refused(baton_protocol::Error::Stale)) => Ok(None),

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::{Answer, Core, Unbuffered};
+use baton_client_core::Answer;
 use baton_protocol::{
-    ANCESTRY_MAX, BufferedChange, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op,
-    Outcome, Rename, Timestamp,
+    ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
 use rustc_hash::FxHashMap;
 
@@ -18,8 +17,6 @@ use crate::{Attr, Client, Error, File, Leased, Result, generation};
 
 /// A climb that is longer than this is left out of a rename's ancestry if the other one will do.
 const LONG_CLIMB: usize = 16;
-/// A change that has waited this often for a delegation or for room is not buffered after all.
-const BUFFERING_ATTEMPTS: usize = 32;
 const PROMPT_RETRIES: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
@@ -78,9 +75,14 @@ impl Client {
     }
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        let buffered = self.buffered(|core, at| core.create_buffered((dir, name), &new, false, at));
-        if let Some((entry, _)) = buffered.await? {
-            return Ok(self.named_in_the_cache(dir, name, entry, &new));
+        let at = self.driver().host.wall();
+        let born = self.driver().with(|core| {
+            generation::check(core).map(|()| core.create_buffered((dir, name), &new, false, at))
+        })?;
+        if let Some((entry, _)) = born
+            && let Some(created) = self.born(dir, name, entry).await
+        {
+            return Ok(created);
         }
         let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
         let answer = self.driver().ask(Op::Create { dir, name: name.clone(), new, write }).await?;
@@ -98,10 +100,15 @@ impl Client {
     }
 
     async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
-        let buffered = self.buffered(|core, at| core.create_buffered((dir, name), &new, true, at));
-        if let Some((entry, Some(handle))) = buffered.await? {
+        let at = self.driver().host.wall();
+        let born = self.driver().with(|core| {
+            generation::check(core).map(|()| core.create_buffered((dir, name), &new, true, at))
+        })?;
+        if let Some((entry, Some(handle))) = born {
             let file = File::new(self.clone(), entry.id, handle);
-            return Ok((self.named_in_the_cache(dir, name, entry, &new), file));
+            if let Some(created) = self.born(dir, name, entry).await {
+                return Ok((created, file));
+            }
         }
         let op = Op::Create { dir, name: name.clone(), new, write: true };
         let (handle, answer) =
@@ -119,56 +126,17 @@ impl Client {
             return Err(Refusal::Denied.into());
         }
         let attempt = || async {
-            if self
-                .change_buffered(|| BufferedChange::Link { dir, name: name.clone(), entry })
-                .await?
-            {
-                return Ok(None);
-            }
             self.prepare_to_publish(entry.id, dir).await?;
-            self.change_names(Op::Link { dir, name: name.clone(), entry }).await.map(Some)
+            self.change_names(Op::Link { dir, name: name.clone(), entry }).await
         };
         let answer = self.unraced(attempt).await?;
-        Ok(self.named(dir, name, entry, answer.as_ref()).await)
+        Ok(self.named(dir, name, entry, Some(&answer)).await)
     }
 
-    /// Buffers a change if it can. `None` means that the caller must ask a shard.
-    async fn buffered<T>(
-        &self,
-        attempt: impl Fn(&mut Core, Timestamp) -> Result<T, Unbuffered>,
-    ) -> Result<Option<T>> {
-        let driver = self.driver();
-        for _ in (0..BUFFERING_ATTEMPTS).take_while(|_| driver.options.buffer_names) {
-            let at = driver.host.wall();
-            match driver.with(|core| generation::check(core).map(|()| attempt(core, at)))? {
-                Ok(outcome) => return Ok(Some(outcome)),
-                Err(Unbuffered::Never) => break,
-                Err(Unbuffered::NotYet) => match driver.begin(Core::wait_to_buffer).1.await {
-                    Err(Error::StoreFull | Error::Store(_)) => break,
-                    waited => _ = waited?,
-                },
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns whether the change has been buffered.
-    pub(crate) async fn change_buffered(
-        &self,
-        change: impl Fn() -> BufferedChange,
-    ) -> Result<bool> {
-        Ok(self.buffered(|core, at| core.change_buffered(change(), at)).await?.is_some())
-    }
-
-    /// The answer to a create that has just been buffered. It waits for nothing, even if the cache
-    /// has had no room for the new inode.
-    fn named_in_the_cache(&self, dir: Id, name: &Name, entry: Entry, new: &NewInode) -> Created {
-        let as_born =
-            || Leased::uncached(Arc::new(new.born(entry.ino, dir, self.driver().host.wall())));
-        let cached = self.cached_name(dir, name).filter(|cached| cached.value == Some(entry));
-        let valid_for = cached.map_or(Duration::ZERO, |cached| cached.valid_for);
-        let attr = self.cached_attr(entry.id).unwrap_or_else(as_born);
-        Created { entry: Leased { value: entry, valid_for }, attr }
+    /// `None` if the create had to wait after all, and was refused. It is then made the plain way.
+    async fn born(&self, dir: Id, name: &Name, entry: Entry) -> Option<Created> {
+        let created = self.named(dir, name, entry, None).await;
+        (!self.driver().with(|core| core.take_refusal(entry.id, name))).then_some(created)
     }
 
     /// The change has been made, so this must not fail, even if somebody has undone it already.
@@ -197,12 +165,7 @@ impl Client {
     async fn try_remove(&self, dir: Id, name: &Name, directory: bool) -> Result<()> {
         let entry = self.lookup(dir, name).await?.value.ok_or(Refusal::NotFound)?;
         check_kind(entry, directory)?;
-        if !self
-            .change_buffered(|| BufferedChange::Unlink { dir, name: name.clone(), entry })
-            .await?
-        {
-            self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await?;
-        }
+        self.change_names(Op::Unlink { dir, name: name.clone(), entry }).await?;
         drop(self.check_unless_removed(entry.id).await);
         Ok(())
     }
@@ -226,29 +189,6 @@ impl Client {
         (to_dir, to): (Id, &Name),
         mode: RenameMode,
     ) -> Result<()> {
-        if mode != RenameMode::Exchange
-            && self.driver().options.buffer_names
-            && let Some(entry) = self.cached_name(from_dir, from).and_then(|name| name.value)
-        {
-            let rename = || {
-                let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
-                let (replaced, exchange) = (None, false);
-                let rename = Rename {
-                    from_dir,
-                    from_name,
-                    entry,
-                    to_dir,
-                    to_name,
-                    replaced,
-                    exchange,
-                    ancestry,
-                };
-                BufferedChange::Rename(Box::new(rename))
-            };
-            if self.change_buffered(rename).await? {
-                return Ok(());
-            }
-        }
         let turn = Turn { client: self, dir: to_dir, name: to, is_kept: AtomicBool::new(false) };
         if mode != RenameMode::Exchange
             && from_dir == to_dir
@@ -341,7 +281,15 @@ impl Client {
                 Err(Error::Refused(Refusal::Delegated)) => {}
                 outcome => return outcome,
             }
-            let directories = op.inodes().into_iter().map(Id::home);
+            let touched = match &op {
+                Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
+                Op::Rename(it) => {
+                    let replaced = it.replaced.map(|entry| entry.id);
+                    [it.from_dir, it.to_dir, it.entry.id].into_iter().chain(replaced).collect()
+                }
+                _ => return Err(Error::BadAnswer),
+            };
+            let directories = touched.into_iter().filter(Id::is_directory);
             let recalls = directories.map(|dir| self.driver().ask(Op::AwaitRecall { dir }));
             futures::future::try_join_all(recalls).await?;
         }

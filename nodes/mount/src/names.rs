@@ -61,15 +61,8 @@ impl FileSystem {
         // The kernel also locks the directories that it moves or removes.
         let subdirectory = |dir, name| self.caches.ledger().places().occupant(dir, name);
         let (locked, names) = match operation {
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Unlink { .. }
+            Make { .. } | Symlink { .. } | Create { .. }
                 if self.client.has_delegation(context.id) =>
-            {
-                return Ok(None);
-            }
-            Rename { name, to_dir, to_name, .. }
-                if *to_dir == dir
-                    && self.client.has_delegation(context.id)
-                    && subdirectory(dir, name).or(subdirectory(dir, to_name)).is_none() =>
             {
                 return Ok(None);
             }

@@ -121,12 +121,6 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             (Ask::Create { .. }, _) if call.waited_for_nobody() => {
                 trace.count("calls: buffered creates")
             }
-            (Ask::Rename { .. } | Ask::Link { .. }, Told::Done) if call.waited_for_nobody() => {
-                trace.count("calls: buffered renames and links")
-            }
-            (Ask::Remove { .. }, Told::Done) if call.waited_for_nobody() => {
-                trace.count("calls: buffered removals")
-            }
             (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
                 trace.count("calls: refused for want of room")
             }

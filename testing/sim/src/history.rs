@@ -2,7 +2,7 @@
 //!
 //! Files are written and read in whole [`Cell`]s, and every offset and size here counts those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -128,12 +128,7 @@ pub struct History {
     pub evicted: BTreeSet<usize>,
     /// When a client heard that the store was full, and so dropped what was behind that write.
     pub refusals: Vec<(usize, Duration)>,
-    /// The starts of the calls during which their client buffered some change under a delegation.
-    pub buffering: BTreeSet<Duration>,
-    /// For each call that has returned, by its start: how often its client had dropped the end of
-    /// its queue when the call began, and when it returned.
-    pub queue_drops: BTreeMap<Duration, (u64, u64)>,
-    /// Clients buffer names and attributes, and meet faults that may delay or lose those.
+    /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
     pub early_answers: Vec<EarlyAnswer>,
     /// Each blind fence: when it was reported, and the last edit that it kept.
@@ -227,26 +222,19 @@ impl History {
         }
     }
 
-    /// Whether a change of names or attributes may have returned before it was durable.
+    /// Whether a create or a change of attributes may have returned before it was durable.
     pub fn may_be_buffered(&self, call: &Call) -> bool {
+        // One that did wait may have waited only to read the attributes back.
         let fits = match call.ask {
-            Ask::Create { .. } | Ask::Link { .. } | Ask::Remove { .. } => true,
-            Ask::Rename { mode, .. } => mode != RenameMode::Exchange,
-            Ask::Utimens { .. } | Ask::Chgrp { .. } => true,
+            Ask::Create { directory: false, .. } => {
+                call.waited_for_nobody() || self.may_have_expired(call.client, call.end)
+            }
+            Ask::Utimens { .. } | Ask::Chgrp { .. } => {
+                call.waited_for_nobody() || self.may_have_lost(call.client, call.start..call.end)
+            }
             _ => false,
         };
-        // One that did wait may have waited only for a lookup, a delegation or room in the queue.
-        let has_not_waited = call.waited_for_nobody() || self.buffering.contains(&call.start);
-        self.names_at_risk && fits && has_not_waited && call.succeeded()
-    }
-
-    /// Whether the change `later` cannot have been made unless `earlier` was made first. A client
-    /// that reports too many drops gains only what [`History::may_have_lost`] allows it anyway.
-    pub fn is_queued_behind(&self, later: &Call, earlier: &Call) -> bool {
-        let drops = |call: &Call| self.queue_drops.get(&call.start);
-        later.client == earlier.client
-            && earlier.end < later.start
-            && drops(earlier).zip(drops(later)).is_some_and(|(first, last)| first.0 == last.1)
+        self.names_at_risk && fits && call.succeeded()
     }
 
     /// Whether the client could flush whenever it was asked to.

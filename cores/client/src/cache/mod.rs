@@ -9,10 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Cap, Listing};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{
-    Buffered, BufferedChange, Entry, Extent, Flush, Id, Inode, MoveId, Name, NameHash, Region,
-    Tick, shorten_for_drift,
-};
+use baton_protocol::{Entry, Extent, Id, MoveId, Name, NameHash, Region, Tick, shorten_for_drift};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::home::CachedInode;
@@ -190,74 +187,16 @@ impl Cache {
         home.is_some_and(|home| home.sponsor == Sponsor::Link(link) && home.inode(id).is_some())
     }
 
-    pub fn is_sponsored_by(&self, link: LinkId, home: Id) -> bool {
-        self.homes.get(&home).is_none_or(|home| home.sponsor == Sponsor::Link(link))
-    }
-
-    /// Enters an inode that we have made in `dir` under a delegation. A new directory has its
-    /// parent's sponsor, which is where its `mkdir` will go.
-    pub fn bear(&mut self, dir: Id, id: Id, attr: Attr) {
-        let Home { sponsor, used, .. } = self.homes[&dir];
-        let home = self.homes.entry(id.home()).or_insert_with(|| Home::new(sponsor, used));
-        if id.is_directory() {
-            home.learn_listing(Arc::default());
+    /// Enters a file that we have created under a delegation, before the shard has heard of it.
+    pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
+        let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
+        home.learn_name(name, Some(entry));
+        home.learn_inode(entry.id, &attr, None, NEVER);
+        if let Some(parent) = home.inode(dir).map(|it| Arc::make_mut(&mut it.attr)) {
+            parent.mtime = parent.mtime.raised_to(attr.mtime);
+            parent.ctime = parent.ctime.raised_to(attr.mtime);
         }
-        home.learn_inode(id, &attr, None, NEVER);
         self.weight += 2;
-    }
-
-    /// Does to whatever is cached what the shard will do when it makes the change.
-    pub fn foresee(&mut self, Buffered { at, change }: &Buffered) {
-        let is_directory =
-            |entry: Option<Entry>| u32::from(entry.is_some_and(|it| it.id.is_directory()));
-        for (dir, name, before, after) in change.names() {
-            self.homes.get_mut(&dir).expect("the name is cached").learn_name(name, after);
-            self.weight += 1;
-            self.edit(dir, |dir| {
-                dir.nlink = (dir.nlink + is_directory(after)).saturating_sub(is_directory(before));
-                (dir.mtime, dir.ctime) = (dir.mtime.raised_to(*at), dir.ctime.raised_to(*at));
-            });
-        }
-        let mut relink = |entry: &Entry, by: i32| {
-            self.edit(entry.id, |inode| {
-                inode.nlink =
-                    if entry.id.is_directory() { 0 } else { inode.nlink.saturating_add_signed(by) };
-                inode.ctime = inode.ctime.raised_to(*at);
-            });
-        };
-        match change {
-            BufferedChange::Create { .. } => {}
-            BufferedChange::Link { entry, .. } => relink(entry, 1),
-            BufferedChange::Unlink { entry, .. } => relink(entry, -1),
-            BufferedChange::Rename(rename) => relink(&rename.entry, 0),
-            BufferedChange::SetAttr { id, change } => {
-                self.edit(*id, |inode| change.apply_to(inode, *at).expect("it has been tried"));
-            }
-            BufferedChange::Write(flush) => self.edit(flush.id, |inode| {
-                inode.drop_capabilities();
-                inode.mtime = inode.mtime.raised_to(flush.mtime);
-                inode.ctime = inode.ctime.raised_to(*at);
-            }),
-        }
-    }
-
-    /// Enters the data of a queued write that has been made. Its times were [foreseen](Cache::foresee).
-    pub fn wrote(&mut self, Flush { id, extents, .. }: &Flush) {
-        if let Some(cached) = self.homes.get_mut(&id.home()).and_then(|home| home.inode(*id)) {
-            cached.layout.apply(extents);
-            let inode = Arc::make_mut(&mut cached.attr);
-            inode.size = extents.iter().map(Extent::end).fold(inode.size, u64::max);
-            inode.stored =
-                inode.size.min(inode.stored + extents.iter().map(|it| it.len).sum::<u64>());
-            inode.data_version += 1;
-            self.weight += 1 + extents::weight(extents);
-        }
-    }
-
-    fn edit(&mut self, id: Id, edit: impl FnOnce(&mut Inode)) {
-        if let Some(cached) = self.homes.get_mut(&id.home()).and_then(|home| home.inode(id)) {
-            edit(Arc::make_mut(&mut cached.attr));
-        }
     }
 
     /// The home, emptied first if another link sponsored it.

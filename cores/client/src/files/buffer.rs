@@ -2,12 +2,13 @@
 //! blocks are uploaded while the writer goes on. Batches commit in order, each whole or not at all.
 
 use baton_protocol::{
-    BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Source, Tick, Timestamp, WINDOW,
+    AttrChange, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick, Timestamp, WINDOW,
 };
 use bytes::Bytes;
 
 use crate::extents::Extents;
-use crate::waiter::Waiter;
+use crate::requests::Purpose;
+use crate::{Generation, LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
 const PIECES_MAX: usize = 2048;
@@ -32,15 +33,20 @@ pub(super) struct Marks {
     /// Of the last write.
     pub mtime: Option<Timestamp>,
     pub ctime: Timestamp,
+    /// Applied after the writes.
+    pub attrs: Option<Box<AttrChange>>,
 }
 
 impl Marks {
     pub fn wrote(&mut self, mtime: Timestamp) {
         self.mtime = self.mtime.max(Some(mtime));
+        // It comes after that `utimensat`, so the `utimensat` must not undo it.
+        self.attrs.iter_mut().flat_map(|attrs| &mut attrs.mtime).for_each(|set| *set = mtime);
     }
 
     pub fn mtime_over(&self, older: Timestamp) -> Timestamp {
-        self.mtime.map_or(older, |written| written.max(older))
+        let set = self.attrs.as_ref().and_then(|attrs| attrs.mtime);
+        set.unwrap_or(self.mtime.map_or(older, |written| written.max(older)))
     }
 }
 
@@ -56,12 +62,39 @@ pub(super) struct Batch {
     pub cost: usize,
 }
 
+pub(super) enum Waiter {
+    /// Fails with the batch. For an append, `offset` counts from where the batch lands.
+    Write {
+        ticket: Ticket,
+        offset: u64,
+    },
+    /// Only waits until the batch is no longer on its way.
+    Caller(Ticket),
+    FlushRequest {
+        link: LinkId,
+        nonce: u64,
+    },
+    /// Must not overtake it.
+    Request(Box<(Op, Purpose, Generation)>),
+}
+
 impl Buffer {
     pub fn write(&mut self, now: Tick, offset: u64, data: Bytes, mtime: Timestamp) {
         self.since.get_or_insert(now);
         self.cost += PIECE_COST + data.len();
         self.marks.wrote(mtime);
         self.data.write(Extent::inline(offset, data));
+    }
+
+    pub fn set_attr(&mut self, now: Tick, change: &AttrChange, at: Timestamp) {
+        self.since.get_or_insert(now);
+        self.marks.ctime = self.marks.ctime.max(at);
+        let attrs = self.marks.attrs.get_or_insert_default();
+        attrs.mode = change.mode.or(attrs.mode);
+        attrs.uid = change.uid.or(attrs.uid);
+        attrs.gid = change.gid.or(attrs.gid);
+        attrs.atime = change.atime.or(attrs.atime);
+        attrs.mtime = change.mtime.or(attrs.mtime);
     }
 
     pub fn is_empty(&self) -> bool {

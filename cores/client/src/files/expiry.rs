@@ -13,7 +13,6 @@ use crate::session::Session;
 
 impl Files {
     pub fn expire(&mut self, session: &mut Session) {
-        self.void_queue(session);
         // No file may move on before all have let go, or it could send something of the old life.
         for file in self.files.values_mut() {
             if std::mem::take(&mut file.has_lost_claim) || file.claim().is_some() {
@@ -28,7 +27,6 @@ impl Files {
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update(session, id, |_, _| {});
         }
-        session.wake_retries();
     }
 }
 
@@ -37,11 +35,13 @@ impl File {
     /// only keeps an open file alive is simply taken again.
     pub fn claim(&self) -> Option<Tick> {
         let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
+        // The directory's hold stands for a file whose create is still on its way to the shard.
+        let is_unborn = self.unregistered > 0 && !self.id.is_directory();
         let could_write = hold.grant.is_some() && !self.writers.is_empty();
         let may_have_lock =
             !self.locks.is_empty() || matches!(self.change, Some(Change::Lock { .. }));
-        let matters = could_write || may_have_lock || self.has_buffered();
-        matters.then_some(hold.confirmed)
+        let matters = could_write || may_have_lock || self.has_unflushed();
+        (matters && !is_unborn).then_some(hold.confirmed)
     }
 
     /// The shard has ended the hold.
@@ -56,11 +56,8 @@ impl File {
 
     fn abandon(&mut self, session: &mut Session) {
         // Only the shard knows whether it has made a flush that is in flight.
-        let in_flight = match self.change {
-            Some(Change::Flush { batches, .. }) => batches,
-            _ if self.queued > 0 => self.batches.len(),
-            _ => 0,
-        };
+        let in_flight =
+            if let Some(Change::Flush { batches, .. }) = self.change { batches } else { 0 };
         if self.batches.len() > in_flight || !self.buffer.is_empty() {
             self.drop_batches(session, in_flight, Error::Lost);
         }

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use baton_protocol::{
-    AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Tick, Timestamp, Token,
+    AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Tick, Timestamp,
 };
 
-use super::buffer::{Batch, Buffer};
+use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::locks::Locks;
 use super::watch::Watch;
@@ -62,11 +62,9 @@ pub(super) struct File {
     /// Until then, its being closed is no reason to upload the buffer.
     rests_until: Tick,
     pub batches: VecDeque<Batch>,
-    /// How many changes in the client's queue concern it. While there are any, it has no grant, its
-    /// batches are among them, and it sends nothing by itself.
-    pub queued: usize,
-    /// While it is written under the delegation of its home: the token of that hold.
-    pub delegated: Option<Token>,
+    /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
+    pub unregistered: usize,
+    pub after_async_creates: Vec<Waiter>,
     /// Writes that had returned have just been dropped, and the open handles have yet to hear.
     pub loss: Option<Error>,
     /// The hold dates from before the client expired. It is released before anything else is done.
@@ -98,8 +96,8 @@ impl File {
             buffer: Buffer::default(),
             rests_until: Tick(0),
             batches: VecDeque::new(),
-            queued: 0,
-            delegated: None,
+            unregistered: 0,
+            after_async_creates: Vec::new(),
             loss: None,
             is_abandoned: false,
             has_lost_claim: false,
@@ -147,8 +145,6 @@ impl File {
 
     pub fn begin(&mut self, change: Change) {
         assert!(self.change.is_none(), "a second change in flight could overtake the first");
-        // Nothing is buffered now, and later writes must not overtake this change.
-        self.delegated = None;
         self.change = Some(change);
         self.guard.overtaken = true;
     }
@@ -164,14 +160,11 @@ impl File {
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
         }
-        if self.writers.is_empty() {
-            self.leave_delegation(session);
-        }
         let release = self.wanted_release().filter(|_| !self.is_resting(session));
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }
-        if self.change.is_none() && self.queued == 0 {
+        if self.change.is_none() && self.unregistered == 0 {
             if !self.batches.is_empty() {
                 self.commit(session, release);
             } else if let Some(release) = release {
@@ -201,11 +194,6 @@ impl File {
             }
             // Whatever was written before a change of attributes or locks goes before it.
             _ if !self.is_quiet() || self.is_recalled() => return Progress::Waiting,
-            // A hold on the directory would replace the one that carries its delegation.
-            Job::Lock(..) if self.id.is_directory() && session.config.buffer_names => {
-                self.fail_next_job(session, Refusal::IsDirectory.into());
-                return Progress::Done;
-            }
             Job::Lock(..) if self.hold.is_none() => {
                 self.acquire(session, None);
                 return Progress::Waiting;

@@ -1,12 +1,12 @@
 //! The path of a write: into the buffer if the grant allows that, and otherwise straight through.
 
+use baton_protocol::message::ToShard;
 use baton_protocol::{
     BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
-    FLUSH_INLINE_MAX, Flush, Inode, Op, Outcome, Release, Source, Timestamp, WINDOW,
-    shorten_for_drift,
+    FLUSH_INLINE_MAX, Flush, Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
 };
 
-use super::buffer::{Batch, Buffer, Marks};
+use super::buffer::{Batch, Buffer, Marks, Waiter};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
 use super::{Answered, Write};
@@ -14,7 +14,6 @@ use crate::extents::Extents;
 use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::waiter::Waiter;
 use crate::{Answer, Effect, Error, Stale};
 
 /// The most writes that go through in one flush.
@@ -26,7 +25,7 @@ impl File {
     }
 
     pub fn has_unflushed(&self) -> bool {
-        self.has_buffered() || self.queued > 0
+        self.has_buffered() || self.unregistered > 0
     }
 
     pub fn has_buffered(&self) -> bool {
@@ -56,17 +55,6 @@ impl File {
         marks.fold(committed, |older, marks| marks.mtime_over(older))
     }
 
-    /// Lays the times of the buffered writes over what is committed, as the shard will.
-    pub fn lay_times_over(&self, inode: &mut Inode) {
-        for marks in self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]) {
-            if marks.mtime.is_some() {
-                inode.drop_capabilities();
-            }
-            inode.mtime = marks.mtime_over(inode.mtime);
-            inode.ctime = inode.ctime.max(marks.ctime);
-        }
-    }
-
     /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
     pub fn may_buffer(&self, session: &Session) -> bool {
         let lease = shorten_for_drift(session.config.leases.write);
@@ -94,12 +82,12 @@ impl File {
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
         let may_buffer = granted && data.is_some() && self.may_buffer(session);
 
-        let is_delegated = self.may_write_delegated(session, write, end);
-
-        if let (true, Some(data), Some((_, old_mtime))) = (may_buffer || is_delegated, data, known)
-        {
+        if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
             if self.cost() >= room {
                 return Progress::OutOfRoom;
+            } else if self.buffer.is_full(0..0) {
+                // It cannot be sealed before the file is born.
+                return Progress::Waiting;
             }
             let (now, offset) = (session.turn.now, end - data.len() as u64);
             // Raised as the shard will raise it, so that it never seems to go back.
@@ -118,7 +106,6 @@ impl File {
             }
             return Progress::Done;
         }
-        self.leave_delegation(session);
         if !self.is_quiet() || self.is_recalled() {
             return Progress::Waiting;
         }
@@ -190,26 +177,20 @@ impl File {
         self.batches.push_back(batch);
     }
 
+    /// Not before the file is born: a block whose hold the shard does not know is garbage.
     pub fn seal(&mut self, session: &mut Session) {
-        if !self.buffer.is_empty() {
+        if !self.buffer.is_empty() && self.unregistered == 0 {
             let buffer = std::mem::take(&mut self.buffer);
             let batch = self.upload(session, buffer);
             self.batches.push_back(batch);
-            if let Some(token) = self.delegated {
-                self.enqueue_last_batch(session, token);
-            }
         }
     }
 
     fn upload(&mut self, session: &mut Session, data: Buffer) -> Batch {
-        let (token, blocks) = match (self.delegated, &mut self.hold) {
-            (Some(token), _) => (token, &mut session.delegations.blocks),
-            (None, Some(hold)) => (hold.token, &mut hold.blocks),
-            (None, None) => unreachable!("nothing is written without a hold"),
-        };
+        let hold = self.hold.as_mut().expect("nothing is written without a hold");
         data.seal(session.config.inline_bytes, |pieces| {
-            *blocks += 1;
-            let number = *blocks;
+            hold.blocks += 1;
+            let (token, number) = (hold.token, hold.blocks);
             let block = BlockId { session: session.config.session, token, number };
             session.turn.stats.blocks_uploaded += 1;
             session.turn.effects.push(Effect::Upload { file: self.id, block, pieces });
@@ -221,12 +202,9 @@ impl File {
     pub fn flush_and_wait(&mut self, session: &mut Session, waiter: Waiter) {
         self.seal(session);
         match self.batches.back_mut() {
-            _ if self.queued > 0 => {
-                let unkept = session.queue.wait_for(Some(self.id), waiter);
-                assert!(unkept.is_none(), "the queue has lost count of a file's changes");
-            }
+            _ if self.unregistered > 0 => self.after_async_creates.push(waiter),
             Some(last) => last.waiters.push(waiter),
-            None => session.tell(waiter, Ok(0)),
+            None => self.tell(session, waiter, Ok(0)),
         }
     }
 
@@ -251,7 +229,7 @@ impl File {
 
     /// Only for batches that surely never commit. A writer that keeps trying on a full store would
     /// otherwise fill whatever is freed with its own garbage.
-    pub fn discard_batches(&mut self, session: &mut Session, from: usize, error: Error) {
+    fn discard_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         for batch in self.batches.range(from..) {
             let mut blocks: Vec<_> = batch.extents.iter().filter_map(Extent::block).collect();
             blocks.dedup();
@@ -275,15 +253,18 @@ impl File {
             extents.extend_from_slice(&batch.extents);
             mtime = mtime.max(batch.marks.mtime);
             batches += 1;
+            if batch.marks.attrs.is_some() {
+                break;
+            }
         }
         let Some(last) = batches.checked_sub(1).map(|last| &self.batches[last]) else { return };
         let hold = self.hold.as_ref().expect("nothing is written without a hold");
         let (id, token, append, mtime) =
             (self.id, hold.token, last.append, mtime.unwrap_or_default());
         let then = release.filter(|_| batches == self.batches.len());
-        let size_at_least = last.size_at_least;
+        let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
         let keeps_inode = self.is_dirty() && then.is_none() && session.cache.has_inode(id);
-        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, then });
+        let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, attrs, then });
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
             session.ask_keeping(op, Purpose::FileChange(id));
@@ -311,7 +292,7 @@ impl File {
                             .iter()
                             .for_each(|it| session.losses.repair(self.id, bytes_of(it)));
                     }
-                    batch.waiters.into_iter().for_each(|it| session.tell(it, Ok(base)));
+                    batch.waiters.into_iter().for_each(|it| self.tell(session, it, Ok(base)));
                 }
                 then.into_iter().for_each(|release| self.released(session, release));
             }
@@ -333,7 +314,7 @@ impl File {
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
             self.loss = Some(error.clone()).filter(|_| !self.is_abandoned);
-            let missing = self.missing_without(from);
+            let missing = self.missing_without(from, &error);
             session.lose(self.id, &error, missing);
             // It has been shown these writes, and no shard will revoke what it never heard of.
             session
@@ -345,20 +326,52 @@ impl File {
                 self.fail_waiting_writes(session, &error);
             }
         }
-        self.buffer = Buffer::default();
-        let dropped = self.batches.split_off(from);
+        let keeps_attributes = self.keeps_attributes(from, &error);
+        let (buffer, dropped) = (std::mem::take(&mut self.buffer), self.batches.split_off(from));
+        if keeps_attributes {
+            for marks in dropped.iter().map(|batch| &batch.marks).chain([&buffer.marks]) {
+                let attrs = marks.attrs.iter();
+                attrs.for_each(|it| self.buffer.set_attr(session.turn.now, it, marks.ctime));
+            }
+            self.seal(session);
+        }
         for waiter in dropped.into_iter().flat_map(|batch| batch.waiters) {
             match self.batches.back_mut() {
                 Some(last) => last.waiters.push(waiter),
-                None => session.tell(waiter, Err(error.clone())),
+                None => self.tell(session, waiter, Err(error.clone())),
             }
         }
     }
 
     /// What the file would lack without the buffer and the batches from `from` on.
-    fn missing_without(&self, from: usize) -> Vec<Missing> {
-        let batches = self.batches.range(from..).flat_map(|batch| &batch.extents);
-        batches.chain(self.buffer.data.iter()).map(bytes_of).collect()
+    fn missing_without(&self, from: usize, why: &Error) -> Vec<Missing> {
+        let batches = || self.batches.range(from..);
+        let extents = batches().flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
+        let mut missing: Vec<Missing> = extents.map(bytes_of).collect();
+        let mut marks = batches().map(|batch| &batch.marks).chain([&self.buffer.marks]);
+        if marks.any(|marks| marks.attrs.is_some()) && !self.keeps_attributes(from, why) {
+            missing.push(Missing::Attributes);
+        }
+        // Otherwise it is the file's own create that has failed.
+        if missing.is_empty() { vec![Missing::EVERYTHING] } else { missing }
+    }
+
+    /// A `chmod` needs no room in the store, and must not be lost for the data's want of it.
+    fn keeps_attributes(&self, from: usize, why: &Error) -> bool {
+        *why != Error::Lost && self.batches.range(from..).any(|batch| !batch.extents.is_empty())
+    }
+
+    fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
+        match waiter {
+            Waiter::Write { ticket, offset } => {
+                session.turn.done(ticket, landed.map(|base| Answer::at(base + offset)));
+            }
+            Waiter::Caller(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
+            Waiter::Request(request) => session.held_back.push_back(*request),
+            Waiter::FlushRequest { link, nonce } => {
+                session.turn.send(link, ToShard::FlushDone { id: self.id, nonce });
+            }
+        }
     }
 }
 

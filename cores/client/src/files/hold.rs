@@ -29,6 +29,8 @@ pub(super) struct Hold {
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
     pub blocks: u64,
+    /// How many of the delegation's inode numbers are used.
+    pub async_creates: u64,
 }
 
 /// Makes sure that an open file outlives its last name.
@@ -99,6 +101,7 @@ impl File {
             last_write: now,
             recalled: false,
             ask_buffer_at: now + leases.read,
+            async_creates: 0,
             blocks: self.hold.as_ref().map_or(0, |hold| hold.blocks),
         });
         session.turn.wake_by(asked + leases.write / 4);
@@ -106,6 +109,8 @@ impl File {
 
     pub fn refused_hold(&mut self, session: &mut Session, to_write: bool, error: Error) {
         match self.jobs.front() {
+            // Whatever is left of an earlier delegation is no use without more numbers.
+            _ if self.id.is_directory() && to_write => self.recall(session),
             _ if !self.batches.is_empty() => self.drop_batches(session, 0, error),
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
             Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
@@ -124,7 +129,11 @@ impl File {
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
         let hold = self.hold.as_ref()?;
-        if self.is_abandoned || self.jobs.is_empty() && self.handles == 0 {
+        if self.is_abandoned {
+            Some(Release::Hold)
+        } else if self.id.is_directory() && self.is_delegated() && !hold.recalled {
+            None
+        } else if self.jobs.is_empty() && self.handles == 0 {
             Some(Release::Hold)
         } else if self.jobs.is_empty() && self.writers.is_empty() && hold.grant.is_some() {
             Some(Release::Write)
@@ -146,19 +155,16 @@ impl File {
                 hold.grant = hold.grant.map(|old| Grant { buffer: false, delegation: None, ..old });
             }
             Release::Write => hold.grant = None,
-            Release::Hold | Release::Delegation { .. } => {
-                (self.hold, self.locks) = (None, Locks::default())
-            }
+            Release::Hold => (self.hold, self.locks) = (None, Locks::default()),
         }
         self.watch_unless_cached(session);
     }
 
     /// Renews the hold, if there is one, and asks for the inode.
     pub fn refresh(&mut self, session: &mut Session) {
-        // The shard may not know the file yet, unless it has a hold.
-        if self.queued > 0 && self.hold.is_none()
-            || std::mem::replace(&mut self.guard.refreshing, true)
-        {
+        // A directory's hold is renewed even so: its creates may be waiting for just that.
+        let is_unborn = self.unregistered > 0 && !(self.id.is_directory() && self.hold.is_some());
+        if is_unborn || std::mem::replace(&mut self.guard.refreshing, true) {
             return;
         }
         self.guard.overtaken = self.change.is_some();
@@ -184,7 +190,8 @@ impl File {
         match answer.map(|answer| answer.outcome) {
             // A change in flight under the hold may have released it. Its own answer will tell.
             Err(Error::Refused(Refusal::Expired | Refusal::Stale))
-                if matches!(self.change, None | Some(Change::SetAttr(..))) =>
+                if matches!(self.change, None | Some(Change::SetAttr(..)))
+                    && self.unregistered == 0 =>
             {
                 self.hold_ended(session);
             }
@@ -240,9 +247,7 @@ impl File {
                 return;
             }
         }
-        // A hold on a directory would replace the one that carries its delegation.
-        let needs_no_hold = self.id.is_directory() && config.buffer_names;
-        if needs_no_hold || self.hold.is_some() || self.guard.hopeless || !self.is_quiet() {
+        if self.hold.is_some() || self.guard.hopeless || !self.is_quiet() {
             return;
         }
         // A new capability is cheaper than a hold, which is logged, so try for one first.

@@ -3,9 +3,8 @@
 //! Each [`File`] takes its jobs in order and has one change in flight. Opening costs nothing: a
 //! hold is taken only to write, to lock, or to pin a file that no capability covers.
 
-mod batches;
+mod async_creates;
 mod buffer;
-mod buffered;
 mod expiry;
 mod file;
 mod flush;
@@ -27,11 +26,10 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-pub use self::buffered::Unbuffered;
+use self::buffer::Waiter;
 use self::file::{File, Job};
 use crate::cache::CachedInode;
 use crate::session::Session;
-use crate::waiter::Waiter;
 use crate::{Access, Answer, Attr, Core, Effect, Error, Generation, Handle, LinkId, Ticket, View};
 
 /// A change to a file's data. Each is atomic.
@@ -71,10 +69,8 @@ pub(crate) struct Files {
     stalled: BTreeSet<Id>,
     /// Some buffer may be waiting for its timer, which a stalled write must not wait for too.
     any_unsealed: bool,
-    /// How many of the first queued changes have been sent and not answered.
-    in_flight: usize,
-    /// The client has expired since it sent them, so those that have not been made are lost.
-    is_voided: bool,
+    /// Where the last creates were that had to wait, and how many in a row.
+    creating_in: Option<(Id, u64)>,
 }
 
 struct Opening {
@@ -159,10 +155,7 @@ impl Core {
 
     /// Whether this client may buffer writes to the file, so that no other can be making any.
     pub fn is_sole_writer(&self, id: Id) -> bool {
-        self.files.files.get(&id).is_some_and(|file| {
-            let is_delegated = file.delegated.is_some() && self.has_delegation(id.home());
-            is_delegated || file.may_buffer(&self.session)
-        })
+        self.files.files.get(&id).is_some_and(|file| file.may_buffer(&self.session))
     }
 
     pub fn dirty_files(&self) -> Vec<Id> {
@@ -186,14 +179,6 @@ impl Core {
         // Its batch was given up before any flush could name it.
         if result.is_ok() && !self.files.files.get(&id).is_some_and(|it| it.is_uploading(block)) {
             self.session.turn.effects.push(Effect::Discard { file: id, block });
-        }
-        if let Ok(hash) = result {
-            self.session.queue.uploaded(id, block, hash);
-        }
-        if let Err(error) = &result
-            && self.files.upload_failed(&mut self.session, (id, block), error)
-        {
-            return;
         }
         self.files.update(&mut self.session, id, |file, session| {
             file.uploaded(session, block, result);
@@ -250,7 +235,9 @@ impl Files {
         while let Some((&handle, _)) = self.handles.first_key_value() {
             self.close(session, handle);
         }
-        session.delegations.dirs().into_iter().for_each(|dir| self.end_delegation(session, dir));
+        for dir in self.files.keys().copied().filter(Id::is_directory).collect::<Vec<_>>() {
+            self.recalled(session, dir);
+        }
     }
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {
@@ -271,10 +258,6 @@ impl Files {
         (seq, asked): (Seq, Tick),
         grant: Option<Grant>,
     ) {
-        if id.is_directory() {
-            session.delegated(id, Token(seq.0), asked, grant);
-            return handle.into_iter().for_each(|handle| self.bind(session, handle, id));
-        }
         self.entry(session, id);
         handle.into_iter().for_each(|handle| self.bind(session, handle, id));
         self.update(session, id, |file, session| file.created(session, Token(seq.0), asked, grant));
@@ -289,17 +272,15 @@ impl Files {
     }
 
     pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
-        let waiter = Waiter::FlushRequest { id, link, nonce };
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
             self.recalled(session, id);
-            if let Some(waiter) = session.queue.wait_for(Some(id), waiter) {
-                session.tell(waiter, Ok(0));
-            }
-        } else if self.files.get(&id).is_some_and(File::has_unflushed) {
+        }
+        if self.files.get(&id).is_some_and(File::has_unflushed) {
+            let waiter = Waiter::FlushRequest { link, nonce };
             self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
         } else {
-            session.tell(waiter, Ok(0));
+            session.turn.send(link, ToShard::FlushDone { id, nonce });
         }
     }
 
@@ -325,22 +306,12 @@ impl Files {
     }
 
     pub fn recalled(&mut self, session: &mut Session, id: Id) {
-        if session.usable_delegation(id).is_some() {
-            session.delegations.note_setback();
-        }
-        self.end_delegation(session, id);
         self.update(session, id, |file, session| file.recall(session));
     }
 
     pub fn poll(&mut self, session: &mut Session) {
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update(session, id, |file, session| file.poll(session));
-        }
-        for dir in session.delegations.dirs() {
-            match session.delegations.is_idle(dir, session) {
-                true => self.end_delegation(session, dir),
-                false => session.tend_delegation(dir),
-            }
         }
     }
 
@@ -359,7 +330,7 @@ impl Files {
             let buffered = file.buffered_layers().flat_map(|layer| layer.iter()).map(|it| it.len);
             inode.stored = (inode.stored + buffered.sum::<u64>()).min(size);
             inode.size = size;
-            file.lay_times_over(inode);
+            file.lay_attributes_over(inode);
         }
         attr
     }
@@ -406,15 +377,6 @@ impl Files {
             self.stalled.insert(id);
         }
         self.dirty = others + file.cost();
-        if let Some(home) = session.delegations.get_mut(id.home()) {
-            let has_changed = match file.delegated {
-                Some(_) => home.writers.insert(id),
-                None => home.writers.remove(&id),
-            };
-            if has_changed {
-                session.tend_delegation(id.home());
-            }
-        }
         self.any_unsealed |= !file.buffer.is_empty();
         session.turn.write_lease.set_claim(id, file.claim());
         if let Some(loss) = file.loss.take() {

@@ -4,12 +4,11 @@
 use baton_protocol::{Id, LockMode};
 
 use super::Files;
+use super::buffer::Waiter;
 use super::file::{Change, File, Job};
-use crate::interface::Turn;
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::stranded::StoreRefusal;
-use crate::waiter::Waiter;
 
 impl Files {
     /// Whether the file's change in flight is one that its callers are still waiting for.
@@ -44,17 +43,7 @@ impl Files {
         any: StoreRefusal,
         refusal_for: impl Fn(Id) -> Option<StoreRefusal>,
     ) {
-        // Whoever waits for any change in the queue also waits for the first.
-        let first = session.queue.iter().next().map(|first| first.buffered.change.inodes()[0]);
-        let queue_refusal = first.and_then(&refusal_for);
-        if let Some(why) = queue_refusal {
-            session.queue.retain_waiters(|waiter| !fail_caller(&mut session.turn, waiter, why));
-        }
-        if queue_refusal.or(session.delegations.asked().find_map(&refusal_for)).is_some() {
-            session.stop_retries(any);
-        }
-        let is_behind_queue = |id: &Id| queue_refusal.filter(|_| self.files[id].queued > 0);
-        let lacks_room = |id: &Id| self.stalled.contains(id).then_some(any).or(is_behind_queue(id));
+        let lacks_room = |id: &Id| self.stalled.contains(id).then_some(any);
         let files =
             self.files.keys().filter_map(|id| Some((*id, refusal_for(*id).or(lacks_room(id))?)));
         for (id, why) in files.collect::<Vec<_>>() {
@@ -63,29 +52,27 @@ impl Files {
     }
 }
 
-/// Fails the call that `waiter` stands for, unless that call should wait. Returns whether it did.
-fn fail_caller(turn: &mut Turn, waiter: &Waiter, why: StoreRefusal) -> bool {
-    let caller = match waiter {
-        Waiter::Caller(ticket) => Some(*ticket),
-        Waiter::Request(request) => match request.1 {
-            Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
-                why.fails(&request.0).then_some(ticket)
-            }
-            _ => None,
-        },
-        Waiter::Write { .. } | Waiter::FlushRequest { .. } => None,
-    };
-    caller.inspect(|ticket| turn.done(*ticket, Err(why.error()))).is_some()
-}
-
 impl File {
     fn fail_waiting_calls(&mut self, session: &mut Session, why: StoreRefusal) {
         if self.is_writing_through() && matches!(self.change, Some(Change::Acquire { .. })) {
             self.drop_batches(session, 0, why.error());
         }
         let turn = &mut session.turn;
-        for batch in &mut self.batches {
-            batch.waiters.retain(|waiter| !fail_caller(turn, waiter, why));
+        let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
+        for waiters in batches.chain([&mut self.after_async_creates]) {
+            waiters.retain(|waiter| {
+                let caller = match waiter {
+                    Waiter::Caller(ticket) => Some(*ticket),
+                    Waiter::Request(request) => match request.1 {
+                        Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
+                            why.fails(&request.0).then_some(ticket)
+                        }
+                        _ => None,
+                    },
+                    Waiter::Write { .. } | Waiter::FlushRequest { .. } => None,
+                };
+                caller.inspect(|ticket| turn.done(*ticket, Err(why.error()))).is_none()
+            });
         }
         self.jobs.retain_mut(|job| match job {
             Job::Lock(..) if why.is_full => true,

@@ -19,9 +19,6 @@ const NAME_HOLES_MAX: usize = 4;
 const HOLES_MAX: usize = 256;
 /// This many changes of name in quick succession, not all by one session, make a directory busy.
 const BUSY_CHANGES: u32 = 8;
-/// A directory is not delegated while more clients than this cache any one thing in it.
-const DELEGATION_AUDIENCE: usize = 4;
-const DELEGATION_CAPS_MAX: usize = 1 << 18;
 const TABLES_SWEPT: usize = 256;
 
 #[derive(Default)]
@@ -136,12 +133,8 @@ impl Caps {
         if let Some(table) = self.tables.get_mut(&home) {
             let before = table.capabilities;
             if slot == Slot::LISTING {
-                table.slots.retain(|_, holders| {
-                    of_home.extend(holders.iter().copied().filter(|it| Some(*it) != spared));
-                    holders.retain(|client| Some(*client) == spared);
-                    !holders.is_empty()
-                });
-                table.capabilities = table.slots.len();
+                of_home = table.slots.drain().flat_map(|(_, holders)| holders).collect();
+                table.capabilities = 0;
             } else {
                 of_cap = table.take(slot);
             }
@@ -176,16 +169,12 @@ impl Caps {
 
     /// A name in the directory has changed, or will at some time up to `until`.
     pub(super) fn name_changing(&mut self, dir: Id, until: Tick) {
-        let table = self.tables.entry(dir).or_default();
-        if !table.changed_within(until, self.timing.read_lease()) {
-            (table.changes, table.changers_differ) = (0, false);
-        }
-        table.changed = Some(until);
+        self.tables.entry(dir).or_default().changed = Some(until);
     }
 
     pub(super) fn name_changed(&mut self, dir: Id, session: SessionId, now: Tick) {
         let table = self.tables.entry(dir).or_default();
-        if table.changes == 0 || !table.changed_within(now, self.timing.read_lease()) {
+        if !table.changed_within(now, self.timing.read_lease()) {
             (table.changes, table.changer, table.changers_differ) = (0, session, false);
         }
         table.changes = table.changes.saturating_add(1);
@@ -193,15 +182,13 @@ impl Caps {
         table.changed = Some(now);
     }
 
-    /// Whether a delegation of the directory would be in nobody's way: no other session has just
-    /// changed a name there, and few would lose what they cache.
-    pub fn is_worth_delegating(&self, dir: Id, session: SessionId, now: Tick) -> bool {
-        self.tables.get(&dir).is_none_or(|table| {
-            let is_shared = table.changers_differ || table.changer != session;
-            !(is_shared && table.changed_within(now, self.timing.read_lease()) && table.changes > 0)
-                && table.capabilities <= DELEGATION_CAPS_MAX
-                && table.slots.values().all(|holders| holders.len() <= DELEGATION_AUDIENCE)
-        })
+    /// Whether nobody but `reader` can be caching a name in the directory.
+    pub fn is_alone_in(&self, sessions: &Sessions, dir: Id, client: ClientId) -> bool {
+        let slots = self.tables.get(&dir).into_iter().flat_map(|table| &table.slots);
+        let names = slots.filter(|(slot, _)| slot.is_name() || **slot == Slot::LISTING);
+        let mut holders = names.flat_map(|(_, holders)| holders);
+        holders.all(|holder| *holder == client || !sessions.contains(*holder))
+            && !self.revocations.keys().any(|cap| cap.home() == dir)
     }
 
     /// Whether the directory's names have been still for long enough to be worth a listing.

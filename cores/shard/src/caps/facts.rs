@@ -76,8 +76,6 @@ pub struct Facts<'a> {
     client: ClientId,
     session: SessionId,
     now: Tick,
-    /// The home that was asked about may be one whose `mkdir` is still buffered elsewhere.
-    may_be_unborn: bool,
     told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
     left_out: Option<Vec<u64>>,
@@ -92,24 +90,12 @@ impl<'a> Facts<'a> {
     ) -> Facts<'a> {
         let (view, now) = (Draft::of(cx, cache), cx.now());
         let (client, session) = (admitted.client, admitted.session);
-        let may_be_unborn =
-            view.own.delegated_ancestor(admitted.request.op.target(), session).is_some();
-        Facts {
-            view,
-            caps,
-            listings,
-            client,
-            session,
-            now,
-            may_be_unborn,
-            told: Vec::new(),
-            left_out: None,
-        }
+        Facts { view, caps, listings, client, session, now, told: Vec::new(), left_out: None }
     }
 
     /// Whether somebody else may have writes to `id` that the shard has not seen.
     pub fn is_buffered_elsewhere(&self, id: Id) -> bool {
-        self.view.own.is_buffered_elsewhere(id, self.session)
+        self.view.own.buffering(id).is_some_and(|(writer, _)| writer != self.session)
     }
 
     pub fn name(&mut self, dir: Id, name: &Name) -> Result<Option<Entry>, Halt> {
@@ -122,7 +108,6 @@ impl<'a> Facts<'a> {
 
     pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
         let granted = worth_it
-            && !self.may_be_unborn
             && !self.is_buffered_elsewhere(dir)
             && (entry.is_some() || !self.caps.is_busy(dir, self.now))
             && self.caps.may_grant(Cap::Name(dir, name.hashed()), self.now);
@@ -146,8 +131,7 @@ impl<'a> Facts<'a> {
     pub fn known_inode(&mut self, id: Id, inode: Inode, layout: Option<Layout>) {
         let (cap, now) = (Cap::Inode(id), self.now);
         let granted = match self.view.own.buffering(id) {
-            _ if self.is_buffered_elsewhere(id) => false,
-            Some(_) => !self.caps.is_wanted(cap, now),
+            Some((writer, _)) => writer == self.session && !self.caps.is_wanted(cap, now),
             // A client that caches an open file takes no hold on it, and this one would need to.
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
                 false
@@ -164,7 +148,6 @@ impl<'a> Facts<'a> {
     fn may_list(&self, dir: Id) -> Result<bool, Halt> {
         Ok(dir.is_directory()
             && self.caps.is_quiet(dir, self.now)
-            && !self.may_be_unborn
             && !self.is_buffered_elsewhere(dir)
             && self.view.own.intents_on(dir).next().is_none()
             && self.view.cache.leaf_count(dir)? <= LISTING_LEAVES)

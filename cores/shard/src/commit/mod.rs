@@ -6,7 +6,6 @@
 mod rename_queue;
 
 use baton_protocol::message::Cap;
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Region, SessionId};
 
 use self::rename_queue::RenameQueue;
@@ -46,9 +45,8 @@ impl Clients {
         }
     }
 
-    /// Makes a change on behalf of `session`, unless a transaction or a capability is still in its
-    /// way. The caller has [recalled](Clients::recall_delegations) what it must.
-    /// `spare` names a client that may keep a capability, because it has seen to
+    /// Makes a change on behalf of `session`, unless a transaction, a delegation or a capability is
+    /// still in its way. `spare` names a client that may keep a capability, because it has seen to
     /// its own cache.
     pub fn commit(
         &mut self,
@@ -64,6 +62,7 @@ impl Clients {
                 return Err(Wait::File(id));
             }
         }
+        self.recall_directories(cx, &change.ends, session)?;
         self.revoke_and_log(cx, change, session, spare)
     }
 
@@ -120,23 +119,18 @@ impl Clients {
         self.callbacks.recall_buffer(cx, &mut self.sessions, id, session)
     }
 
-    /// `Ok` once no session but this one has a delegation that covers any of `ids`. This must come
-    /// before a change is drafted, since even a refusal could be wrong until then.
-    pub fn recall_delegations(
+    /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
+    pub fn recall_directories(
         &mut self,
         cx: &mut Context,
-        ids: &[Id],
+        ends: &[Cap],
         session: SessionId,
     ) -> Result<(), Wait> {
-        if is_off(Defence::RivalsRecallBeforeTheyLook) {
-            return Ok(());
-        }
-        ids.iter().try_for_each(|id| {
-            let above = cx.state.own.delegated_ancestor(*id, session);
-            above
-                .into_iter()
-                .chain([id.home()])
-                .try_for_each(|dir| self.recall_buffer(cx, dir, session))
+        ends.iter().try_for_each(|cap| match *cap {
+            Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
+                self.recall_buffer(cx, dir, session)
+            }
+            _ => Ok(()),
         })
     }
 
@@ -147,12 +141,7 @@ impl Clients {
         id: Id,
         read: &Admitted,
     ) -> Result<(), Wait> {
-        let above = cx.state.own.delegated_ancestor(id, read.session);
-        let home =
-            Some(id.home()).filter(|home| *home != id && !is_off(Defence::DelegationsCoverFiles));
-        above.into_iter().chain(home).chain([id]).try_for_each(|id| {
-            self.callbacks.see_buffered_writes(cx, (&mut self.sessions, &self.liveness), id, read)
-        })
+        self.callbacks.see_buffered_writes(cx, (&mut self.sessions, &self.liveness), id, read)
     }
 
     /// The client has unmounted, and caches nothing any more.

@@ -16,14 +16,12 @@ use baton_protocol::{Id, MoveId, Region, ShardId, Tick};
 use super::precopy::{Series, light_bytes};
 use crate::commit::Clients;
 use crate::context::Context;
-use crate::format::Key;
 use crate::interface::Event;
-use crate::namespace::Draft;
 use crate::peer::{Bundle, ExportedCaps, Message};
 use crate::routing::Routing;
 use crate::state::{Edit, ExportedState, Lsn, PrecopyCursor, ServiceTime};
 use crate::storage::{Cache, may_part_from_birthplace};
-use crate::waiting::{Halt, Wait};
+use crate::waiting::Wait;
 use crate::writers::Evictions;
 
 /// A bundle that counts on a precopy buffer is sent this often before it is sent whole.
@@ -125,7 +123,7 @@ impl Exporter {
             self.moves.insert(to, Export::Offered(Offer { dir, made: cx.now() }));
             cx.io.tell(to, Message::Offer { dir });
             // Starts any read that the move needs while the offer is on its way.
-            may_leave(cx, cache, dir);
+            may_part_from_birthplace(cx, cache, dir);
         }
     }
 
@@ -180,7 +178,7 @@ impl Exporter {
             cx.io.tell(to, Message::Offer { dir });
             return None;
         };
-        if !may_leave(cx, cache, dir) {
+        if !may_part_from_birthplace(cx, cache, dir) {
             return None;
         }
         let region = cx.state.ownership.region(dir);
@@ -309,32 +307,6 @@ fn may_export(cx: &Context, cache: &Cache, dir: Id, to: ShardId) -> bool {
         && fits_in_a_bundle(cx, cache, dir)
 }
 
-/// Whether `dir` can leave its birthplace now. If that is not known, this starts to find out.
-fn may_leave(cx: &mut Context, cache: &mut Cache, dir: Id) -> bool {
-    (is_off(Defence::UnmadeDirectoriesDoNotMove) || !may_yet_be_made(cx, cache, dir))
-        && may_part_from_birthplace(cx, cache, dir)
-}
-
-/// Whether a client may have buffered the `mkdir` of `dir`, or of a directory above it. Such a
-/// directory must stay with its birthplace, whose shard makes it and protects its files' blocks.
-fn may_yet_be_made(cx: &mut Context, cache: &mut Cache, dir: Id) -> bool {
-    dir.lineage().any(|child| {
-        let Some(parent) = child.birthplace() else { return false };
-        let delegation = cx.state.own.buffering(parent).and_then(|(_, hold)| hold.delegation());
-        if !delegation.is_some_and(|it| it.subdirectories().contains(&child.serial())) {
-            return false;
-        }
-        match Draft::of(cx, cache).get::<()>(parent, Key::child(child)) {
-            Ok(made) => made.is_none(),
-            Err(Halt::Wait(Wait::Page(page))) => {
-                cache.load(page, &mut cx.io);
-                true
-            }
-            Err(_) => true,
-        }
-    })
-}
-
 /// Only keys that wait for damaged pages can take a region far past the limit of dirty bytes.
 fn fits_in_a_bundle(cx: &Context, cache: &Cache, dir: Id) -> bool {
     let bytes = || cx.state.own.dirty.bytes_in(&cx.state.ownership.region(dir));
@@ -344,6 +316,7 @@ fn fits_in_a_bundle(cx: &Context, cache: &Cache, dir: Id) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::Key;
     use crate::testkit::*;
 
     #[test]

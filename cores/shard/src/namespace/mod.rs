@@ -8,14 +8,13 @@ mod squash;
 mod steps;
 mod window;
 
-use std::ops::Range;
-
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     AttrChange, Entry, Error, FILE_SIZE_MAX, Id, Ino, Inode, Kind, Name, NewInode, XATTR_BYTES_MAX,
-    xattr_bytes,
+    XattrMode,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::data::layout_weight;
@@ -43,37 +42,18 @@ impl Draft<'_> {
         new: &NewInode,
         ino: Ino,
     ) -> Result<Entry, Halt> {
-        let is_directory = new.kind == Kind::Directory;
-        let id = match is_directory {
-            true if dir.is_subtree() => dir.subdirectory(self.reserve_subdirectories(dir, 1)?, ino),
-            // Past the depth cap, directories are numbered by their inodes.
-            true => dir.subdirectory(0, ino),
-            false => dir.file(ino),
-        };
-        let entry = Entry { id, ino, kind: new.kind };
-        self.create_as(dir, name, new, entry).map(|()| entry)
-    }
-
-    /// The caller vouches that `entry` has never been used.
-    pub fn create_as(
-        &mut self,
-        dir: Id,
-        name: &Name,
-        new: &NewInode,
-        entry: Entry,
-    ) -> Result<(), Halt> {
         if new.target.len() > SYMLINK_MAX {
             return Err(Error::NameTooLong.into());
         }
-        if xattr_bytes(&new.xattrs) > XATTR_BYTES_MAX {
-            return Err(Error::TooLarge.into());
-        }
-        let Entry { id, ino, .. } = entry;
+        check_xattrs(&new.xattrs)?;
+        let is_directory = new.kind == Kind::Directory;
+        let id = if is_directory { self.next_subdirectory(dir, ino)? } else { dir.file(ino) };
+        let entry = Entry { id, ino, kind: new.kind };
         let step =
             Step::Name { name: name.clone(), from: None, to: Some(entry), or: Error::Exists };
         self.step(dir, &step)?;
         self.put(id.home(), Key::inode(id), Some(&new.born(ino, dir, self.wall)));
-        if let Some(birthplace) = id.birthplace().filter(|_| id.is_directory()) {
+        if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
             self.put(birthplace, Key::child(id), Some(&()));
             self.remove(id, Key::AllDirty);
             if self.blind_fences > 0 {
@@ -82,37 +62,19 @@ impl Draft<'_> {
                 self.put(id, Key::DirAllocator, Some(&allocator));
             }
         }
-        Ok(())
+        Ok(entry)
     }
 
-    /// Draws `count` serials for subdirectories of `dir`, and returns the first.
-    pub fn reserve_subdirectories(&mut self, dir: Id, count: u64) -> Result<u64, Halt> {
+    fn next_subdirectory(&mut self, dir: Id, ino: Ino) -> Result<Id, Halt> {
+        if !dir.is_subtree() {
+            // Past the depth cap, directories are numbered by their inodes.
+            return Ok(dir.subdirectory(0, ino));
+        }
         let mut allocator = self.dir_allocator(dir)?;
-        let first = allocator.subdirectories + 1;
-        allocator.subdirectories += count;
+        allocator.subdirectories += 1;
+        let id = dir.subdirectory(allocator.subdirectories, ino);
         self.put(dir, Key::DirAllocator, Some(&allocator));
-        Ok(first)
-    }
-
-    /// The same for a directory that this draft has made, which has no page to read.
-    pub fn reserve_first_subdirectories(&mut self, dir: Id, count: u64) {
-        if !is_off(Defence::SubdirectoriesAreReserved) {
-            self.put(
-                dir,
-                Key::DirAllocator,
-                Some(&DirAllocator { subdirectories: count, blind_fences: self.blind_fences }),
-            );
-        }
-    }
-
-    /// Takes back serials that nobody has used, unless later ones have been drawn.
-    pub fn return_subdirectories(&mut self, dir: Id, unused: Range<u64>) -> Result<(), Halt> {
-        let mut allocator = self.dir_allocator(dir)?;
-        if allocator.subdirectories + 1 == unused.end {
-            allocator.subdirectories = unused.start - 1;
-            self.put(dir, Key::DirAllocator, Some(&allocator));
-        }
-        Ok(())
+        Ok(id)
     }
 
     /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator
@@ -141,7 +103,11 @@ impl Draft<'_> {
             }
             inode.mtime = inode.mtime.raised_to(self.wall);
         }
-        change.apply_to(&mut inode, self.wall)?;
+        if let Some((name, value, mode)) = &change.xattr {
+            set_xattr(&mut inode.xattrs, name, value.as_ref(), *mode)?;
+        }
+        change.apply_to(&mut inode);
+        inode.ctime = inode.ctime.raised_to(self.wall);
         self.set_inode(id, &inode);
         Ok(written)
     }
@@ -168,4 +134,24 @@ impl Draft<'_> {
         }
         Ok(is_gone)
     }
+}
+
+fn set_xattr(
+    xattrs: &mut Vec<(Bytes, Bytes)>,
+    name: &Bytes,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Result<(), Error> {
+    let existed = xattrs.extract_if(.., |(old, _)| old == name).count() > 0;
+    match mode {
+        XattrMode::MustBeNew if existed => return Err(Error::Exists),
+        XattrMode::MustExist if !existed => return Err(Error::NoAttribute),
+        _ => xattrs.extend(value.map(|value| (name.clone(), value.clone()))),
+    }
+    check_xattrs(xattrs)
+}
+
+fn check_xattrs(xattrs: &[(Bytes, Bytes)]) -> Result<(), Error> {
+    let bytes: usize = xattrs.iter().map(|(name, value)| name.len().max(1) + value.len()).sum();
+    if bytes > XATTR_BYTES_MAX { Err(Error::TooLarge) } else { Ok(()) }
 }

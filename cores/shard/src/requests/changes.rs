@@ -3,13 +3,12 @@
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, BufferedChange, Delegation, Error, Flush, Ino, Kind, LockMode, Op, Outcome,
-    Release, Source, Token,
+    AttrChange, Delegation, Error, Flush, Ino, Kind, LockMode, Op, Outcome, Source, Token,
 };
 
 use super::{Handler, Response};
 use crate::ids::ClientId;
-use crate::namespace::{Change, Draft, Written, plan};
+use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
 use crate::state::{Completion, Edit, Hold, Progress, SESSION_MEMORY, Step};
 use crate::storage::BULK_EXTENTS;
@@ -18,7 +17,7 @@ use crate::writers::next_delegation;
 
 impl Handler<'_> {
     pub(super) fn change(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
-        let Request { answered_below, age, ref op, .. } = admitted.request;
+        let Request { answered_below, age, ref op, ref handled, .. } = admitted.request;
         let (call, id) = (admitted.call(), op.target());
         match self.cx.state.own.progress(call, None, answered_below) {
             Progress::Completed(record) => {
@@ -48,8 +47,16 @@ impl Handler<'_> {
         }
         let answered_below = answered_below.min(call.seq);
         let (outcome, written) =
-            match vouched.map_err(Halt::from).and_then(|()| self.make(admitted)) {
-                Ok((outcome, written)) => (Ok(outcome), written),
+            match vouched.map_err(Halt::from).and_then(|()| self.draft_change(admitted)) {
+                Ok((change, outcome, written)) => {
+                    // Taking the right to buffer changes nothing that the taker caches.
+                    let takes_hold = matches!(op, Op::Acquire { .. });
+                    let is_spared = |cap| takes_hold || handled.contains(&cap);
+                    self.clients.commit(self.cx, change, call.session, |cap| {
+                        is_spared(cap).then_some(admitted.client)
+                    })?;
+                    (Ok(outcome), written)
+                }
                 // A refusal is logged too, or a stray copy of the request could succeed later.
                 Err(Halt::Refuse(error)) => (Err(error), Written::new()),
                 Err(Halt::Wait(wait)) => return Err(wait.into()),
@@ -60,13 +67,6 @@ impl Handler<'_> {
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
         {
             self.clients.sessions.contents_changed(self.cx, id);
-        }
-        if let (Op::Apply(batch), Ok(Outcome::Applied { count, .. })) = (op, &outcome) {
-            for buffered in &batch.changes[..*count] {
-                if let BufferedChange::Write(flush) = &buffered.change {
-                    self.clients.sessions.contents_changed(self.cx, flush.id);
-                }
-            }
         }
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
@@ -102,62 +102,24 @@ impl Handler<'_> {
         vouched
     }
 
-    fn make(&mut self, admitted: &Admitted) -> Result<(Outcome, Written), Halt> {
-        let Request { ref op, ref handled, .. } = admitted.request;
+    fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
+        let (session, op) = (admitted.session, &admitted.request.op);
         // The refusal is logged like any other, so that every copy of the request gets it.
         self.cx.quarantine.begin(Task::for_call(Action::Change, op.target(), admitted.call()))?;
-        if let Op::Apply(batch) = op {
-            return Ok((self.apply(admitted, batch)?, Written::new()));
-        }
-        let (change, outcome, written) = self.draft_change(admitted)?;
-        // Taking the right to buffer changes nothing that the taker caches.
-        let takes_hold = matches!(op, Op::Acquire { .. });
-        let is_spared = |cap| takes_hold || handled.contains(&cap);
-        self.clients.commit(self.cx, change, admitted.session, |cap| {
-            is_spared(cap).then_some(admitted.client)
-        })?;
-        Ok((outcome, written))
-    }
-
-    /// The checks that a change must pass, whether it comes by itself or in a batch.
-    pub(super) fn check_allowed(&self, admitted: &Admitted, op: &Op) -> Result<(), Halt> {
+        let new_token = Token(admitted.request.seq.0);
         if self.cx.store_is_full() && op.properties().takes_room {
             return Err(Error::NoSpace.into());
         }
         if !admitted.rights.root {
             self.draft().check_without_root(op)?;
         }
-        Ok(())
-    }
-
-    pub(super) fn check_writable(&self, op: &Op, draft: &Draft) -> Result<(), Halt> {
-        draft.check_writable()?;
-        self.check_room(op, &draft.change)?;
-        self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
-        Ok(())
-    }
-
-    fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
-        let (session, op) = (admitted.session, &admitted.request.op);
-        let new_token = Token(admitted.request.seq.0);
-        let meets_delegations = match *op {
-            Op::Acquire { id, write_to, .. } => write_to.is_some() && !id.is_directory(),
-            // No directory is delegated while another session may write to a file in it.
-            Op::Flush(_) | Op::Release { .. } | Op::Lock { .. } => false,
-            _ => true,
-        };
-        if meets_delegations {
-            let mut inodes = op.inodes();
-            // Past the depth cap, a new file's home is not the directory that it is made in.
-            inodes.extend(matches!(op, Op::Create { .. }).then(|| op.target().alloc_dir()));
-            self.clients.recall_delegations(self.cx, &inodes, session)?;
-        }
-        self.check_allowed(admitted, op)?;
         match *op {
             Op::SetAttr { id, ref change } => {
+                let buffer = self.cx.state.own.buffering(id);
+                let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
                 let a_write_could_undo_it =
                     change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
-                if a_write_could_undo_it {
+                if a_write_could_undo_it || is_delegated {
                     self.clients.recall_buffer(self.cx, id, session)?;
                 }
             }
@@ -165,9 +127,10 @@ impl Handler<'_> {
                 self.write_back.pace_bulk_work(self.cx, flush.id.home())?;
             }
             Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
-                // Readers that keep coming back, or one that is silent, show that it is shared.
-                let is_overdue = self.cx.now() - admitted.since > self.cx.timing().contention();
-                if is_overdue || !self.clients.caps.is_worth_delegating(id, session, self.cx.now())
+                let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);
+                if is_taken
+                    || !id.is_subtree()
+                    || !self.clients.caps.is_alone_in(&self.clients.sessions, id, admitted.client)
                 {
                     return Err(Error::Raced.into());
                 }
@@ -188,15 +151,19 @@ impl Handler<'_> {
                 }
                 let ino = Ino::drawn(self.cx.config.id, self.cx.state.inos_drawn + 1);
                 let entry = draft.create(dir, name, new, ino)?;
-                let mut grant = None;
+                let mut hold = Hold::new(new_token);
                 if write && new.kind == Kind::File {
-                    let mut hold = Hold::new(new_token);
                     hold.allow(0, true);
-                    grant = hold.grant;
-                    draft.set_hold(entry.id, session, Some(hold));
                 } else if write && entry.id.is_subtree() {
-                    grant = draft.delegate_new((entry.id, session), new_token, delegation);
+                    hold.allow_async_creates(delegation);
                 }
+                if hold.grant.is_some() {
+                    draft.set_hold(entry.id, session, Some(hold.clone()));
+                }
+                outcome = Outcome::Created { entry, grant: hold.grant };
+            }
+            Op::Register(ref create) => {
+                let (entry, grant) = draft.register(create, session, new_token)?;
                 outcome = Outcome::Created { entry, grant };
             }
             Op::SetAttr { id, ref change } => {
@@ -208,15 +175,11 @@ impl Handler<'_> {
                 let token = hold.token;
                 let grant = match write_to {
                     Some(_) if id.is_directory() => {
-                        draft.delegate((id, session), token, delegation)?
+                        draft.delegate((id, session), hold, delegation)?
                     }
                     _ => draft.acquire((id, session), hold, write_to)?,
                 };
                 outcome = Outcome::Held { token, grant };
-            }
-            Op::Release { id, token, release: Release::Delegation { next_subdirectory } } => {
-                let hold = draft.hold(id, session, token)?;
-                draft.end_delegation((id, session), &hold, next_subdirectory)?;
             }
             Op::Release { id, token, release } => {
                 draft.set_hold(id, session, draft.hold(id, session, token)?.released(release));
@@ -224,7 +187,14 @@ impl Handler<'_> {
             Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
                 let hold = draft.hold(id, session, token)?;
                 let granted = hold.grant.ok_or(Error::PastGrant)?.size;
-                let (inode, offset, wear) = draft.flush(flush, session, granted)?;
+                let (mut inode, offset, wear) = draft.flush(flush, session, granted)?;
+                if let Some(change) = &flush.attrs {
+                    if hold.delegation().is_none() || !change.may_ride_in_a_flush() {
+                        return Err(Error::Invalid.into());
+                    }
+                    draft.set_attr(id, change)?;
+                    change.apply_to(&mut inode);
+                }
                 if let Some(release) = then {
                     draft.set_hold(id, session, hold.released(release));
                 }
@@ -266,7 +236,9 @@ impl Handler<'_> {
                 draft.steps(&plan)?;
             }
         }
-        self.check_writable(op, &draft)?;
+        draft.check_writable()?;
+        self.check_room(op, &draft.change)?;
+        self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
         Ok((draft.change, outcome, written))
     }
 
@@ -315,10 +287,6 @@ impl Handler<'_> {
     /// The facts to send with the reply to a change. They save the client from asking for what it
     /// is likely to want next.
     fn facts_after(&mut self, admitted: &Admitted, outcome: &Outcome) -> Vec<Fact> {
-        if let (Op::Apply(batch), Outcome::Applied { count, .. }) = (&admitted.request.op, outcome)
-        {
-            return self.facts_after_batch(admitted, &batch.changes[..*count]);
-        }
         let (mut facts, _) = self.facts(admitted);
         let (names, inodes) = match (&admitted.request.op, outcome) {
             (Op::Create { dir, name, .. }, Outcome::Created { entry, .. }) => {
@@ -327,9 +295,8 @@ impl Handler<'_> {
                 }
                 (vec![(*dir, name)], vec![*dir, entry.id])
             }
-            (&Op::Acquire { id, write_to: Some(_), .. }, _) if id.is_directory() => {
-                _ = facts.listing(id);
-                (Vec::new(), vec![id])
+            (Op::Register(create), Outcome::Created { entry, .. }) => {
+                (vec![(create.dir, &create.name)], vec![create.dir, entry.id])
             }
             (Op::Link { dir, name, entry }, _) => (vec![(*dir, name)], vec![*dir, entry.id]),
             (Op::Unlink { dir, name, .. }, _) => (vec![(*dir, name)], vec![*dir]),

@@ -1,6 +1,5 @@
 //! A client's request, from its arrival to its reply.
 
-mod batch;
 mod changes;
 mod intake;
 mod reads;

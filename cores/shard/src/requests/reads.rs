@@ -57,7 +57,7 @@ impl Handler<'_> {
                 Outcome::Done
             }
             Op::AwaitRecall { dir } => {
-                self.clients.recall_delegations(self.cx, &[dir], session)?;
+                self.clients.recall_directories(self.cx, &[Cap::Inode(dir)], session)?;
                 Outcome::Done
             }
             Op::AwaitTurn { dir, ref name }
@@ -176,9 +176,8 @@ impl Handler<'_> {
         }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
-            // A file that is written under a delegation has no hold, and may not be known here yet.
-            let is_held = id.lineage().any(|id| view.hold(id, block.session, block.token).is_ok());
-            (ignore_holds || !is_held) && !self.compaction.is_writing(block)
+            (ignore_holds || view.hold(id, block.session, block.token).is_err())
+                && !self.compaction.is_writing(block)
         };
         let mut unused = blocks.iter().filter(is_past_committing).copied().collect();
         let resume_at = view.strike_used(id, &mut unused, offset)?;

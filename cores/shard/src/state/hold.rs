@@ -44,7 +44,7 @@ impl Hold {
     pub fn allow(&mut self, write_to: u64, buffer: bool) {
         let size = write_to.saturating_mul(2).clamp(GRANT_MIN, FILE_SIZE_MAX);
         let size = size.max(self.grant.map_or(0, |old| old.size));
-        self.grant = Some(Grant { size, buffer, delegation: None });
+        self.grant = Some(Grant { size, buffer, delegation: self.delegation().filter(|_| buffer) });
     }
 
     pub fn released(mut self, release: Release) -> Option<Hold> {
@@ -53,7 +53,7 @@ impl Hold {
                 self.grant.map(|grant| Grant { buffer: false, delegation: None, ..grant })
             }
             Release::Write => None,
-            Release::Hold | Release::Delegation { .. } => return None,
+            Release::Hold => return None,
         };
         Some(self)
     }
@@ -82,9 +82,8 @@ impl Hold {
         self.grant?.delegation
     }
 
-    pub fn delegating(token: Token, delegation: Delegation) -> Hold {
-        let grant = Grant { size: 0, buffer: true, delegation: Some(delegation) };
-        Hold { grant: Some(grant), ..Hold::new(token) }
+    pub fn allow_async_creates(&mut self, delegation: Delegation) {
+        self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
     }
 }
 

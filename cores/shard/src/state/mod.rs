@@ -328,22 +328,6 @@ impl SubtreeState {
         self.holds_on(id).find(|(_, hold)| hold.buffers())
     }
 
-    /// Whether a session other than this one may have changed `id` without the shard's knowing.
-    pub fn is_buffered_elsewhere(&self, id: Id, session: SessionId) -> bool {
-        let is_other = |id| self.buffering(id).is_some_and(|(writer, _)| writer != session);
-        is_other(id) || !id.is_directory() && is_other(id.home())
-    }
-
-    /// The directory above `id` whose delegation, held by another session, may hide the `mkdir` of
-    /// the home of `id`. Only a file handle, and never a path, leads to such an id.
-    pub fn delegated_ancestor(&self, id: Id, session: SessionId) -> Option<Id> {
-        id.home().lineage().find_map(|child| {
-            let parent = child.birthplace()?;
-            let (_, hold) = self.buffering(parent).filter(|(holder, _)| *holder != session)?;
-            hold.delegation()?.subdirectories().contains(&child.serial()).then_some(parent)
-        })
-    }
-
     pub fn intents_on(&self, id: Id) -> impl Iterator<Item = &Step> {
         let first = (id, Call { session: SessionId(0), seq: Seq(0) });
         let intents = self.intents.range(first..).take_while(move |((of, _), _)| *of == id);

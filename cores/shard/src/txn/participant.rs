@@ -166,10 +166,6 @@ fn prepare(
         return Ok(());
     }
     cx.may_change()?;
-    // A recall can take a write lease, and the earlier parts' intents would stay all that time.
-    if steps.iter().any(|step| !matches!(step, Step::Verify(_))) {
-        clients.recall_delegations(cx, &[id], call.session).map_err(|_| Error::Delegated)?;
-    }
     clients.renames.await_turn((cx, cache), id, steps, call.session, part > 0)?;
     let mut draft = Draft::of(cx, cache);
     match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
@@ -181,6 +177,8 @@ fn prepare(
     cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
     let mut ends = draft.change.ends;
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
+    // A recall can take a write lease, and the earlier parts' intents would stay all that time.
+    clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
     let intent = Intent { steps: steps.to_vec(), coordinator, part };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     Ok(clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?)

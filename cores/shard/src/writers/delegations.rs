@@ -1,125 +1,66 @@
-//! Holds that let a client buffer every change to one directory's home. See [`Delegation`].
+//! Holds that may buffer attributes and, in a directory, creates. See [`Delegation`].
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    Delegation, Entry, Error, Grant, Id, Ino, Inode, Name, NewInode, Seq, SessionId, Token,
+    AsyncCreate, Delegation, Entry, Error, Grant, Id, Ino, Inode, Kind, SessionId, Token,
 };
 
 use crate::context::Context;
 use crate::format::Key;
 use crate::namespace::Draft;
-use crate::state::{Call, Hold};
+use crate::state::Hold;
 use crate::waiting::Halt;
 
-/// With more holds or intents than this below a directory, nobody looks through them for a rival.
-const RIVALS_SEARCHED: usize = 4096;
-
 impl Draft<'_> {
-    /// The session's delegation of `dir`, and the token of its hold.
-    pub fn delegation(&self, dir: Id, session: SessionId) -> Result<(Token, Delegation), Error> {
-        let hold = self.own.holds.get(&(dir, session)).filter(|hold| !hold.is_evicted);
-        hold.and_then(|hold| Some((hold.token, hold.delegation()?))).ok_or(Error::Expired)
-    }
-
-    /// Delegates a directory that exists, unless somebody else is at work in its home. Other
-    /// clients lose what they cache of the home.
+    /// Delegates a directory. The caller has checked that nobody else caches a name in it, and that
+    /// no other session has its delegation.
     pub fn delegate(
         &mut self,
         (dir, session): (Id, SessionId),
-        token: Token,
+        mut hold: Hold,
         delegation: Delegation,
     ) -> Result<Option<Grant>, Halt> {
-        if !dir.is_subtree() || self.inode(dir)?.nlink == 0 || self.has_rival(dir, session) {
+        // A transaction that has won its intent here would not stop to recall the delegation.
+        if self.inode(dir)?.nlink == 0 || self.own.intents_on(dir).next().is_some() {
             return Err(Error::Raced.into());
         }
-        let first_subdirectory = self.reserve_subdirectories(dir, Delegation::SUBDIRECTORIES)?;
-        self.end(Cap::Home(dir));
-        let hold = Hold::delegating(token, Delegation { first_subdirectory, ..delegation });
+        self.end(Cap::Inode(dir));
+        hold.allow_async_creates(delegation);
         self.set_hold(dir, session, Some(hold.clone()));
         Ok(hold.grant)
     }
 
-    /// Delegates a directory that this draft has made.
-    pub fn delegate_new(
+    /// Makes a file that a client has already created under its delegation. If the client asks for
+    /// a hold on the file, that hold is called `token`.
+    pub fn register(
         &mut self,
-        (dir, session): (Id, SessionId),
+        create: &AsyncCreate,
+        session: SessionId,
         token: Token,
-        of: Delegation,
-    ) -> Option<Grant> {
-        self.reserve_first_subdirectories(dir, Delegation::SUBDIRECTORIES);
-        let hold = Hold::delegating(token, of.inherited());
-        self.set_hold(dir, session, Some(hold.clone()));
-        hold.grant
-    }
-
-    /// Whether another session may write in the home, or a transaction has won an intent there.
-    /// Neither would stop to recall a delegation.
-    fn has_rival(&self, dir: Id, session: SessionId) -> bool {
-        let holds = self.own.holds.range((dir, SessionId(0))..);
-        let holds = holds.map(|((id, of), hold)| (*id, *of != session && hold.grant.is_some()));
-        let first = Call { session: SessionId(0), seq: Seq(0) };
-        let intents = self.own.intents.range((dir, first)..).map(|((id, _), _)| (*id, true));
-        let finds_one = |claims: &mut dyn Iterator<Item = (Id, bool)>| {
-            let mut below = claims.take_while(|(id, _)| id.is_under(&dir)).enumerate();
-            below.any(|(count, (id, is_rival))| {
-                self.budget.charge_turn(1);
-                count == RIVALS_SEARCHED || is_rival && id.home() == dir
-            })
-        };
-        finds_one(&mut { holds }) || finds_one(&mut { intents })
-    }
-
-    /// Makes what a client has already created under its delegation of `dir`.
-    pub fn create_delegated(
-        &mut self,
-        (dir, name): (Id, &Name),
-        new: &NewInode,
-        entry: Entry,
-        (session, token, delegation): (SessionId, Token, Delegation),
-    ) -> Result<(), Halt> {
-        let Entry { id, ino, kind } = entry;
-        let is_unused = match kind == baton_protocol::Kind::Directory {
-            _ if !dir.is_directory() || kind != new.kind || !delegation.has_ino(ino) => false,
-            true => {
-                delegation.subdirectories().contains(&id.serial())
-                    && id.is_subtree()
-                    && id == dir.subdirectory(id.serial(), ino)
-                    && self.own.holds_on(id).next().is_none()
-                    && self.get::<()>(dir, Key::child(id))?.is_none()
-            }
-            false => id == dir.file(ino) && self.get::<Inode>(dir, Key::inode(id))?.is_none(),
-        };
-        if !is_unused {
+    ) -> Result<(Entry, Option<Grant>), Halt> {
+        let AsyncCreate { dir, ref name, ref new, ino, at, write, .. } = *create;
+        let delegation = self.hold(dir, session, create.token)?.delegation();
+        let delegation =
+            delegation.filter(|it| dir.is_directory() && it.has(ino)).ok_or(Error::Invalid)?;
+        let is_plain = new.kind == Kind::File || new.kind == Kind::Symlink && !write;
+        if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
             return Err(Error::Invalid.into());
         }
-        self.create_as(dir, name, new, entry)?;
-        if id.is_directory() {
-            self.delegate_new((id, session), token, delegation);
+        // The file's creator has shown these times already.
+        self.wall = at;
+        let entry = self.create(dir, name, new, ino)?;
+        let mut hold = Hold::new(token);
+        if write {
+            hold.allow(0, true);
+            hold.grant.iter_mut().for_each(|grant| grant.delegation = Some(delegation));
+            self.set_hold(entry.id, session, Some(hold.clone()));
         }
-        Ok(())
-    }
-
-    /// Ends a delegation whose holder has used no serial from `next_subdirectory` on. Taking the rest
-    /// back keeps ids short.
-    pub fn end_delegation(
-        &mut self,
-        (dir, session): (Id, SessionId),
-        hold: &Hold,
-        next_subdirectory: u64,
-    ) -> Result<(), Halt> {
-        if let Some(reserved) = hold.delegation().map(|it| it.subdirectories())
-            && reserved.contains(&next_subdirectory)
-        {
-            self.return_subdirectories(dir, next_subdirectory..reserved.end)?;
-        }
-        self.set_hold(dir, session, None);
-        Ok(())
+        Ok((entry, hold.grant))
     }
 }
 
 /// The delegation that a request would be given now. Its inode numbers follow the one that a create
 /// in the same request would draw.
 pub fn next_delegation(cx: &Context, root: bool) -> Delegation {
-    let first_ino = Ino::drawn(cx.config.id, cx.state.inos_drawn + 2);
-    Delegation { first_ino, first_subdirectory: 1, root }
+    Delegation { first_ino: Ino::drawn(cx.config.id, cx.state.inos_drawn + 2), root }
 }

@@ -329,7 +329,16 @@ pub fn chmod(id: Id, mode: u16) -> Op {
 }
 
 pub fn flush(id: Id, token: Token, extents: Vec<Extent>) -> Flush {
-    Flush { id, token, extents, append: false, size_at_least: 0, mtime: Timestamp(0), then: None }
+    Flush {
+        id,
+        token,
+        extents,
+        append: false,
+        size_at_least: 0,
+        mtime: Timestamp(0),
+        attrs: None,
+        then: None,
+    }
 }
 
 /// The inode in a reply, and whether it may be cached.

@@ -140,8 +140,16 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &str) -> Option<boo
             1 => (byte(grant.size), true, 0),
             _ => (Vec::new(), false, grant.size + 1),
         };
-        let flush =
-            Flush { id, token, extents, append, size_at_least, mtime: host.wall(), then: None };
+        let flush = Flush {
+            id,
+            token,
+            extents,
+            append,
+            size_at_least,
+            mtime: host.wall(),
+            attrs: None,
+            then: None,
+        };
         let flushed = bare.ask(Op::Flush(flush)).await?;
         bare.ask(Op::Release { id, token, release: Release::Hold }).await;
         (bare.link.send)(ToShard::Goodbye);

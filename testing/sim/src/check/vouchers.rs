@@ -2,21 +2,20 @@
 //! has been reported before: every sync of it, and every rename, exchange or link that publishes it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use baton_client::RenameMode;
 use baton_protocol::{Id, Name};
 
 use crate::history::{Ask, Call, History, Told};
 
-pub struct Vouchers {
-    of_all: Vec<Call>,
+pub struct Vouchers<'a> {
+    of_all: Vec<&'a Call>,
     /// Those of a directory vouch for the files that were created in it.
-    by_id: BTreeMap<Id, Vec<Call>>,
+    by_id: BTreeMap<Id, Vec<&'a Call>>,
 }
 
-impl Vouchers {
-    pub fn in_history(history: &History) -> Vouchers {
+impl<'a> Vouchers<'a> {
+    pub fn in_history(history: &'a History) -> Vouchers<'a> {
         let mut vouchers = Vouchers { of_all: Vec::new(), by_id: BTreeMap::new() };
         let makers = makers(history);
         for call in history.calls.iter().filter(|call| call.succeeded()) {
@@ -31,7 +30,7 @@ impl Vouchers {
             };
             let covered = match &call.ask {
                 Ask::SyncAll => {
-                    vouchers.of_all.push(call.clone());
+                    vouchers.of_all.push(call);
                     continue;
                 }
                 Ask::Sync { file, .. } | Ask::Link { file, .. } => [Some(*file), None],
@@ -40,51 +39,19 @@ impl Vouchers {
                 }
                 _ => continue,
             };
-            for id in covered.into_iter().flatten() {
-                let end = match history.may_be_buffered(call) {
-                    true => first_sight(history, call, id),
-                    false => Some(call.end),
-                };
-                let voucher = end.map(|end| Call { end, ..call.clone() });
-                vouchers.by_id.entry(id).or_default().extend(voucher);
-            }
+            covered
+                .into_iter()
+                .flatten()
+                .for_each(|id| vouchers.by_id.entry(id).or_default().push(call));
         }
         vouchers
     }
 
-    pub fn of(&self, file: Id) -> impl Iterator<Item = &Call> {
+    pub fn of(&self, file: Id) -> impl Iterator<Item = &'a Call> {
         let own = self.by_id.get(&file).into_iter().flatten();
         let of_home = self.by_id.get(&file.home()).into_iter().flatten();
-        own.chain(of_home.filter(|it| !it.ask.is_sync())).chain(&self.of_all)
+        own.chain(of_home.filter(|it| !it.ask.is_sync())).chain(&self.of_all).copied()
     }
-}
-
-/// A rename or link that is buffered may be lost together with the writes. It vouches for them once
-/// another client has found the file under the new name, if nothing else can have put it there.
-fn first_sight(history: &History, call: &Call, id: Id) -> Option<Duration> {
-    let (place, source) = match &call.ask {
-        Ask::Rename { from, to, .. } => ((to.0, &to.1), Some(from)),
-        Ask::Link { dir, name, .. } => ((*dir, name), None),
-        _ => return None,
-    };
-    let is_rival = |other: &Call| match &other.ask {
-        _ if std::ptr::eq(other, call) => false,
-        Ask::Link { file, .. } => *file == id,
-        Ask::Rename { from, to, .. } => source.is_none_or(|source| source == from || source == to),
-        _ => false,
-    };
-    let sees_it = |other: &&Call| match (&other.ask, &other.told) {
-        _ if other.client == call.client || other.start < call.end => false,
-        (Ask::Lookup { dir, name }, Told::Entry(Some(entry))) => {
-            (*dir, name) == place && entry.id == id
-        }
-        (Ask::List { dir }, Told::Names(names)) => {
-            names.iter().any(|(name, entry)| (*dir, name) == place && entry.id == id)
-        }
-        _ => false,
-    };
-    let first = history.calls.iter().filter(sees_it).map(|sight| sight.end).min();
-    first.filter(|_| !history.calls.iter().any(is_rival))
 }
 
 /// The calls that may have put something under each name.

@@ -101,10 +101,7 @@ impl Actor {
             });
             calls.len() - 1
         };
-        let before = self.client.stats();
         let result = call.await;
-        let after = self.client.stats();
-        let has_buffered = after.buffered_changes > before.buffered_changes;
         let history = &mut *self.cluster.history.borrow_mut();
         if let Err(Error::OutcomeUnknown { is_full }) = result {
             let told = Told::Failed(Error::OutcomeUnknown { is_full });
@@ -117,8 +114,6 @@ impl Actor {
             return result;
         }
         let call = &mut history.calls[index];
-        history.buffering.extend(has_buffered.then_some(call.start));
-        history.queue_drops.insert(call.start, (before.queue_drops, after.queue_drops));
         call.told = result.as_ref().map_or_else(|error| Told::Failed(error.clone()), told);
         call.end = moment();
         trace!(self.machine(), "RETURN {:?} -> {:?}", call.ask, call.told);

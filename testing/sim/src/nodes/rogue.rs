@@ -94,7 +94,16 @@ impl Rogue {
 
     pub fn flush(file: Id, token: Token, extent: Extent) -> Flush {
         let (extents, mtime) = (vec![extent], Timestamp(0));
-        Flush { id: file, token, extents, append: false, size_at_least: 0, mtime, then: None }
+        Flush {
+            id: file,
+            token,
+            extents,
+            append: false,
+            size_at_least: 0,
+            mtime,
+            attrs: None,
+            then: None,
+        }
     }
 
     /// Takes a grant, and tries one of the three ways to pass it.

@@ -211,38 +211,3 @@ fn a_buffered_create_may_be_missed_only_in_silence_and_lost_only_with_the_lease(
     is_caught(&after_a_buffered_create(for_good(), [rival()]), "no order");
     is_caught(&late_rival(for_good(), vec![(1, Ask::SyncAll, Told::Done)]), "no order");
 }
-
-/// Client 1 buffers `count` creates and dies. Then client 2 finds those for which `is_found` holds.
-/// `drops` says how often the queue had been dropped before each create.
-fn after_a_queue_of_creates(
-    count: u64,
-    drops: impl Fn(u64) -> u64,
-    is_found: impl Fn(u64) -> bool,
-) -> History {
-    let creates =
-        (0..count).map(|it| create(Id::ROOT, &it.to_string(), Id::ROOT.file(Ino(3 + it))));
-    let lookup = |((_, ask, told), number): ((usize, Ask, Told), u64)| {
-        let Ask::Create { dir, name, .. } = ask else { unreachable!("they are all creates") };
-        (2, Ask::Lookup { dir, name }, if is_found(number) { told } else { Told::Entry(None) })
-    };
-    // The last comes first, or the others could have been looked up before they arrived.
-    let lookups = creates.clone().rev().zip((0..count).rev()).map(lookup);
-    let mut history = history(creates.map(|(_, ask, told)| (1, ask, told)).chain(lookups));
-    for (call, number) in history.calls[1..].iter_mut().zip(0..count) {
-        call.end = call.start + Duration::from_nanos(1);
-        history.queue_drops.insert(call.start, (drops(number), drops(number)));
-    }
-    history.names_at_risk = true;
-    history.troubles.push(Trouble { victim: Victim::Client(1), during: secs(3)..NEVER });
-    history
-}
-
-#[test]
-fn a_queue_may_lose_only_its_end() {
-    for kept in [0, 1, 30, 60] {
-        check::all(&after_a_queue_of_creates(60, |_| 0, |number| number < kept)).unwrap();
-    }
-    let has_gap = |number| number != 30;
-    is_caught(&after_a_queue_of_creates(60, |_| 0, has_gap), "no order");
-    check::all(&after_a_queue_of_creates(60, |number| (number > 30).into(), has_gap)).unwrap();
-}

@@ -1,17 +1,15 @@
-//! Changes that are buffered under delegations. Calls that a story loses on purpose go straight to the library, past the history.
+//! Buffered creates. Calls that a story loses on purpose go straight to the library, past the history.
 
-use baton_client::{Client, Error, File, RenameMode};
+use baton_client::{Client, Error, File};
 use baton_protocol::message::ToShard;
-use baton_protocol::sabotage::Defence;
 use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
 use baton_sim::nodes::{Actor, name};
-use baton_sim::world::{Gate, Refusing, Room, Rule, ms, now, secs, sleep, within};
+use baton_sim::world::{Gate, Room, Rule, ms, now, secs, sleep, within};
 
-use crate::defences::needs;
 use crate::stage::*;
 
 fn is_async_create(message: &ToShard) -> bool {
-    matches!(message, ToShard::Request(request) if matches!(request.op, Op::Apply(_)))
+    matches!(message, ToShard::Request(request) if matches!(request.op, Op::Register(_)))
 }
 
 async fn unpacker(stage: &Stage) -> (Actor, Id) {
@@ -128,112 +126,49 @@ fn the_collector_cannot_take_the_block_of_a_file_that_is_not_yet_registered() {
 }
 
 #[test]
-fn no_delegation_is_given_in_a_directory_that_another_client_is_filling() {
+fn no_delegation_is_given_in_a_directory_whose_names_another_client_caches() {
     tell(async |stage| {
-        let ((tar, _), other) = (unpacker(&stage).await, stage.cluster.client());
-        for number in 0..100 {
-            for (who, actor) in [("tar", &tar), ("other", &other)] {
-                let name = name(&format!("{who}{number}"));
-                actor.lookup(stage.shot, &name).await.unwrap();
-                actor.create(stage.shot, &name, Kind::File).await.unwrap();
+        let (founder, other) = (stage.cluster.client(), stage.bystander().await);
+        let unused = founder.create(stage.shot, &name("unused"), Kind::Directory).await.unwrap().id;
+        founder.client.shutdown().await.unwrap();
+        sleep(2 * READ_LEASE).await;
+
+        let (tar, _) = unpacker(&stage).await;
+        let births = Tally::of(sent_by(&tar, None, is_async_create));
+        other.lookup(stage.shot, &name("file")).await.unwrap();
+        for dir in [stage.shot, unused] {
+            assert_eq!(births.get(), 0);
+            for number in 0..5 {
+                let name = name(&format!("file{number}"));
+                tar.lookup(dir, &name).await.unwrap();
+                tar.create(dir, &name, Kind::File).await.unwrap();
             }
         }
-        assert_eq!(tar.client.stats().buffered_changes, 0);
-    });
-}
-
-#[test]
-fn removing_somebody_else_s_files_waits_only_for_the_first_few() {
-    tell(async |stage| {
-        let (founder, (rm, _)) = (stage.cluster.client(), unpacker(&stage).await);
-        let dir = founder.create(stage.shot, &name("old"), Kind::Directory).await.unwrap().id;
-        for number in 0..100 {
-            founder.create(dir, &name(&format!("file{number}")), Kind::File).await.unwrap();
-        }
-        sleep(2 * READ_LEASE).await;
-        assert_eq!(founder.list(dir).await.unwrap().len(), 100);
-        for (name, _) in rm.list(dir).await.unwrap() {
-            rm.unlink(dir, &name).await.unwrap();
-        }
-        assert!(rm.client.stats().buffered_changes > 90);
-        assert_eq!(founder.list(dir).await.unwrap(), []);
-    });
-}
-
-#[test]
-fn a_rename_is_dropped_with_the_data_that_it_publishes() {
-    needs(Defence::ALossDropsAllLaterChanges, "published", async |stage| {
-        let (rsync, dir) = unpacker(&stage).await;
-        let draft = create(&rsync.client, dir, ".draft").await.unwrap();
-        rsync.client.sync_file(dir).await.unwrap();
-        draft.sync().await.unwrap();
-        let full = stage.cluster.fill_store(Room::OnlyToDelete);
-        draft.write(64 << 10, vec![7; 64 << 10].into()).await.unwrap();
-        let (from, to) = (name(".draft"), name("final"));
-        rsync.client.rename(dir, &from, dir, &to, RenameMode::Replace).await.unwrap();
-        sleep(ms(500)).await;
-        full.heal();
-        assert!(rsync.client.sync_all().await.is_err());
-        let found = stage.operator.client.lookup(dir, &to).await.unwrap().value;
-        assert!(found.is_none(), "an incomplete file was published");
-        rsync.client.unlink(dir, &from).await.unwrap();
-    });
-}
-
-#[test]
-fn a_change_that_waits_cannot_outlive_those_that_were_buffered_before_it() {
-    needs(Defence::RequestsWaitForBufferedChanges, "overtook", async |stage| {
-        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
-        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
-        tar.create(dir, &name("inner"), Kind::Directory).await.unwrap();
-        let (done, began) = (name("done"), now());
-        let marking = async {
-            tar.create(stage.shot, &done, Kind::File).await.unwrap();
-            now() - began
-        };
-        let opening = async {
-            sleep(ms(300)).await;
-            gate.open();
-        };
-        assert!(futures::join!(marking, opening).0 > ms(300), "it overtook the queue");
-    });
-}
-
-#[test]
-fn a_rival_is_not_refused_a_name_whose_removal_is_buffered() {
-    needs(Defence::RivalsRecallBeforeTheyLook, "Exists", async |stage| {
-        let ((holder, dir), rival) = (unpacker(&stage).await, stage.cluster.client());
-        rival.stat(stage.shot).await.unwrap();
-        holder.create(dir, &name("lock"), Kind::File).await.unwrap();
-        holder.sync_all().await.unwrap();
-        holder.unlink(dir, &name("lock")).await.unwrap();
-        rival.create(dir, &name("lock"), Kind::File).await.unwrap();
-    });
-}
-
-#[test]
-fn others_see_the_buffered_attributes_of_a_closed_file() {
-    needs(Defence::DelegationsCoverFiles, "old attributes", async |stage| {
-        let ((tar, dir), other) = (unpacker(&stage).await, stage.cluster.client());
-        other.stat(stage.shot).await.unwrap();
-        let file = tar.create(dir, &name("file"), Kind::File).await.unwrap().id;
         tar.sync_all().await.unwrap();
-        tar.utimens(file, Timestamp(5)).await.unwrap();
-        assert_eq!(other.stat(file).await.unwrap().mtime, Timestamp(5), "old attributes");
+        assert!(births.get() > 0, "but it is where nobody does");
     });
 }
 
 #[test]
-fn the_id_of_a_lost_directory_is_never_used_again() {
-    needs(Defence::SubdirectoriesAreReserved, "used twice", async |stage| {
-        let ((tar, dir), rival) = (unpacker(&stage).await, stage.cluster.client());
-        let cut = stage.cluster.isolate_client(&tar);
-        let new = NewInode { kind: Kind::Directory, ..NewInode::default() };
-        let lost = tar.client.create(dir, &name("lost"), new).await.unwrap().entry.value;
-        let made = rival.create(dir, &name("made"), Kind::Directory).await.unwrap();
-        assert!(made.id != lost.id && made.ino != lost.ino, "an id was used twice");
-        cut.heal();
-        assert_eq!(tar.client.sync_all().await, Err(Error::Lost));
+fn a_create_that_has_heard_its_own_refusal_does_not_succeed() {
+    tell(async |stage| {
+        // With so small a cache, a create soon has to ask for the attributes of what it has made.
+        let tar = stage.cluster.client_with(0, |options| {
+            (options.buffer_names, options.cached_facts) = (true, 8);
+        });
+        let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+        let full = stage.cluster.fill_store(Room::OnlyToDelete);
+        let mut buffered = 0;
+        let refused = loop {
+            let (name, began) = (name(&format!("file{buffered}")), now());
+            let outcome = tar.client.create(dir, &name, NewInode::default()).await;
+            if now() > began {
+                break outcome.map(drop);
+            }
+            buffered += 1;
+        };
+        assert_eq!((buffered > 0, refused), (true, Err(baton_protocol::Error::NoSpace.into())));
+        full.heal();
     });
 }
 
@@ -259,89 +194,5 @@ fn a_create_is_not_made_again_because_its_client_slept_through_the_answer() {
         sleep(secs(3)).await;
         drop(unheard);
         unpacking.await;
-    });
-}
-
-#[test]
-fn the_collector_cannot_take_a_block_from_a_directory_that_no_shard_knows_yet() {
-    tell(async |stage| {
-        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
-        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
-        let outer = tar.create(dir, &name("outer"), Kind::Directory).await.unwrap().id;
-        let inner = tar.create(outer, &name("inner"), Kind::Directory).await.unwrap().id;
-        let id = create(&tar.client, inner, "texture").await.unwrap().id();
-        sleep(ms(300)).await;
-        assert_eq!(tar.client.stats().blocks_uploaded, 1);
-        baton_sim::audit::sweep(&stage.operator).await;
-        sleep(ms(300)).await;
-        gate.open();
-
-        tar.client.sync_all().await.unwrap();
-        let file = stage.operator.client.open(id, baton_client::Access::Read);
-        assert_eq!(file.read(0, 1 << 20).await, Ok(vec![7; 64 << 10].into()));
-        tar.client.unlink(inner, &name("texture")).await.unwrap();
-    });
-}
-
-#[test]
-fn calls_behind_the_queue_fail_while_the_log_is_refused_and_the_queue_is_kept() {
-    tell(async |stage| {
-        let (tar, dir) = unpacker(&stage).await;
-        let refusing = stage.cluster.make_store_refuse(Refusing::Writes);
-        tar.create(dir, &name("inner"), Kind::Directory).await.unwrap();
-        let synced = within(secs(4), tar.client.sync_all()).await;
-        assert!(matches!(synced, Some(Err(Error::Store(_)))), "the sync gave {synced:?}");
-        // The first is held back, so the second finds no room in the queue.
-        let (done, late) = (name("done"), name("late"));
-        let calls = futures::future::join(
-            tar.create(stage.shot, &done, Kind::File),
-            tar.create(dir, &late, Kind::Directory),
-        );
-        let results = within(secs(4), calls).await.expect("the calls are still waiting");
-        assert!(matches!(results, (Err(Error::Store(_)), Err(Error::Store(_)))), "{results:?}");
-        refusing.heal();
-        sleep(READ_LEASE).await;
-        tar.client.sync_all().await.unwrap();
-        assert_eq!(stage.operator.list(dir).await.unwrap().len(), 1);
-    });
-}
-
-#[test]
-fn a_reader_of_a_new_tree_does_not_keep_its_removal_from_being_buffered() {
-    tell(async |stage| {
-        let (tar, top) = unpacker(&stage).await;
-        let names: Vec<_> = (0..100).map(|number| name(&format!("dir{number}"))).collect();
-        let mut dirs = Vec::new();
-        for name in &names {
-            dirs.push(tar.create(top, name, Kind::Directory).await.unwrap().id);
-        }
-        for dir in dirs.into_iter().chain([top]) {
-            stage.operator.list(dir).await.unwrap();
-        }
-        let before = tar.client.stats().buffered_changes;
-        for (name, entry) in tar.list(top).await.unwrap() {
-            tar.client.getattr(entry.id).await.and(tar.list(entry.id).await).unwrap();
-            tar.rmdir(top, &name).await.unwrap();
-        }
-        let buffered = tar.client.stats().buffered_changes - before;
-        assert!(buffered > 70, "only {buffered} removals were buffered");
-    });
-}
-
-#[test]
-fn a_directory_does_not_move_before_its_buffered_mkdir_is_made() {
-    needs(Defence::UnmadeDirectoriesDoNotMove, "mkdir was lost", async |stage| {
-        let ((tar, dir), gate) = (unpacker(&stage).await, Gate::default());
-        let _slow = Rule::hold(&gate, sent_by(&tar, None, is_async_create));
-        let outer = tar.create(dir, &name("outer"), Kind::Directory).await.unwrap().id;
-        let inner = tar.create(outer, &name("inner"), Kind::Directory).await.unwrap().id;
-        let mut moving = Box::pin(stage.operator.client.move_dir(inner, B));
-        let moved = within(ms(300), &mut moving).await;
-        gate.open();
-        if moved.is_none() {
-            moving.await.unwrap();
-        }
-        tar.client.sync_all().await.expect("the mkdir was lost");
-        assert_eq!(stage.operator.list(outer).await.unwrap()[0].1.id, inner);
     });
 }

@@ -4,7 +4,7 @@
 //! The search is Wing and Gong's, with a memory of dead ends. A call that changes nothing is
 //! placed as soon as it agrees with the tree, which never rules an order out.
 
-mod buffered;
+mod births;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,17 +18,12 @@ use tree::{Answer, Edits, Step, Tree};
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, History, NEVER, Told};
 
-/// A search that has seen this many states fails, so that a campaign names the seed and goes on.
-const STATES_MAX: usize = 1_000_000;
-
 struct Op<'a> {
     call: &'a Call,
     step: Step,
     answer: Answer,
     /// It has taken effect by then. With [`NEVER`], it need not at all.
     end: Duration,
-    /// The changes that may have been lost, but only together with this one.
-    follows: Vec<usize>,
 }
 
 /// One choice of the next change, and what is needed to take it back.
@@ -48,7 +43,7 @@ struct Search<'a> {
 
 pub(super) fn check(history: &History) -> Verdict {
     let mut ops = ops(history);
-    buffered::allow_for_silence(history, &mut ops);
+    births::allow_for_silence(history, &mut ops);
     let mut search = Search {
         unplaced: (0..ops.len()).collect(),
         by_end: ops.iter().enumerate().map(|(index, op)| (op.end, index)).collect(),
@@ -64,10 +59,6 @@ pub(super) fn check(history: &History) -> Verdict {
         else {
             return Ok(());
         };
-        if visited.len() > STATES_MAX {
-            let stuck = search.ops[furthest.1].call;
-            return violation("the search gave up before it could explain this answer", [stuck]);
-        }
         if horizon > furthest.0 {
             furthest = (horizon, blocker);
         }
@@ -120,18 +111,24 @@ impl Search<'_> {
                 break;
             }
         }
-        let mut untried: Vec<usize> = self.open().collect();
-        untried.retain(|index| self.is_possible(&self.ops[*index]));
+        let possible = |op: &Op| {
+            op.answer == Answer::Done && self.tree.edits(&op.step).is_some() && self.matters(op)
+        };
+        let mut untried: Vec<usize> =
+            self.open().filter(|index| possible(&self.ops[*index])).collect();
         untried.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].end));
         Choice { untried, placed, undo }
     }
 
-    /// Whether the change can take effect now.
-    fn is_possible(&self, op: &Op) -> bool {
-        let is_its_turn = || !op.follows.iter().any(|earlier| self.unplaced.contains(earlier));
-        // A rename between two names of one file does nothing, and need not go to any shard.
-        op.answer == Answer::Done
-            && self.tree.edits(&op.step).is_some_and(|edits| edits.is_empty() || is_its_turn())
+    /// A create that may be lost can wait until something depends on it. Otherwise every dead end
+    /// would be tried again with every subset of those.
+    fn matters(&self, op: &Op) -> bool {
+        let (Step::Create(place, id), true) = (&op.step, op.end != op.call.end) else {
+            return true;
+        };
+        let mut others =
+            self.open().map(|index| &self.ops[index]).filter(|it| it.end == it.call.end);
+        others.any(|it| it.step.concerns(*place, *id) || self.tree.would_remove(&it.step, place.0))
     }
 
     fn take_back(&mut self, choice: Choice) {
@@ -176,7 +173,7 @@ fn ops(history: &History) -> Vec<Op<'_>> {
                 Told::Nothing if answer != Answer::Done => return None,
                 _ => answer,
             };
-            Some(Op { call, step, answer, end: call.end, follows: Vec::new() })
+            Some(Op { call, step, answer, end: call.end })
         }));
     }
     ops

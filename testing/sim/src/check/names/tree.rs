@@ -1,6 +1,6 @@
 //! The namespace as one process would keep it: the model that answers are compared with.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 
 use baton_client::RenameMode;
@@ -40,11 +40,9 @@ impl Step {
         }
     }
 
-    /// Whether its answer may depend on `change`, which makes, moves or removes one of `subjects`.
-    pub fn depends_on(&self, change: &Step, subjects: &BTreeSet<Id>) -> bool {
-        let changed = change.places();
-        self.places().iter().any(|place| changed.contains(place) || subjects.contains(&place.0))
-            || matches!(self, Step::Links(id) | Step::Parent(id) | Step::Link(_, id) if subjects.contains(id))
+    pub fn concerns(&self, place: Place, file: Id) -> bool {
+        self.places().contains(&place)
+            || matches!(*self, Step::Links(id) | Step::Link(_, id) if id == file)
     }
 }
 
@@ -113,6 +111,10 @@ impl Tree {
 
     fn is_inside(&self, dir: Id, outer: Id) -> bool {
         std::iter::successors(Some(dir), |dir| self.parent(*dir)).any(|dir| dir == outer)
+    }
+
+    pub fn would_remove(&self, step: &Step, dir: Id) -> bool {
+        matches!(*step, Step::Remove { place, .. } | Step::Rename { to: place, .. } if self.at(place) == Some(dir))
     }
 
     /// What a change would do now, if it would succeed.

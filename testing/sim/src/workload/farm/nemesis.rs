@@ -150,7 +150,7 @@ fn count_refused_async_creates() -> Rule {
     let mut births = BTreeSet::new();
     Rule::watch(move |traffic| match traffic {
         Traffic::Up { client, message: ToShard::Request(request), .. } => {
-            births.extend(matches!(request.op, Op::Apply(_)).then_some((client, request.seq)));
+            births.extend(matches!(request.op, Op::Register(_)).then_some((client, request.seq)));
         }
         Traffic::Down { client, message: ToClient::Reply(reply), .. }
             if reply.outcome.is_err() && births.remove(&(client, reply.seq)) =>
@@ -227,7 +227,7 @@ impl Nemesis {
             let (mother, seen) = (mother.clone(), born.clone());
             let _watching = Rule::watch(move |traffic| {
                 if let Traffic::Up { client, message: ToShard::Request(request), .. } = traffic
-                    && matches!(request.op, Op::Apply(_))
+                    && matches!(request.op, Op::Register(_))
                 {
                     mother.set(Some(client));
                     seen.hold();

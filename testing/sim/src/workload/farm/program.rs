@@ -313,38 +313,6 @@ impl Program {
         dirs.push(dir);
     }
 
-    /// What `rsync`, `cp -a` and `rm -r` do to a file once it is closed.
-    async fn finish_unpacked(&mut self, dir: Id, name: Name, id: Id) -> Option<()> {
-        let (dice, actor) = (&world().dice, self.actor.clone());
-        let entry = Entry { id, ino: baton_protocol::Ino(id.serial()), kind: Kind::File };
-        if dice.chance(0.3) {
-            actor.chgrp(id).await.ok()?;
-        }
-        let to = (if dice.chance(0.7) { dir } else { self.farm.any_dir() }, self.place().1);
-        match dice.below(8) {
-            0 | 1 => actor.rename((dir, name), to, RenameMode::Replace).await.ok()?,
-            2 => _ = actor.link(to.0, &to.1, entry).await,
-            3 => actor.unlink(dir, &name).await.ok()?,
-            4 if actor.lookup(dir, &to.1).await.ok()?.is_none() => {
-                let inner = actor.create(dir, &to.1, Kind::Directory).await.ok()?.id;
-                actor
-                    .rename((dir, name.clone()), (inner, name.clone()), RenameMode::Replace)
-                    .await
-                    .ok()?;
-                if dice.chance(0.5) {
-                    self.add_dir(inner);
-                    sleep(dice.up_to(dice.pick(&[ms(1), ms(300)]))).await;
-                }
-                if dice.chance(0.5) {
-                    actor.unlink(inner, &name).await.ok()?;
-                    actor.rmdir(dir, &to.1).await.ok()?;
-                }
-            }
-            _ => {}
-        }
-        Some(())
-    }
-
     /// As `tar` does, and with the names that every other program is using.
     async fn unpack_into(&mut self, dir: Id) -> Option<()> {
         use Verb::*;
@@ -366,9 +334,6 @@ impl Program {
             if dice.chance(0.1) {
                 file.sync().await.ok()?;
             }
-            let id = file.id;
-            let _still_open = dice.chance(0.2).then_some(file);
-            self.finish_unpacked(dir, name, id).await?;
             if dice.chance(0.2) {
                 self.actor.chgrp(dir).await.ok()?;
             }

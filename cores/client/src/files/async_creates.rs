@@ -1,0 +1,245 @@
+//! Buffered creates and attributes, under a [`Delegation`](baton_protocol::Licence).
+//!
+//! A file is born here, in the cache, and its creation is registered with the shard at once but
+//! unawaited. Until the answer the file is **unregistered** to everybody else, and nothing else that
+//! concerns it or its directory is sent: that keeps the client's order with no help from the shard.
+
+use std::sync::Arc;
+
+use baton_protocol::{
+    AsyncCreate, AttrChange, Delegation, Entry, Error as Refusal, Grant, Id, Inode, Kind, Name,
+    NameHash, NewInode, Op, Outcome, Release, Timestamp, Token, WINDOW,
+};
+
+use super::buffer::Waiter;
+use super::file::File;
+use super::hold::flush_time;
+use super::{Answered, Files};
+use crate::losses::Missing;
+use crate::requests::Purpose;
+use crate::session::Session;
+use crate::{Access, Core, Error, Handle, Stale};
+
+/// Whoever looks in the directory waits for this many, at most.
+const UNREGISTERED_MAX: usize = 64;
+/// No shard refuses a symlink or attributes this small.
+const EXTRAS_MAX: usize = 2048;
+
+impl Core {
+    /// Creates a file or symlink without waiting for anybody, if a delegation allows that. With
+    /// `open`, it is also opened for writing.
+    pub fn create_buffered(
+        &mut self,
+        (dir, name): (Id, &Name),
+        new: &NewInode,
+        open: bool,
+        at: Timestamp,
+    ) -> Option<(Entry, Option<Handle>)> {
+        let Core { session, files } = self;
+        if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
+            return None;
+        }
+        let Some((token, delegation, born)) =
+            files.files.get(&dir).and_then(|it| it.next_async_create(session))
+        else {
+            files.seek_delegation(session, dir);
+            return None;
+        };
+        let Session { turn, links, cache, .. } = session;
+        let parent = &cache.inode(turn, links, dir)?.0.attr;
+        let extras = new.xattrs.iter().map(|(name, value)| 1 + name.len() + value.len());
+        let is_plain = (new.kind == Kind::File || new.kind == Kind::Symlink && !open)
+            && new.target.len() + extras.sum::<usize>() <= EXTRAS_MAX;
+        if !is_plain || parent.nlink == 0 || !delegation.covers([parent.uid, new.uid]) {
+            return None;
+        }
+
+        let ino = delegation.ino(born);
+        let entry = Entry { id: dir.file(ino), ino, kind: new.kind };
+        cache.bear(dir, name, entry, Arc::new(new.born(ino, dir, at)));
+        let create =
+            AsyncCreate { dir, token, name: name.clone(), new: new.clone(), ino, at, write: open };
+        let seq =
+            session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
+        files.update(session, dir, |file, session| {
+            file.unregistered += 1;
+            let hold = file.hold.as_mut().expect("it has a licence");
+            (hold.async_creates, hold.last_write) = (born + 1, session.turn.now);
+        });
+        let file = files.entry(session, entry.id);
+        file.unregistered = 1;
+        if !open {
+            return Some((entry, None));
+        }
+        let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
+        file.held(session, Token(seq.0), session.turn.now, Some(grant));
+        let handle = files.reserve_handle(session.turn.write_lease.generation(), Access::Write);
+        files.bind(session, handle, entry.id);
+        Some((entry, Some(handle)))
+    }
+
+    /// Whether the shard has refused a file that has only just been born. A lost lease does not
+    /// count, since it may have been lost after the create. If it has, the caller must make the
+    /// create again and report the outcome, so the name is missed by nobody.
+    pub fn take_refusal(&mut self, id: Id, name: &Name) -> bool {
+        let losses = &mut self.session.losses;
+        let was_refused = matches!(losses.check(id), Err(Error::Refused(_)));
+        if was_refused {
+            losses.forget(id);
+            losses.repair(id.home(), Missing::Name(name.hashed()));
+        }
+        was_refused
+    }
+
+    /// Whether no other client can be caching names in the directory.
+    pub fn has_delegation(&self, dir: Id) -> bool {
+        self.files.files.get(&dir).is_some_and(|it| it.is_delegated() && !it.is_recalled())
+    }
+
+    /// Makes the change ride in the next flush, if a delegation allows that.
+    pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
+        let Core { session, files } = self;
+        let Some(file) = files.files.get(&id) else { return false };
+        let Session { turn, links, cache, .. } = session;
+        let Some((cached, _)) = cache.inode(turn, links, id) else { return false };
+        let owners = [cached.attr.uid, change.uid.unwrap_or(cached.attr.uid)];
+        let delegation = file.grant().and_then(|grant| grant.delegation);
+        let may = delegation.is_some_and(|delegation| delegation.covers(owners))
+            && change.may_ride_in_a_flush()
+            && file.may_buffer(session)
+            && file.jobs.is_empty();
+        if may {
+            files.update(session, id, |file, session| {
+                file.buffer.set_attr(session.turn.now, change, at);
+                session.turn.wake_by(flush_time(session, session.turn.now));
+            });
+        }
+        may
+    }
+}
+
+impl Files {
+    /// Asks on the second create in a row, and ever more rarely while that is refused.
+    fn seek_delegation(&mut self, session: &mut Session, dir: Id) {
+        let run = 1 + self.creating_in.filter(|(last, _)| *last == dir).map_or(0, |(_, run)| run);
+        self.creating_in = Some((dir, run));
+        let lacks =
+            |file: &File| file.hold.as_ref().is_none_or(|it| it.async_creates == Delegation::INOS);
+        if run > 1 && run.is_power_of_two() || self.files.get(&dir).is_some_and(File::is_delegated)
+        {
+            self.entry(session, dir);
+            self.update(session, dir, |file, session| {
+                if lacks(file) && file.is_quiet() && file.jobs.is_empty() {
+                    file.acquire(session, Some(0));
+                }
+            });
+        }
+    }
+
+    /// Keeps a request back if it would overtake something buffered, or else returns it.
+    pub fn hold_back(
+        &mut self,
+        session: &mut Session,
+        op: Op,
+        purpose: Purpose,
+    ) -> Option<(Op, Purpose)> {
+        let concerned = match &op {
+            _ if !session.config.buffer_names => return Some((op, purpose)),
+            Op::Link { dir, entry, .. } | Op::Unlink { dir, entry, .. } => vec![*dir, entry.id],
+            Op::Rename(it) => {
+                let replaced = it.replaced.unwrap_or(it.entry);
+                vec![it.from_dir, it.to_dir, it.entry.id, replaced.id]
+            }
+            op => vec![op.target()],
+        };
+        // It cannot meet an asynchronous create, since no unregistered file has that name.
+        let is_apart = matches!(&op, Op::Create { dir, name, .. } if session.is_absent(*dir, name));
+        let is_in_the_way = |id: &Id| {
+            self.files.get(id).is_some_and(|file| {
+                file.unregistered > 0 && !is_apart || id.is_directory() && file.has_buffered()
+            })
+        };
+        let Some(id) = concerned.into_iter().find(is_in_the_way) else {
+            return Some((op, purpose));
+        };
+        let waiter =
+            Waiter::Request(Box::new((op, purpose, session.turn.write_lease.generation())));
+        self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
+        None
+    }
+
+    pub fn registered(
+        &mut self,
+        session: &mut Session,
+        (id, name): (Id, NameHash),
+        answer: Answered,
+    ) {
+        let has_ended = matches!(answer, Err(Error::Refused(Refusal::Expired)));
+        let outcome = match answer.map(|answer| answer.outcome) {
+            Ok(Outcome::Created { grant, .. }) => Ok(grant),
+            Ok(_) => Err(Error::BadAnswer),
+            Err(Error::Refused(Refusal::Expired)) => Err(Error::Lost),
+            Err(error) => Err(error),
+        };
+        self.update(session, id, |file, session| {
+            match &outcome {
+                Ok(grant) => file.hold.iter_mut().for_each(|hold| hold.grant = *grant),
+                Err(error) => {
+                    file.drop_batches(session, 0, error.clone());
+                    file.released(session, Release::Hold);
+                }
+            }
+            file.one_is_born(session);
+        });
+        self.update(session, id.home(), |dir, session| {
+            if let Err(error) = outcome {
+                session.lose(dir.id, &error, vec![Missing::Name(name)]);
+                session
+                    .cache
+                    .stale
+                    .extend(session.config.has_upper_cache.then_some(Stale::Inode(dir.id)));
+                // The next create had better hear the reason for itself.
+                if has_ended { dir.hold_ended(session) } else { dir.recall(session) }
+            }
+            dir.one_is_born(session);
+        });
+    }
+}
+
+impl File {
+    pub fn is_delegated(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.delegation.is_some())
+    }
+
+    /// The directory's hold and delegation, and how many have been born under that.
+    fn next_async_create(&self, session: &Session) -> Option<(Token, Delegation, u64)> {
+        let hold = self.hold.as_ref()?;
+        let is_free = self.may_buffer(session)
+            && !self.has_buffered()
+            && self.jobs.is_empty()
+            && self.after_async_creates.is_empty();
+        (is_free && self.unregistered < UNREGISTERED_MAX && hold.async_creates < Delegation::INOS)
+            .then_some((hold.token, hold.grant?.delegation?, hold.async_creates))
+    }
+
+    fn one_is_born(&mut self, session: &mut Session) {
+        self.unregistered -= 1;
+        if self.unregistered == 0 {
+            std::mem::take(&mut self.after_async_creates)
+                .into_iter()
+                .for_each(|it| self.flush_and_wait(session, it));
+        }
+    }
+
+    /// Lays the buffered times, mode and owner over what is committed, as the shard will.
+    pub fn lay_attributes_over(&self, inode: &mut Inode) {
+        for marks in self.batches.iter().map(|batch| &batch.marks).chain([&self.buffer.marks]) {
+            if marks.mtime.is_some() {
+                inode.drop_capabilities();
+            }
+            inode.mtime = marks.mtime_over(inode.mtime);
+            inode.ctime = inode.ctime.max(marks.ctime);
+            marks.attrs.iter().for_each(|change| change.apply_to(inode));
+        }
+    }
+}
