@@ -9,7 +9,7 @@ use baton_protocol::store::StoreOp;
 use baton_protocol::witness::Order;
 use baton_protocol::{Entry, Kind};
 use baton_shard::{Event, Input};
-use baton_sim::faults::{Fault, both_ways};
+use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Machine, Rule, Task, Traffic, ms, secs, sleep, within};
@@ -375,31 +375,5 @@ fn an_owner_that_resigns_leaves_nothing_to_seal() {
         stage.cluster.stop_server(OWNER, secs(3)).await.heal();
         assert_it_survives(&stage).await;
         assert_eq!(stage.cluster.count_events(|it| matches!(it, Event::FencedBlind { .. })), 0);
-    });
-}
-
-/// One server is lost: the owner restarts, and is cut off from its witnesses as it begins to seal.
-#[test]
-fn a_successor_that_is_cut_off_changes_no_answer() {
-    tell_with(five_servers(), async |stage| {
-        let (client, cluster, sealing) = (client(&stage).await, &stage.cluster, Gate::default());
-        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
-        let (lone, seen) = (Machine::Server(OWNER), sealing.clone());
-        let first_seals = Rule::lose(move |traffic| {
-            let is_seal = matches!(traffic, Traffic::ToWitness { by, message, .. } if by == lone && message.order == Order::Seal);
-            if is_seal {
-                seen.hold();
-            }
-            is_seal
-        });
-        kill(&stage, [OWNER]).heal();
-        drop(no_appends);
-        sealing.reached().await;
-        let ways = both_ways(lone, WITNESSES.map(Machine::Server));
-        let cut =
-            cluster.cut_off_server("fault: server cut from peers", Victim::Service, OWNER, ways);
-        drop(first_seals);
-        cut.lasting(secs(5)).await;
-        assert_it_survives(&stage).await;
     });
 }

@@ -258,10 +258,9 @@ impl Nemesis {
                 return Some(Fault::all((0..servers).map(|number| cluster.kill_server(number))));
             }
             Kind::CutPeers => {
-                return Some(cluster.cut_off_server(
+                return Some(cluster.cut(
                     "fault: server cut from peers",
                     Victim::Service,
-                    number,
                     some_ways(server, some_servers()),
                 ));
             }
@@ -286,22 +285,16 @@ impl Nemesis {
             }
             Kind::CutServerFromStore => {
                 let pairs = some_ways(server, vec![Machine::Store]);
-                return Some(cluster.cut_off_server(
-                    "fault: server cut from store",
-                    Victim::Service,
-                    number,
-                    pairs,
-                ));
+                return Some(cluster.cut("fault: server cut from store", Victim::Service, pairs));
             }
             Kind::IsolateServer => {
                 let others = cluster
                     .servers()
                     .chain(cluster.clients())
                     .chain(dice.chance(0.5).then_some(Machine::Store));
-                return Some(cluster.cut_off_server(
+                return Some(cluster.cut(
                     "fault: server cut from all",
                     Victim::AllClients,
-                    number,
                     both_ways(server, others),
                 ));
             }
@@ -465,12 +458,7 @@ impl Nemesis {
             0 => cluster.pause_server(number),
             1 => {
                 let ways = some_ways(Machine::Server(number), cluster.servers().collect());
-                cluster.cut_off_server(
-                    "fault: server cut from peers",
-                    Victim::Service,
-                    number,
-                    ways,
-                )
+                cluster.cut("fault: server cut from peers", Victim::Service, ways)
             }
             2 => {
                 cluster.kill_server(number).heal();
