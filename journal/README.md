@@ -3,17 +3,25 @@
 One entry for each decision: the problem, what we tried with its numbers, and our wrong guesses. Where an entry says *the starting design*, it means
 the paper design that we were given, which had the five promises, shards with a log each, and a handoff kept safe by nine rules for clients.
 
+An entry tells what was so when it was written, and older entries use older names: a *licence* is now a delegation, a *birth* a buffered create, a *prod* a flush request,
+*cargo* a subtree's state, and *strays* are unnotified writers. [ARCHITECTURE.md](../ARCHITECTURE.md) and the pages in `docs/` say what is true now.
+
 ## The core
 | | |
 |---|---|
 | [Identity](identity.md) | Ids are paths in the birth tree, so routing needs no I/O and a rename moves nothing |
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
+| [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
+| [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
+| [A slow failover](slow-failover.md) | The search for one `fsync` of 5.2 s, and a frozen client in a shared dialer |
 | [Bounded work](bounded-work.md) | A budget for every turn, a limit for every record, and truncating ten million extents at once |
+| [Flow control](flow-control.md) | Windows in bytes, and requests that wait outside them |
+| [Waiting without holding](waiting.md) | The queue for locks, recalls inside transactions, and very deep trees |
 | [The balancer](balancer.md) | Three policies, why the reluctant one stayed, and placing shots before they are hot |
 | [The shard's components](shard-components.md) | Taking one large struct apart, and showing that nothing changed |
 
@@ -45,13 +53,8 @@ the paper design that we were given, which had the five promises, shards with a 
 | [Log segments](log-segments.md) | A third of the store's work was deleting log records |
 | [Listings](lean-listings.md) | How much data one should carry |
 | [A shard's cost](shard-cost.md) | Microseconds and bytes in the core |
-| [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
-| [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
 | [Witnesses](witnesses.md) | Answering a change once two other servers hold it, ahead of the store |
-| [Flow control](flow-control.md) | Windows in bytes, and requests that wait outside them |
-| [Waiting without holding](waiting.md) | The queue for locks, recalls inside transactions, and very deep trees |
-| [A slow failover](slow-failover.md) | The search for one `fsync` of 5.2 s, and a frozen client in a shared dialer |
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 
 ## Evidence
