@@ -53,6 +53,13 @@ each of 16 rules in turn, and finds one every time, of 6 to 18 steps. Two of tho
   restarted witness, so we took it back.
 
 ## What it leaves out
-Leases and capabilities, which the model of the handoff has; transactions; trimming; ids and inode numbers that a blind fence must not
+A move together with three lost servers is searched only as far as the counterexample for one missing rule. With every rule, that scope did not
+finish in five minutes, so moves are checked in full only with takeovers that lose nobody. The largest scope that did finish has two changes, two
+takeovers and three losses: 11.8 million states.
+
+The model counts a witness that a successor cannot reach as lost. The simulator later showed what that hides: one successor that is itself cut off
+from both witnesses fences blind, although nobody would say that three servers were lost. That is among the [known limits](../docs/limits.md).
+
+It also leaves out leases and capabilities, which the model of the handoff has; transactions; trimming; ids and inode numbers that a blind fence must not
 hand out again; and real time. Rule 6's wait is an assumption in the model, not a clock. If the wait is too short, a change is lost with
 fewer than three lost servers, and rules 7 and 8 still report it.

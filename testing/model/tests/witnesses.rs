@@ -29,7 +29,7 @@ fn with_every_rule_nothing_goes_wrong() {
     }
 }
 
-/// A scope that passes with the rule, here or in `scripts/model`, and what breaks in it without.
+/// A scope in which the rule matters, and what breaks in it without the rule.
 fn needed_for(rule: Rule) -> (Scope, &'static str) {
     use Rule::*;
     match rule {
