@@ -240,8 +240,10 @@ fn a_problem_shows_in_the_log_the_status_the_health_and_the_metrics() {
     let cluster = watched(1);
     let problems = || metric(&cluster, "server-0", "baton_problems{kind=\"lost_writes\"}");
     assert_eq!(problems(), 0.0);
-    let mut file = fs::File::create(cluster.mount(0).join("frame")).unwrap();
-    std::io::Write::write_all(&mut file, b"unsynced").unwrap();
+    // The file is open in a child. If it were open in this process, every command that another test
+    // starts would have to close its copy, and would wait for the frozen mount.
+    let writer = "exec 3>$0; printf unsynced >&3; echo ready; exec sleep 600";
+    let _writer = Running::until_it_speaks(shell(writer, &cluster.mount(0).join("frame")));
     cluster.pause("mount-0");
     fs::write(cluster.mount(1).join("frame"), "the successor's").unwrap();
     cluster.resume("mount-0");
