@@ -56,6 +56,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
 | [Witnesses](witnesses.md) | Answering a change once two other servers hold it, ahead of the store |
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
+| [The options together](second-round-figures.md) | Every run of the night and of everyday work against `cb817b4`, and what is still slow |
 
 ## Evidence
 | | |
