@@ -134,3 +134,9 @@ shuffled append, writes undone by a mapping, `st_blocks` too small, and locks th
 Linux leaves no way to mend; the judge concedes that now.
 
 **A killed server kept its port** because the harness waited for the wrapper that sets the server's clocks. It now reaps the whole process group.
+
+## The first full run of the extended check
+On 617e31f, sixteen of eighteen rounds kept every promise; [testing.md](../docs/testing.md#what-is-still-wrong) has the other two. Single rounds before it
+had found five real defects that the simulator and the tests had not: a stopped client that showed a write which it had refused, a file that was reopened while its hold
+was being released, `fsck` hanging on flow control, a dial that hung after a resignation, and a directory's rename that waited for unrelated mappings. Three of the
+five came in with fixes for other defects. We had guessed that a 24 s move was waiting for a dead client, and that was wrong: it was `fsck` that stood still.

@@ -116,3 +116,8 @@ The median rate of creates is 5% lower than before. That is inside the old relea
 `scripts/bench --servers 3 --mounts 0 extents --extents 10000000` ran twice, and both times our limit of 190 s ended it before it reported.
 The limit was a wrong guess: the phases had [added up to 202 s](bounded-work.md) on a loaded machine, and we expected an idle one to be much faster.
 These runs do not tell a slow finish from a hang, so the bound of 250 ms is not confirmed at this commit.
+
+## Ten million extents, at the third try
+We had cut both runs short by our own time limit. Given longer, one run on 617e31f, on an idle machine, took 230 s and gave no wrong answer. The
+bystander made 14,275 syncs. Its longest was 117 ms, during the rewrite; 75 ms during the search; 51 and 58 ms while a punch and a truncate were
+freed; and 37 ms while the removed file was. That run used the client library and the directory store.
