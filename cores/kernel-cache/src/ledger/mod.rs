@@ -7,17 +7,19 @@
 mod long_names;
 #[cfg(test)]
 mod tests;
+mod twins;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client_core::{Attr, Leased, Stale};
-use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
+use baton_client_core::{Attr, Generation, Leased, Stale};
+use baton_protocol::{Entry, Id, Ino, Inode, Kind, Name, Tick};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::long_names::NameDrop;
+use self::twins::Users;
 use crate::dentries::Dentries;
 use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
@@ -62,6 +64,7 @@ struct Node {
     /// Only while the directory has long names.
     gate: Option<Box<Gate>>,
     pages: Pages,
+    users: Users,
 }
 
 impl Node {
@@ -79,6 +82,7 @@ impl Node {
             names: Dentries::default(),
             gate: None,
             pages: Pages::new(inode),
+            users: Users::default(),
         }
     }
 
@@ -105,7 +109,11 @@ struct Told {
 pub struct Ledger {
     places: Places,
     nodes: FxHashMap<NodeId, Node>,
+    /// One node of each inode. `twins` leads to any others.
     by_id: FxHashMap<Id, NodeId>,
+    /// The nodes of each file that has any but the usual one. Its names lead to the last.
+    twins: FxHashMap<Ino, Vec<NodeId>>,
+    generation: Generation,
     last_stand_in: NodeId,
     /// Nodes with promises, and files open through the page cache.
     live: FxHashSet<NodeId>,
@@ -131,6 +139,8 @@ impl Ledger {
             places: Places::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
+            twins: FxHashMap::default(),
+            generation: Generation(0),
             last_stand_in: NodeId(STAND_INS),
             live: FxHashSet::default(),
             told: FxHashMap::default(),
@@ -176,23 +186,31 @@ impl Ledger {
         Some(&mut self.nodes.get_mut(&node)?.pages)
     }
 
-    /// Counts an entry that is about to be sent. Inode numbers serve as node ids.
+    /// Counts an entry that is about to be sent, and returns its node.
     pub fn remember(&mut self, entry: Entry, inode: &Inode) -> NodeId {
-        self.book(entry, inode).lookups += 1;
-        NodeId(entry.ino.0)
+        let node = self.node_for(entry.ino);
+        self.list_twin(node, true);
+        self.book(node, entry, inode).lookups += 1;
+        node
     }
 
-    fn book(&mut self, entry: Entry, inode: &Inode) -> &mut Node {
-        self.nodes.entry(NodeId(entry.ino.0)).or_insert_with(|| {
-            self.by_id.insert(entry.id, NodeId(entry.ino.0));
-            self.by_age.push_back(NodeId(entry.ino.0));
+    /// As `remember`, for the node that a file handle names.
+    pub fn remember_by_handle(&mut self, node: NodeId, entry: Entry, inode: &Inode) {
+        self.list_twin(node, false);
+        self.book(node, entry, inode).lookups += 1;
+    }
+
+    fn book(&mut self, node: NodeId, entry: Entry, inode: &Inode) -> &mut Node {
+        self.nodes.entry(node).or_insert_with(|| {
+            self.by_id.insert(entry.id, node);
+            self.by_age.push_back(node);
             Node::new(entry.id, inode)
         })
     }
 
     /// As `remember`, under a new node of which nothing is ever promised.
     pub fn stand_in(&mut self, entry: Entry, inode: &Inode) -> NodeId {
-        self.book(entry, inode).stand_ins += 1;
+        self.book(self.node_for(entry.ino), entry, inode).stand_ins += 1;
         self.last_stand_in.0 += 1;
         self.nodes.insert(self.last_stand_in, Node { lookups: 1, ..Node::new(entry.id, inode) });
         self.last_stand_in
@@ -205,7 +223,7 @@ impl Ledger {
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
     pub fn as_last_told(&self, entry: Entry) -> Option<Inode> {
         let Node { ownership: (mode, uid, gid), pages, .. } =
-            self.nodes.get(&NodeId(entry.ino.0))?;
+            self.nodes.get(&self.node_for(entry.ino))?;
         let (size, data_version) = pages.newest_size_and_version();
         Some(Inode {
             ino: entry.ino,
@@ -234,6 +252,8 @@ impl Ledger {
         if let Some(real) = self.stands_in_for(node) {
             self.each(&[real], |_, real| real.stand_ins -= 1);
             self.forget(real, 0);
+        } else if let Some(twin) = self.strike_twin(node) {
+            self.by_id.insert(id, twin);
         } else {
             self.by_id.remove(&id);
         }
@@ -307,7 +327,9 @@ impl Ledger {
         if self.allows_long_names && attr.value.kind == Kind::Directory {
             attr.valid_for = Duration::ZERO;
         }
-        let pages = self.pages(NodeId(attr.value.ino.0)).filter(|pages| pages.is_open());
+        let (asked, ino) = (context.node, attr.value.ino);
+        let node = if asked.ino() == ino { asked } else { self.node_for(ino) };
+        let pages = self.pages(node).filter(|pages| pages.is_open());
         let Some(size) = pages.map(Pages::size) else { return };
         size.will_be_set_by(context.thread, now);
         if let Some(newer) = size.newer_than(attr.value.data_version) {
@@ -328,6 +350,7 @@ impl Ledger {
     ) -> Duration {
         let Some(id) = self.id(node) else { return Duration::ZERO };
         let until = self.until(context, &Stale::Inode(id), valid_for);
+        let is_old_or_twin = self.is_old_or_twin(node);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = access_acl(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
@@ -339,6 +362,7 @@ impl Ledger {
         let may_be_read = known.pages.told(inode, until);
         if timeout.is_zero()
             || node.0 > STAND_INS
+            || is_old_or_twin
             || !may_be_read
             || known.attrs_withheld > 0
             || known.gate.as_ref().is_some_and(|gate| gate.is_shut())
@@ -465,7 +489,12 @@ impl Ledger {
                         }
                         known.recall_gate(node, &mut recall);
                     }
-                    Stale::Inode(_) => known.recall_inode(node, &mut recall),
+                    Stale::Inode(_) => {
+                        known.recall_inode(node, &mut recall);
+                        self.each(&self.twins_of(node), |node, it| {
+                            it.recall_inode(node, &mut recall)
+                        });
+                    }
                 }
             }
             self.overtake(subject);
@@ -544,7 +573,9 @@ impl Ledger {
             if node.0 > STAND_INS {
                 assert!(!has_promises, "something was promised of the stand-in {node:?}");
             } else {
-                assert_eq!(self.by_id.get(&known.id), Some(node), "{node:?} cannot be revoked");
+                let found = self.by_id[&known.id];
+                let is_reached = found == *node || self.twins_of(found).contains(node);
+                assert!(is_reached, "{node:?} cannot be revoked");
             }
             assert!(known.lookups > 0 || known.stand_ins > 0 || *node == NodeId::ROOT);
             known.pages.check_invariants();
@@ -553,6 +584,7 @@ impl Ledger {
         assert!(self.live.iter().chain(self.by_id.values()).all(|it| self.nodes.contains_key(it)));
         assert!(self.by_age.len() <= 2 * self.nodes.len());
         assert!(self.recent.len() <= REVOCATIONS_KEPT);
+        self.check_twins();
         self.places.check_invariants();
     }
 }

@@ -1,7 +1,5 @@
 //! One rule at a time. `tests/model` tries them together, against a model of the kernel.
 
-use baton_protocol::Ino;
-
 use super::*;
 
 const LEASE: Duration = Duration::from_secs(2);
