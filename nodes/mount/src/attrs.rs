@@ -1,53 +1,38 @@
 //! Requests about attributes, extended ones too.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use baton_client::{Attr, Leased};
-use baton_fuse::{Caller, Errno, HandleId, SetAttr, SetTime, Space};
-use baton_kernel_cache::RequestContext;
+use baton_client::{Attr, Client, Leased};
+use baton_fuse::{Caller, Errno, SetAttr, SetTime, Space};
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
-use tokio::time::timeout;
 
 use crate::acl::{self, Acl};
-use crate::answer::Answer;
-use crate::caller::{self, Credentials, Truncater};
+use crate::caller::Credentials;
 use crate::convert::{self, Result};
-use crate::files::Transfer;
-use crate::serve::{FileSystem, done};
+use crate::kernel::Caches;
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
 const SETID: u16 = acl::SETUID | acl::SETGID;
 /// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
 const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
-const MAPPED_TRUNCATE_PATIENCE: Duration = Duration::from_millis(250);
 
-impl FileSystem {
-    pub async fn getattr(
-        &self,
-        context: &RequestContext,
-        reading: Option<HandleId>,
-    ) -> Result<Answer> {
-        let attr = self.client.getattr(context.id).await?;
-        if self.long_names && context.id.is_directory() {
-            self.pass_gate(context, !attr.valid_for.is_zero()).await?;
-        } else if self.long_names && !attr.valid_for.is_zero() {
-            self.renew_neighbours(context);
-        }
-        match reading {
-            Some(_) => self.caches.prepare_to_read(&attr.value).await,
-            None => self.caches.before_telling(&attr.value).await,
-        }
-        Ok(Answer::Attr(attr))
+#[derive(Clone)]
+pub struct Attrs {
+    client: Client,
+    caches: Arc<Caches>,
+    /// A file without a security label says that the file system has none.
+    denies_labels: bool,
+}
+
+impl Attrs {
+    pub fn new(client: Client, caches: Arc<Caches>, denies_labels: bool) -> Attrs {
+        Attrs { client, caches, denies_labels }
     }
 
-    pub async fn setattr(&self, id: Id, caller: Caller, asked: SetAttr) -> Result<Answer> {
-        if let Some(handle) = asked.handle.filter(|_| asked.size.is_some())
-            && self.is_rollback(handle, caller).await?
-        {
-            return Ok(Answer::Changed(self.client.getattr(id).await?));
-        }
+    /// The change that a `setattr` stands for, with all that follows from it.
+    pub async fn complete(&self, id: Id, caller: Caller, asked: &SetAttr) -> Result<AttrChange> {
         let mut change = AttrChange {
             mode: asked.mode.map(convert::permissions),
             uid: asked.uid,
@@ -74,37 +59,10 @@ impl FileSystem {
                 change.mtime = Some(now);
             }
         }
-        // Until we answer a truncate, the kernel cannot drop the file's dirty pages. Another mount
-        // that is truncating it too may be waiting for just that, so neither may wait long for the other.
-        let node = asked.size.and_then(|_| self.caches.ledger().node(id));
-        let mapped = node.filter(|node| self.is_mapped_for_writing(*node));
-        let holds_pages = mapped.map(|node| Transfer::start(&self.caches, node));
-        let attr = self.change(id, change).await?.ok_or(Errno::STALE)?;
-        // During a truncate the kernel writes no page back, so dropping one could wait for ever.
-        if asked.size.is_none() {
-            self.caches.before_telling(&attr.value).await;
-        } else if holds_pages.is_some() {
-            timeout(MAPPED_TRUNCATE_PATIENCE, self.client.let_others_catch_up(id))
-                .await
-                .unwrap_or(Ok(()))?;
-        } else {
-            self.client.let_others_catch_up(id).await?;
-        }
-        Ok(Answer::Changed(attr))
+        Ok(change)
     }
 
-    /// After a failed asynchronous write the kernel truncates the file to the size that it
-    /// remembers, which may be older than another mount's data. The request is that of `ftruncate`.
-    /// If we cannot see which it is and a write has just failed, we fail: a rollback ignores that.
-    async fn is_rollback(&self, handle: HandleId, caller: Caller) -> Result<bool> {
-        let follows_a_failed_write = self.files.get(handle)?.take_failed_write();
-        match caller::truncater(caller.thread).await {
-            None if follows_a_failed_write => Err(Errno::AGAIN.into()),
-            truncater => Ok(truncater == Some(Truncater::Rollback)),
-        }
-    }
-
-    async fn change(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
+    pub async fn change(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
         let _changing = self.caches.changing(node).await;
         Ok(self.client.setattr(id, change).await?)
@@ -126,23 +84,23 @@ impl FileSystem {
         Ok(())
     }
 
-    pub async fn get_xattr(&self, id: Id, name: &[u8], room: u32) -> Result<Answer> {
+    pub async fn get_xattr(&self, id: Id, name: &[u8]) -> Result<Bytes> {
         let inode = self.client.getattr(id).await?.value;
         // The kernel caches no label, and `ls -l` asks for every file's until it hears that the
         // file system has none.
-        let is_label = self.long_names && name == b"security.selinux";
+        let is_label = self.denies_labels && name == b"security.selinux";
         let absent = if is_label { Errno::OPNOTSUPP } else { Errno::NODATA };
-        fitted(acl::xattr(&inode, name).ok_or(absent)?.clone(), room)
+        Ok(acl::xattr(&inode, name).ok_or(absent)?.clone())
     }
 
-    pub async fn list_xattrs(&self, id: Id, caller: Caller, room: u32) -> Result<Answer> {
+    pub async fn list_xattrs(&self, id: Id, caller: Caller) -> Result<Bytes> {
         let mut list = Vec::new();
         for (name, _) in &self.client.getattr(id).await?.value.xattrs {
             if caller.uid == 0 || !name.starts_with(b"trusted.") {
                 list.extend(name.iter().chain(&[0]));
             }
         }
-        fitted(list.into(), room)
+        Ok(list.into())
     }
 
     pub async fn set_xattr(
@@ -152,7 +110,7 @@ impl FileSystem {
         value: Bytes,
         flags: i32,
         drop_setgid: bool,
-    ) -> Result<Answer> {
+    ) -> Result<()> {
         let mut change = AttrChange::default();
         if name == acl::ACCESS {
             let acl = Acl::parse(&value).ok_or(Errno::INVAL)?;
@@ -173,34 +131,24 @@ impl FileSystem {
             };
             change.xattr = Some((name, Some(value), mode));
         }
-        done(self.change(id, change).await)
+        self.change(id, change).await.map(drop)
     }
 
-    pub async fn remove_xattr(&self, id: Id, name: Bytes) -> Result<Answer> {
+    pub async fn remove_xattr(&self, id: Id, name: Bytes) -> Result<()> {
         let is_acl = name == acl::ACCESS || name == acl::DEFAULT;
         let mode = if is_acl { XattrMode::Any } else { XattrMode::MustExist };
-        done(
-            self.change(id, AttrChange { xattr: Some((name, None, mode)), ..Default::default() })
-                .await,
-        )
+        let change = AttrChange { xattr: Some((name, None, mode)), ..AttrChange::default() };
+        self.change(id, change).await.map(drop)
     }
 
-    pub async fn statfs(&self) -> Result<Answer> {
+    pub async fn statfs(&self) -> Result<Space> {
         let space = self.client.statfs().await?;
-        Ok(Answer::Space(Space {
+        Ok(Space {
             bytes: space.total,
             free_bytes: space.available,
             files: FILES,
             free_files: FILES,
             longest_name: 255,
-        }))
-    }
-}
-
-fn fitted(value: Bytes, room: u32) -> Result<Answer> {
-    match room as usize {
-        0 => Ok(Answer::Count(value.len())),
-        room if room < value.len() => Err(Errno::RANGE.into()),
-        _ => Ok(Answer::Data(value)),
+        })
     }
 }

@@ -9,12 +9,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use baton_fuse::{Errno, NodeId};
-use baton_protocol::{Entry, Error as Refusal, Id, ShardId};
-
-use crate::answer::Answer;
-use crate::convert::Result;
-use crate::serve::FileSystem;
+use baton_fuse::NodeId;
+use baton_protocol::{Id, ShardId};
 
 /// The length of an id, and its bytes.
 const SLOT: usize = 32;
@@ -71,30 +67,6 @@ impl HandleTable {
         let mut slot = [0; SLOT];
         self.file.read_exact_at(&mut slot, self.offset(node)).ok()?;
         Id::from_bytes(slot.get(1..=usize::from(slot[0]))?).filter(|id| *id != Id::ROOT)
-    }
-}
-
-impl FileSystem {
-    /// The kernel looks up `.` to open a handle, and `..` to find a directory's way to the root.
-    pub async fn look_up_by_handle(
-        &self,
-        node: NodeId,
-        mut id: Id,
-        parent: bool,
-    ) -> Result<Answer> {
-        if parent {
-            id = self.client.getattr(id).await?.value.parent.ok_or(Errno::STALE)?;
-        }
-        let attr = match self.client.getattr(id).await {
-            Err(baton_client::Error::Refused(Refusal::NotFound)) => return Err(Errno::STALE.into()),
-            attr => attr?,
-        };
-        let (ino, kind) = (attr.value.ino, attr.value.kind);
-        if attr.value.nlink == 0 || !parent && ino.0 != node.0 {
-            return Err(Errno::STALE.into());
-        }
-        self.caches.before_telling(&attr.value).await;
-        Ok(Answer::Nameless(Entry { id, ino, kind }, attr))
     }
 }
 

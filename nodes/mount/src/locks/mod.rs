@@ -5,18 +5,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_client::Client;
 use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, RequestId};
 use baton_protocol::{Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::abandoned_locks::Descriptor;
-use crate::answer::Answer;
+use crate::caller::Descriptor;
 use crate::convert::{self, Failure, Result};
-use crate::files::OpenFile;
-use crate::handles::Handles;
-use crate::serve::FileSystem;
+use crate::files::{Files, OpenFile};
+use crate::kernel::Caches;
 
 /// An interrupt can overtake its request, when two threads read them.
 const INTERRUPTS_KEPT: usize = 1024;
@@ -36,23 +35,30 @@ struct Owner {
     watched: Option<Descriptor>,
 }
 
-#[derive(Default)]
 pub struct Locks {
+    client: Client,
+    caches: Arc<Caches>,
+    files: Arc<Files>,
     owners: Mutex<FxHashMap<NodeId, Owners>>,
     interrupted: Mutex<VecDeque<RequestId>>,
     interruption: Notify,
 }
 
-impl FileSystem {
-    pub async fn test_lock(&self, request: LockRequest) -> Result<Answer> {
+impl Locks {
+    pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Locks {
+        let (owners, interrupted, interruption) = Default::default();
+        Locks { client, caches, files, owners, interrupted, interruption }
+    }
+
+    pub async fn test_lock(&self, request: LockRequest) -> Result<baton_fuse::Lock> {
         let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
-        self.release_abandoned_locks(open.node).await;
+        self.release_abandoned(open.node).await;
         let mut conflict = open.file.test_lock(lock).await?;
         if conflict.is_some_and(|held| held.mode == LockMode::Shared) {
             self.client.let_others_catch_up(open.file.id()).await?;
             conflict = open.file.test_lock(lock).await?;
         }
-        Ok(Answer::Lock(convert::conflict(conflict)))
+        Ok(convert::conflict(conflict))
     }
 
     pub async fn set_lock(
@@ -60,54 +66,47 @@ impl FileSystem {
         caller: Caller,
         request: LockRequest,
         waiting: Option<RequestId>,
-    ) -> Result<Answer> {
+    ) -> Result<()> {
         let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
         let (is_range, takes) = (lock.kind == LockKind::Range, lock.mode != LockMode::Unlock);
         let mut watched = None;
         if is_range && takes {
             self.caches.pages(open.node, |pages| pages.lock_requested());
-            self.release_abandoned_locks(open.node).await;
+            self.release_abandoned(open.node).await;
             if !open.reports_close {
                 watched = Descriptor::being_locked(caller.thread, lock.pid).await;
             }
         }
-        match self.locks.set(&open, (request, watched), waiting).await {
+        match self.set(&open, (request, watched), waiting).await {
             // An abandoned lock is always a shared one, and only its own mount can tell.
             Err(Failure(Errno::AGAIN)) if is_range && lock.mode == LockMode::Exclusive => {
                 self.client.let_others_catch_up(open.file.id()).await?;
-                self.locks.set(&open, (request, watched), waiting).await?
+                self.set(&open, (request, watched), waiting).await?
             }
             outcome => outcome?,
         }
         if takes && open.uses_pages() {
             // The last holder need not have synced what it wrote.
-            self.catch_up(open.file.id()).await;
+            self.files.catch_up(open.file.id()).await;
         }
-        Ok(Answer::Done)
-    }
-
-    pub async fn release_abandoned_locks(&self, node: NodeId) {
-        self.locks.release_abandoned(&self.files, node).await;
+        Ok(())
     }
 
     /// Never returns.
     pub async fn watch_for_abandoned_locks(&self) {
         loop {
             tokio::time::sleep(WATCH_EVERY).await;
-            let nodes: Vec<NodeId> = self.locks.owners.lock().keys().copied().collect();
-            futures::future::join_all(nodes.into_iter().map(|it| self.release_abandoned_locks(it)))
-                .await;
+            let nodes: Vec<NodeId> = self.owners.lock().keys().copied().collect();
+            futures::future::join_all(nodes.into_iter().map(|it| self.release_abandoned(it))).await;
         }
     }
-}
 
-impl Locks {
-    async fn release_abandoned(&self, files: &Handles<OpenFile>, node: NodeId) {
+    pub async fn release_abandoned(&self, node: NodeId) {
         let Some(owners) = self.owners.lock().get(&node).cloned() else { return };
         let is_abandoned = |known: &Owner| known.watched.is_some_and(|it| it.is_closed());
         let handle = owners.lock().await.iter().find(|it| is_abandoned(it)).map(|it| it.handle);
         drop(owners);
-        if let Some(Ok(open)) = handle.map(|handle| files.get(handle)) {
+        if let Some(Ok(open)) = handle.map(|handle| self.files.get(handle)) {
             self.unlock(&open, is_abandoned).await;
         }
     }

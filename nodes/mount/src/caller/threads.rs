@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::caller::{SystemCall, system_call};
+use super::{SystemCall, system_call};
 
 /// The fields of `/proc/TID/stat` that follow the command's name, which may itself hold anything.
 fn stat_field(thread: u32, number: usize) -> Option<String> {

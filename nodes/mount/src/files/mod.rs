@@ -1,92 +1,91 @@
 //! Requests about open files.
 
+mod mappings;
+mod open_file;
+mod originals;
+mod truncate;
+mod write_back;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
-use baton_client::{Access, File};
-use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId};
-use baton_kernel_cache::Pages;
+use baton_client::{Access, Client, File, Generation};
+use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId, Opened};
+use baton_kernel_cache::{Ledger, Pages};
 use baton_net::clock::tick as now;
-use baton_protocol::{Entry, Id};
+use baton_protocol::Id;
 use bytes::Bytes;
-use futures::future::join_all;
 
-use crate::answer::Answer;
-use crate::caches::Caches;
+pub use self::open_file::{OpenFile, access};
+use self::originals::Originals;
+use self::write_back::{Bypass, BypassTable, Bypasses};
+use crate::attrs::Attrs;
 use crate::caller;
 use crate::convert::Result;
-use crate::serve::{FileSystem, done};
-use crate::write_back::{Bypass, Bypasses};
+use crate::handles::Handles;
+use crate::kernel::{Caches, Transfer};
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
-/// How long the rename of a directory waits for the mapped files that may be elsewhere.
-const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
 
-pub struct OpenFile {
-    pub file: File,
-    pub node: NodeId,
-    pub is_direct: bool,
-    /// The kernel tells us of each `close`, and not only of the last.
-    pub reports_close: bool,
-    flags: i32,
-    last_write_failed: AtomicBool,
+pub struct Files {
+    client: Client,
+    caches: Arc<Caches>,
+    attrs: Attrs,
+    handles: Handles<OpenFile>,
+    bypasses: BypassTable,
+    originals: Originals,
+    /// `close` waits as `fsync` does.
+    sync_close: bool,
+    /// The kernel can map a handle that bypasses the page cache.
+    maps_direct_files: bool,
 }
 
-pub fn access(flags: i32) -> Access {
-    if flags & libc::O_ACCMODE == libc::O_RDONLY { Access::Read } else { Access::Write }
-}
-
-impl OpenFile {
-    pub fn is_writable(&self) -> bool {
-        access(self.flags) == Access::Write
+impl Files {
+    pub fn new(
+        client: Client,
+        caches: Arc<Caches>,
+        attrs: Attrs,
+        sync_close: bool,
+        maps_direct_files: bool,
+    ) -> Files {
+        Files {
+            client,
+            caches,
+            attrs,
+            handles: Handles::new(),
+            bypasses: BypassTable::default(),
+            originals: Originals::default(),
+            sync_close,
+            maps_direct_files,
+        }
     }
 
-    /// Whatever can be read can be mapped.
-    pub fn uses_pages(&self) -> bool {
-        self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    pub fn get(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
+        self.handles.get(handle)
     }
 
-    pub fn may_be_stored_into(&self) -> bool {
-        self.is_writable() && self.uses_pages()
+    pub fn hand_out(&self, ledger: &mut Ledger, file: OpenFile) -> Opened {
+        if file.uses_pages() {
+            ledger.opened(file.node);
+        }
+        let (direct, flush_on_close) = (file.is_direct, file.reports_close);
+        // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
+        Opened {
+            handle: self.handles.insert(file.node, file),
+            direct,
+            keep_pages: true,
+            flush_on_close,
+        }
     }
 
-    pub fn note_write(&self, has_failed: bool) {
-        self.last_write_failed.store(has_failed, Relaxed);
+    /// Whether the node has a handle from before an expiry that `counts`.
+    pub fn has_old_file(&self, node: NodeId, counts: impl Fn(&OpenFile) -> bool) -> bool {
+        self.client.generation() != Generation(0)
+            && self
+                .handles
+                .any_of(node, |open| counts(open) && open.file.check_generation().is_err())
     }
 
-    pub fn take_failed_write(&self) -> bool {
-        self.last_write_failed.swap(false, Relaxed)
-    }
-
-    pub async fn seek(&self, offset: u64, whence: i32) -> Result<Answer> {
-        Ok(Answer::Offset(match whence {
-            _ if offset > i64::MAX as u64 => return Err(Errno::NXIO.into()),
-            libc::SEEK_DATA => self.file.seek_data(offset).await?,
-            libc::SEEK_HOLE => self.file.seek_hole(offset).await?,
-            _ => return Err(Errno::INVAL.into()),
-        }))
-    }
-}
-
-/// A request during which the kernel cannot drop pages that it will then keep.
-pub struct Transfer<'a>(&'a Caches, NodeId);
-
-impl<'a> Transfer<'a> {
-    pub fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
-        caches.pages(node, Pages::start_transfer);
-        Transfer(caches, node)
-    }
-}
-
-impl Drop for Transfer<'_> {
-    fn drop(&mut self) {
-        self.0.pages(self.1, Pages::end_transfer);
-    }
-}
-
-impl FileSystem {
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
     /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
     /// So do readers of a file that keeps changing, since its pages would only be dropped again.
@@ -105,7 +104,7 @@ impl FileSystem {
         };
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
-                || self.caches.inode_probe.is_none()
+                || self.caches.inode_probe().is_none()
                 || self.caches.ledger().is_contended(node, now())
         } else {
             !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)
@@ -142,7 +141,7 @@ impl FileSystem {
         size: u32,
         fills_pages: bool,
         thread: u32,
-    ) -> Result<Answer> {
+    ) -> Result<Vec<Bytes>> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
         // A writable handle from before an expiry can no longer read. But a page belongs to every
         // mapping of the file, and a failure to fill it would kill the process with `SIGBUS`.
@@ -163,7 +162,7 @@ impl FileSystem {
                 if fills_pages && self.keeps_originals(open.node) {
                     self.originals.remember(open.node, offset, &pieces.concat(), size as usize);
                 }
-                return Ok(Answer::Pieces(pieces));
+                return Ok(pieces);
             }
         }
     }
@@ -175,7 +174,7 @@ impl FileSystem {
         (offset, data): (u64, Bytes),
         flags: i32,
         drop_setid: bool,
-    ) -> Result<Answer> {
+    ) -> Result<usize> {
         let (len, end) = (data.len(), offset + data.len() as u64);
         let is_write_back = access(flags) == Access::Read;
         let holds_pages = is_write_back || !open.is_direct;
@@ -184,7 +183,7 @@ impl FileSystem {
         self.caches.pages(open.node, |pages| pages.size().may_grow_to(end));
         if drop_setid {
             open.file.check_generation()?;
-            self.drop_setid(open.file.id(), caller, true).await?;
+            self.attrs.drop_setid(open.file.id(), caller, true).await?;
         }
         let changing = self.caches.changing(open.node).await;
         let write = async |data: Bytes| {
@@ -221,87 +220,7 @@ impl FileSystem {
         } else if !holds_pages {
             open.file.announce_if_written_through().await?;
         }
-        Ok(Answer::Count(len))
-    }
-
-    /// The files that may have stores in a shared mapping which the kernel has not written back.
-    pub fn mapped_for_writing(&self) -> Vec<NodeId> {
-        let mut nodes = self.files.nodes_with(OpenFile::may_be_stored_into);
-        nodes.retain(|node| self.caches.pages(*node, |pages| pages.may_be_mapped()));
-        nodes
-    }
-
-    pub fn is_mapped_for_writing(&self, node: NodeId) -> bool {
-        self.caches.pages(node, |pages| pages.may_be_mapped())
-            && self.files.any_of(node, OpenFile::may_be_stored_into)
-    }
-
-    /// Has the kernel write back what was stored into a file that is about to get another name, so
-    /// that those stores are committed first as writes are. A directory may hold any file.
-    ///
-    /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
-    /// which files are really below the directory, which is in `parent`, and wait only for those.
-    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
-        mapped.retain(|node| published.id.is_directory() || node.0 == published.ino.0);
-        if published.id.is_directory() {
-            let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
-            let mut were_dropped = join_all(tries).await.into_iter();
-            mapped.retain(|_| were_dropped.next() == Some(false));
-            let slow = mapped.iter().filter_map(|node| self.id(*node).ok()).collect();
-            if let Ok(below) = self.client.published_with(published.id, parent, slow).await {
-                mapped.retain(|node| self.id(*node).is_ok_and(|id| below.contains(&id)));
-            }
-        }
-        join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
-    }
-
-    /// Mapping a handle that bypasses the page cache drops the file's pages, so each page that is
-    /// stored into has been filled while such a handle was open. Before Linux 6.6 that is not so.
-    fn keeps_originals(&self, node: NodeId) -> bool {
-        self.maps_direct_files && self.files.any_of(node, OpenFile::may_be_stored_into)
-    }
-
-    /// Writes what was stored into these pages, and leaves their other bytes as the file has them.
-    async fn write_stores(
-        &self,
-        open: &OpenFile,
-        offset: u64,
-        pages: Bytes,
-    ) -> baton_client::Result<()> {
-        let Some(stores) = self.originals.compare(open.node, offset, &pages) else {
-            return open.file.write_back(offset, pages).await;
-        };
-        let is_alone = || open.file.size_while_sole_writer().is_some();
-        let was_alone = is_alone();
-        let merged = stores.merge(&pages, &open.file.read(offset, pages.len()).await?);
-        if was_alone && is_alone() {
-            // No other mount can be writing, and whole pages make fewer extents.
-            open.file.write_back(offset, merged).await?;
-        } else {
-            let write = |span: std::ops::Range<usize>| {
-                open.file.write_back(offset + span.start as u64, merged.slice(span))
-            };
-            join_all(stores.spans().into_iter().map(write))
-                .await
-                .into_iter()
-                .try_for_each(|it| it)?;
-        }
-        self.originals.remember(open.node, offset, &pages, pages.len());
-        Ok(())
-    }
-
-    /// The stores into these pages have returned long ago, so a failure here is a lost write.
-    async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
-        let bytes = offset..offset + data.len() as u64;
-        let written = async {
-            self.check_write_back(open.node)?;
-            self.write_stores(open, offset, data).await
-        };
-        Ok(written.await.inspect_err(|why| {
-            open.file.lost(bytes, why);
-            // The kernel keeps the pages as if they were clean, with the lost stores in them.
-            self.caches.pages(open.node, |pages| pages.wrote(false));
-        })?)
+        Ok(len)
     }
 
     /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
@@ -346,13 +265,13 @@ impl FileSystem {
         offset: u64,
         length: u64,
         mode: i32,
-    ) -> Result<Answer> {
+    ) -> Result<()> {
         const ZEROING: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
         if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
             return Err(Errno::OPNOTSUPP.into());
         }
         open.file.check_generation()?;
-        self.drop_setid(open.file.id(), caller, false).await?;
+        self.attrs.drop_setid(open.file.id(), caller, false).await?;
         let _changing = self.caches.changing(open.node).await;
         self.caches.pages(open.node, |pages| pages.wrote(true));
         if mode & ZEROING != 0 {
@@ -367,7 +286,7 @@ impl FileSystem {
             open.file.allocate(offset + length).await?;
         }
         open.file.announce_if_written_through().await?;
-        Ok(Answer::Done)
+        Ok(())
     }
 
     /// Saves the trip through the kernel's pages and back.
@@ -377,14 +296,14 @@ impl FileSystem {
         (to, to_offset): (&OpenFile, u64),
         length: u64,
         caller: Caller,
-    ) -> Result<Answer> {
+    ) -> Result<usize> {
         let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
         let len = data.len();
         if len == 0 {
-            return Ok(Answer::Count(0));
+            return Ok(0);
         }
         to.file.check_generation()?;
-        self.drop_setid(to.file.id(), caller, false).await?;
+        self.attrs.drop_setid(to.file.id(), caller, false).await?;
         let _changing = self.caches.changing(to.node).await;
         self.caches.pages(to.node, |pages| {
             pages.wrote(true);
@@ -399,28 +318,25 @@ impl FileSystem {
             to.file.sync().await?;
         }
         to.file.announce_if_written_through().await?;
-        Ok(Answer::Count(len))
+        Ok(len)
     }
 
-    pub async fn close(&self, open: &OpenFile, lock_owner: u64) -> Result<Answer> {
-        let written = match open.is_writable() {
+    pub async fn close(&self, open: &OpenFile) -> Result<()> {
+        Ok(match open.is_writable() {
             true if self.sync_close => open.file.sync().await,
             true => open.file.check(),
             false => Ok(()),
-        };
-        self.locks.closed_by(open, lock_owner).await;
-        done(written)
+        }?)
     }
 
-    pub async fn release(&self, handle: HandleId) -> Result<Answer> {
-        let open = self.files.remove(handle)?;
+    pub fn release(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
+        let open = self.handles.remove(handle)?;
         if open.uses_pages() {
             self.caches.pages(open.node, Pages::closed);
         }
         if open.may_be_stored_into() && !self.keeps_originals(open.node) {
             self.originals.forget(open.node);
         }
-        self.locks.released(&open, handle).await;
-        Ok(Answer::Done)
+        Ok(open)
     }
 }

@@ -13,8 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::caller::{SystemCall, system_call};
-use crate::threads;
+use crate::caller::{SystemCall, system_call, threads};
 
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 /// If we may not read a thread's system call, we cannot tell it from the thread's next one.

@@ -4,11 +4,15 @@
 //! the difference matters. A mount that may not read the entry, because it runs without root or in
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
+mod descriptor;
+pub mod threads;
+
 use std::time::{Duration, Instant};
 
 use baton_fuse::Caller;
 use baton_kernel_cache::TAKEN_IN_WITHIN;
 
+pub use self::descriptor::Descriptor;
 use crate::acl::{SETGID, SETUID};
 
 /// The system call in which a thread is waiting for us.

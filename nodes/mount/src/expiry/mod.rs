@@ -4,21 +4,22 @@
 //! only the kernel knows: how long a request has been in its queue, which system call a lookup is
 //! part of, and which descriptor or mapping is behind a request that names none, or the wrong one.
 
+mod old_calls;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_client::{Error, Generation};
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Operation};
+use baton_client::{Client, Error, Generation};
+use baton_fuse::{Errno, InodeProbe, Kernel, Operation};
 use baton_kernel_cache::RequestContext;
 use tokio::task::spawn_blocking;
 
-use crate::answer::Answer;
+use self::old_calls::OldCalls;
+use crate::caller::threads;
 use crate::convert::{Failure, Result};
-use crate::files::OpenFile;
-use crate::old_calls::OldCalls;
-use crate::serve::FileSystem;
-use crate::threads;
+use crate::files::Files;
+use crate::names::Names;
 
 const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
 const DOUBT_LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -33,7 +34,7 @@ pub struct Arrivals {
     generation: AtomicU64,
     inode_probe: Option<InodeProbe>,
     catching_up: tokio::sync::Mutex<()>,
-    pub old_calls: OldCalls,
+    old_calls: OldCalls,
 }
 
 impl Arrivals {
@@ -95,14 +96,35 @@ impl Step {
     }
 }
 
-impl FileSystem {
+pub struct Expiry {
+    client: Client,
+    arrivals: Arc<Arrivals>,
+    files: Arc<Files>,
+    names: Arc<Names>,
+}
+
+impl Expiry {
+    pub fn new(
+        client: Client,
+        arrivals: Arc<Arrivals>,
+        files: Arc<Files>,
+        names: Arc<Names>,
+    ) -> Expiry {
+        Expiry { client, arrivals, files, names }
+    }
+
+    /// The generation in which the thread's system call began, given its request's stamp.
+    pub async fn began(&self, thread: u32, stamp: Generation) -> Generation {
+        self.arrivals.old_calls.began(thread).await.unwrap_or(stamp)
+    }
+
     /// Sees to it that a system call from before the expiry does not go on to make its change by a
     /// new request. The kernel also goes on after `ESTALE`, by making the whole call again.
-    pub async fn end_step(
+    pub async fn end_step<T>(
         &self,
         (step, thread, began): (Step, u32, Generation),
-        mut answer: Result<Answer>,
-    ) -> Result<Answer> {
+        mut answer: Result<T>,
+    ) -> Result<T> {
         let goes_on = step != Step::Last || matches!(answer, Err(Failure(Errno::STALE)));
         if goes_on && let Err(stopped) = self.check_system_call(thread).await {
             if step == Step::Lookup {
@@ -154,26 +176,10 @@ impl FileSystem {
         }
         let (node, now) = (context.node, self.client.generation());
         let has_old_descriptor = now != Generation(0)
-            && (self.has_old_file(node, |_| true)
-                || self.directories.any_of(node, |it| it.opened_in != now));
+            && (self.files.has_old_file(node, |_| true) || self.names.has_old_directory(node));
         if has_old_descriptor && !threads::changes_attributes_by_path(context.thread).await {
             return Err(Error::Lost.into());
         }
         Ok(())
-    }
-
-    /// The kernel writes a dirty page back through the descriptor that was mapped last, whichever
-    /// mapping dirtied it. A mapping keeps its own descriptor open until its pages are written.
-    pub fn check_write_back(&self, node: NodeId) -> baton_client::Result<()> {
-        if self.has_old_file(node, OpenFile::may_be_stored_into) {
-            Err(Error::Lost)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn has_old_file(&self, node: NodeId, counts: impl Fn(&OpenFile) -> bool) -> bool {
-        self.client.generation() != Generation(0)
-            && self.files.any_of(node, |open| counts(open) && open.file.check_generation().is_err())
     }
 }

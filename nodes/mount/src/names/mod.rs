@@ -1,43 +1,36 @@
 //! Requests about the names in a directory.
 
+mod changes;
+mod found;
+mod listing;
+mod long_names;
+mod moved;
+
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use baton_client::{Attr, Created, DirPage, Error, Generation, Leased, RenameMode};
-use baton_fuse::{Errno, Listing, NodeId, Operation};
+use baton_client::{Attr, Client, Created, Error, Leased, RenameMode};
+use baton_fuse::{Errno, NodeId, Operation};
 use baton_kernel_cache::{Place, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::AttrChange;
-use baton_protocol::{Entry, Error as Refusal, Id, Kind, Name, NameHash, NewInode};
-use parking_lot::Mutex;
+use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode};
 use tokio::time::timeout;
 
+use self::changes::{Change, SecondTries};
+pub use self::found::{Found, Listed, LookedUp};
+use self::listing::OpenDirectory;
+use self::long_names::LOOKS_FOR_A_WALK;
 use crate::acl;
-use crate::answer::{Answer, Found, Listed};
-use crate::changes::Change;
 use crate::convert::{self, Failure, Result};
-use crate::files::access;
-use crate::serve::FileSystem;
+use crate::files::{Files, OpenFile, access};
+use crate::handles::Handles;
+use crate::kernel::{Caches, Changing};
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;
 const ATTRIBUTES_PATIENCE: Duration = Duration::from_millis(20);
-/// The cookies that follow `.` and `..`. No name's hash is so small.
-const AFTER_DOT: u64 = 1;
-const AFTER_DOT_DOT: u64 = 2;
-
-pub struct OpenDirectory {
-    pub opened_in: Generation,
-    /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
-    /// request, along with the cookie at which the page began.
-    page: Mutex<Option<(NameHash, DirPage)>>,
-}
-
-impl OpenDirectory {
-    pub fn new(opened_in: Generation) -> OpenDirectory {
-        OpenDirectory { opened_in, page: Mutex::default() }
-    }
-}
 
 /// To its users, a directory that is gone has no such name, and takes none.
 fn in_directory(error: Error) -> Failure {
@@ -48,9 +41,102 @@ fn found(name: Name, Created { entry, attr }: Created) -> Found {
     Found { name, entry, attr }
 }
 
-impl FileSystem {
+pub struct Names {
+    client: Client,
+    caches: Arc<Caches>,
+    files: Arc<Files>,
+    directories: Handles<OpenDirectory>,
+    second_tries: SecondTries,
+    long_names: bool,
+    /// How many more stacks to read before giving up on long names.
+    looks_for_a_walk: AtomicU32,
+}
+
+/// While this lasts, the kernel is promised no names in the directories that a request changes.
+pub struct Cleared<'a> {
+    _real: Vec<(Change, Changing<'a>)>,
+    _locked: Option<Change>,
+}
+
+impl Names {
+    pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>, long_names: bool) -> Names {
+        Names {
+            client,
+            caches,
+            files,
+            directories: Handles::new(),
+            second_tries: SecondTries::default(),
+            long_names,
+            looks_for_a_walk: if long_names { LOOKS_FOR_A_WALK } else { 0 }.into(),
+        }
+    }
+
+    /// A lookup or a request for attributes has arrived, which may be a step of a path walk.
+    pub async fn begin_step(&self, context: &RequestContext) {
+        if let Some(reparent) = self.second_tries.prepare(context).await {
+            self.finish_reparent(context, reparent).await;
+        }
+        if context.id.is_directory() {
+            self.look_for_a_walk(context.thread).await;
+        }
+    }
+
+    /// Returns once the kernel may be given these attributes of the node that it asked about.
+    pub async fn before_attributes(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
+        if self.long_names && context.id.is_directory() {
+            self.pass_gate(context, is_leased).await?;
+        } else if self.long_names && is_leased {
+            self.renew_neighbours(context);
+        }
+        Ok(())
+    }
+
+    /// The thread has been answered `ESTALE`, so the kernel may make its call once more.
+    pub fn expect_second_try(&self, thread: u32) {
+        self.second_tries.expect(thread);
+    }
+
+    /// A request is about to be answered, and the kernel may have held locks for it all this time.
+    pub fn held_up_for(&self, waited: Duration) {
+        self.second_tries.held_up_for(waited);
+    }
+
     /// Prepares for the request, if it changes names.
-    pub fn begin_change(
+    pub async fn clear(
+        &self,
+        context: &RequestContext,
+        operation: &Operation,
+    ) -> Result<Cleared<'_>> {
+        let changed_names = self.changed_names(context.node, operation);
+        let locked = self.begin_change(context, operation, &changed_names)?;
+        let real = self.clear_real_directories(context, operation).await;
+        self.withdraw_long_names(&changed_names).await;
+        Ok(Cleared { _real: real, _locked: locked })
+    }
+
+    /// The kernel looks up `.` to open a handle, and `..` to find a directory's way to the root.
+    pub async fn look_up_by_handle(
+        &self,
+        node: NodeId,
+        mut id: Id,
+        parent: bool,
+    ) -> Result<(Entry, Leased<Attr>)> {
+        if parent {
+            id = self.client.getattr(id).await?.value.parent.ok_or(Errno::STALE)?;
+        }
+        let attr = match self.client.getattr(id).await {
+            Err(Error::Refused(Refusal::NotFound)) => return Err(Errno::STALE.into()),
+            attr => attr?,
+        };
+        let (ino, kind) = (attr.value.ino, attr.value.kind);
+        if attr.value.nlink == 0 || !parent && ino.0 != node.0 {
+            return Err(Errno::STALE.into());
+        }
+        self.caches.before_telling(&attr.value).await;
+        Ok((Entry { id, ino, kind }, attr))
+    }
+
+    fn begin_change(
         &self,
         context: &RequestContext,
         operation: &Operation,
@@ -88,28 +174,28 @@ impl FileSystem {
         self.second_tries.begin(&self.caches, (dirs, names, places), retrying_thread).map(Some)
     }
 
-    pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<Answer> {
+    pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<LookedUp> {
         let mut answer = self.find(dir.id, name, true).await?;
-        if let Answer::Found(Found { entry: Leased { valid_for, .. }, .. })
-        | Answer::Absent(Leased { valid_for, .. }) = &mut answer
+        if let LookedUp::Found(Found { entry: Leased { valid_for, .. }, .. })
+        | LookedUp::Absent(Leased { valid_for, .. }) = &mut answer
             && self.second_tries.is_promised_nothing(dir.thread)
         {
             *valid_for = Duration::ZERO;
         }
         Ok(match answer {
-            Answer::Found(found) if found.entry.value.kind == Kind::Directory => {
+            LookedUp::Found(found) if found.entry.value.kind == Kind::Directory => {
                 self.found_directory(dir, found).await
             }
             answer => answer,
         })
     }
 
-    async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<Answer> {
+    async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<LookedUp> {
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
             let Some(value) = value else {
-                return Ok(Answer::Absent(Leased { value: name, valid_for }));
+                return Ok(LookedUp::Absent(Leased { value: name, valid_for }));
             };
             let mut attr = pin!(self.client.getattr(value.id));
             let attr = match timeout(ATTRIBUTES_PATIENCE, &mut attr).await {
@@ -117,7 +203,7 @@ impl FileSystem {
                 Err(_) => match name_is_enough.then(|| self.to_be_ignored(value)).flatten() {
                     Some(attr) => {
                         let entry = Leased::uncached(value);
-                        return Ok(Answer::Found(Found { name, entry, attr }));
+                        return Ok(LookedUp::Found(Found { name, entry, attr }));
                     }
                     None => attr.await,
                 },
@@ -127,7 +213,7 @@ impl FileSystem {
                 attr => {
                     let (entry, attr) = (Leased { value, valid_for }, attr?);
                     self.caches.before_telling(&attr.value).await;
-                    return Ok(Answer::Found(Found { name, entry, attr }));
+                    return Ok(LookedUp::Found(Found { name, entry, attr }));
                 }
             }
         }
@@ -147,10 +233,10 @@ impl FileSystem {
         Ok(acl::inherit(new, umask as u16, &parent.value))
     }
 
-    pub async fn make(&self, dir: Id, name: Name, new: NewInode, umask: u32) -> Result<Answer> {
+    pub async fn make(&self, dir: Id, name: Name, new: NewInode, umask: u32) -> Result<Found> {
         let new = self.inherit(dir, new, umask).await?;
         let created = self.client.create(dir, &name, new).await.map_err(in_directory)?;
-        Ok(Answer::Made(found(name, created)))
+        Ok(found(name, created))
     }
 
     pub async fn create(
@@ -160,7 +246,7 @@ impl FileSystem {
         new: NewInode,
         umask: u32,
         flags: i32,
-    ) -> Result<Answer> {
+    ) -> Result<(Found, OpenFile)> {
         let new = self.inherit(dir, new, umask).await?;
         loop {
             match self.client.create_open(dir, &name, new.clone()).await {
@@ -168,11 +254,11 @@ impl FileSystem {
                 outcome => {
                     let (created, file) = outcome.map_err(in_directory)?;
                     let found = found(name, created);
-                    let open = self.opened(file, found.node(), flags);
-                    return Ok(Answer::Created(found, open));
+                    let open = self.files.opened(file, found.node(), flags);
+                    return Ok((found, open));
                 }
             }
-            if let Answer::Found(found) = self.find(dir, name.clone(), false).await? {
+            if let LookedUp::Found(found) = self.find(dir, name.clone(), false).await? {
                 return self.open_rival(found, new.uid, flags).await;
             }
         }
@@ -181,41 +267,37 @@ impl FileSystem {
     /// Another mount created the name since the kernel looked. The kernel checks no permission on
     /// what it believes to have created, so unless the case is plain we answer `ESTALE`, upon which
     /// it starts the whole call again. It does that only once.
-    async fn open_rival(&self, mut found: Found, uid: u32, flags: i32) -> Result<Answer> {
+    async fn open_rival(
+        &self,
+        mut found: Found,
+        uid: u32,
+        flags: i32,
+    ) -> Result<(Found, OpenFile)> {
         let (id, inode) = (found.entry.value.id, &found.attr.value);
         let is_allowed = uid == 0 || (uid == inode.uid && inode.mode & 0o600 == 0o600);
         let has_setid = inode.mode & (acl::SETUID | acl::SETGID) != 0;
         if inode.kind != Kind::File || !is_allowed || has_setid {
             return Err(Errno::STALE.into());
         }
-        let open = self.open(found.node(), id, flags).await?;
+        let open = self.files.open(found.node(), id, flags).await?;
         if flags & libc::O_TRUNC != 0 && access(flags) == baton_client::Access::Write {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
             found.attr = self.client.setattr(id, change).await?.ok_or(Errno::STALE)?;
         }
-        Ok(Answer::Created(found, open))
+        Ok((found, open))
     }
 
-    pub fn id(&self, node: NodeId) -> Result<Id> {
-        Ok(self.caches.ledger().id(node).ok_or(Errno::STALE)?)
-    }
-
-    pub async fn link(&self, dir: Id, name: Name, target: NodeId) -> Result<Answer> {
-        let id = self.id(target)?;
+    pub async fn link(&self, dir: Id, name: Name, target: NodeId) -> Result<Found> {
+        let id = self.caches.id(target)?;
         let inode = self.client.getattr(id).await?.value;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
-        self.collect_stores(self.mapped_for_writing(), entry, Id::ROOT).await;
+        self.files.collect_stores(self.files.mapped_for_writing(), entry, Id::ROOT).await;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(&created.attr.value).await;
-        Ok(Answer::Made(found(name, created)))
+        Ok(found(name, created))
     }
 
-    pub async fn rename(
-        &self,
-        from: (NodeId, Name),
-        to: (NodeId, Name),
-        flags: u32,
-    ) -> Result<Answer> {
+    pub async fn rename(&self, from: (NodeId, Name), to: (NodeId, Name), flags: u32) -> Result<()> {
         let mode = match flags {
             0 => RenameMode::Replace,
             libc::RENAME_NOREPLACE => RenameMode::NoReplace,
@@ -226,13 +308,13 @@ impl FileSystem {
         // Booked beforehand, since the client may take the new name back before it returns to us.
         self.caches.ledger().renamed(from, to);
         self.caches.ledger().renamed(to, from);
-        let (from_dir, to_dir) = (self.id(from.0)?, self.id(to.0)?);
-        let mapped = self.mapped_for_writing();
+        let (from_dir, to_dir) = (self.caches.id(from.0)?, self.caches.id(to.0)?);
+        let mapped = self.files.mapped_for_writing();
         let published =
             [Some((from_dir, from.1)), (mode == RenameMode::Exchange).then_some((to_dir, to.1))];
         for (dir, name) in published.into_iter().flatten().filter(|_| !mapped.is_empty()) {
             if let Some(entry) = self.client.lookup(dir, name).await.map_err(in_directory)?.value {
-                self.collect_stores(mapped.clone(), entry, dir).await;
+                self.files.collect_stores(mapped.clone(), entry, dir).await;
             }
         }
         self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
@@ -244,61 +326,6 @@ impl FileSystem {
         }
         let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
         ledger.places().renamed(from, to, mode == RenameMode::Exchange);
-        Ok(Answer::Done)
-    }
-
-    pub async fn read_dir(
-        &self,
-        context: &RequestContext,
-        open: &OpenDirectory,
-        cookie: u64,
-        size: u32,
-        with_entries: bool,
-    ) -> Result<Answer> {
-        let dir = context.id;
-        let real = self.caches.ledger().stands_in_for(context.node).unwrap_or(context.node);
-        let mut listing = Listing::new(size, with_entries);
-        if cookie < AFTER_DOT {
-            listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
-        }
-        if cookie < AFTER_DOT_DOT {
-            let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
-            let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
-            listing.push(b"..", parent.unwrap_or(real).0, libc::S_IFDIR, AFTER_DOT_DOT, None);
-        }
-
-        let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
-        let rest = |page: &DirPage| page.names.partition_point(|(name, _)| name.hashed() <= after);
-        let kept = open.page.lock().take().filter(|(began, page)| {
-            *began < after && (rest(page) < page.names.len() || !page.more)
-        });
-        let (began, page) = match kept {
-            Some(kept) => kept,
-            None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
-        };
-        let with_entries =
-            with_entries && self.caches.ledger().is_worth_entries(context.node, now());
-        let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
-            let is_fresh = || {
-                let node = NodeId(entry.ino.0);
-                self.long_names && self.caches.ledger().is_fresh(context.node, name, node, now())
-            };
-            let found =
-                (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
-            (name.clone(), *entry, found)
-        });
-        let names = names.collect();
-        *open.page.lock() = Some((began, page));
-        Ok(Answer::Listing(Listed { listing, names }))
-    }
-
-    /// A listing may be old and must not ask every writer to flush, so it carries only what is
-    /// cached.
-    fn cached(&self, dir: Id, name: &Name, entry: Entry) -> Option<Found> {
-        let attr = self.client.cached_attr(entry.id)?;
-        let named =
-            self.client.cached_name(dir, name).filter(|named| named.value == Some(entry))?;
-        let entry = Leased { value: entry, valid_for: named.valid_for };
-        Some(Found { name: name.clone(), entry, attr })
+        Ok(())
     }
 }

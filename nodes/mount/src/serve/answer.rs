@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
-use baton_client::{Attr, Leased};
-use baton_fuse::{self as fuse, Listing, NodeId, Opened, Reply};
+use baton_client::{Attr, Generation, Leased};
+use baton_fuse::{self as fuse, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::{Ledger, RequestContext};
 use baton_protocol::{Entry, Kind, Name, Tick};
 use bytes::Bytes;
 
-use crate::convert;
+use super::FileSystem;
+use crate::convert::{self, Result};
 use crate::files::OpenFile;
-use crate::names::OpenDirectory;
-use crate::serve::FileSystem;
+use crate::names::{Found, Listed, LookedUp};
 
 pub enum Answer {
     Done,
@@ -37,24 +37,31 @@ pub enum Answer {
     Made(Found),
     Created(Found, OpenFile),
     File(OpenFile),
-    Directory(OpenDirectory),
+    /// A directory, opened in this generation.
+    Directory(Generation),
     Listing(Listed),
 }
 
-/// A name in the directory asked about, and what it leads to.
-pub struct Found {
-    pub name: Name,
-    pub entry: Leased<Entry>,
-    pub attr: Leased<Attr>,
-}
-
-pub struct Listed {
-    /// Holds `.` and `..` where they belong, and has room for perhaps only some of the names.
-    pub listing: Listing,
-    pub names: Vec<(Name, Entry, Option<Found>)>,
+impl From<LookedUp> for Answer {
+    fn from(outcome: LookedUp) -> Answer {
+        match outcome {
+            LookedUp::Absent(name) => Answer::Absent(name),
+            LookedUp::Found(found) => Answer::Found(found),
+            LookedUp::StandIn(found) => Answer::StandIn(found),
+        }
+    }
 }
 
 impl Answer {
+    /// An extended attribute or a list of them, for a caller with this much room.
+    pub fn fitted(value: Bytes, room: u32) -> Result<Answer> {
+        match room as usize {
+            0 => Ok(Answer::Count(value.len())),
+            room if room < value.len() => Err(Errno::RANGE.into()),
+            _ => Ok(Answer::Data(value)),
+        }
+    }
+
     /// Visits the inodes that the kernel will know after this answer.
     fn for_each_entry(&self, mut visit: impl FnMut(&Entry)) {
         match self {
@@ -69,7 +76,7 @@ impl Answer {
 }
 
 impl FileSystem {
-    pub fn send(&self, context: &RequestContext, answer: Answer, reply: Reply) {
+    pub(super) fn send(&self, context: &RequestContext, answer: Answer, reply: Reply) {
         let caches = &self.caches;
         if let Some(table) = self.handle_table.as_ref().filter(|it| it.outlives_the_mount()) {
             answer.for_each_entry(|entry| table.record(NodeId(entry.ino.0), entry.id));
@@ -145,16 +152,16 @@ impl FileSystem {
             Answer::Created(mut found, file) => caches.promise(
                 |ledger, now| {
                     ledger.with_newest_size(context, &mut found.attr, now);
-                    (found.enter(ledger, context, now), self.hand_out(ledger, file))
+                    (found.enter(ledger, context, now), self.files.hand_out(ledger, file))
                 },
                 |(entry, opened)| reply.created(&entry, &opened),
             ),
             Answer::File(file) => {
-                let opened = self.hand_out(&mut caches.ledger(), file);
+                let opened = self.files.hand_out(&mut caches.ledger(), file);
                 reply.opened(&opened);
             }
-            Answer::Directory(open) => {
-                let handle = self.directories.insert(context.node, open);
+            Answer::Directory(opened_in) => {
+                let handle = self.names.open_dir(context.node, opened_in);
                 reply.opened(&Opened {
                     handle,
                     direct: false,
@@ -168,20 +175,6 @@ impl FileSystem {
             ),
         }
     }
-
-    fn hand_out(&self, ledger: &mut Ledger, file: OpenFile) -> Opened {
-        if file.uses_pages() {
-            ledger.opened(file.node);
-        }
-        let (direct, flush_on_close) = (file.is_direct, file.reports_close);
-        // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
-        Opened {
-            handle: self.files.insert(file.node, file),
-            direct,
-            keep_pages: true,
-            flush_on_close,
-        }
-    }
 }
 
 fn describe(
@@ -193,43 +186,4 @@ fn describe(
 ) -> (fuse::Attr, Duration) {
     let timeout = ledger.promise_attrs(context, (context.node, value), is_getattr, *valid_for, now);
     (convert::attr(value), timeout)
-}
-
-impl Found {
-    pub fn node(&self) -> NodeId {
-        NodeId(self.entry.value.ino.0)
-    }
-
-    fn enter(&self, ledger: &mut Ledger, context: &RequestContext, now: Tick) -> fuse::Entry {
-        let Found { name, entry, attr } = self;
-        let node = ledger.remember(entry.value, &attr.value);
-        if entry.value.kind == Kind::Directory {
-            ledger.places().found(node, (context.node, name.clone()));
-        }
-        let name_timeout =
-            ledger.promise_name(context, (name, Some(entry.value.kind)), entry.valid_for, now);
-        let attr_timeout =
-            ledger.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
-        fuse::Entry { node, attr: convert::attr(&attr.value), name_timeout, attr_timeout }
-    }
-}
-
-impl Listed {
-    fn enter(mut self, ledger: &mut Ledger, context: &RequestContext, now: Tick) -> Listing {
-        for (name, entry, found) in self.names {
-            if !self.listing.has_room_for(name.as_bytes()) {
-                break;
-            }
-            // Only a lookup can wait for a directory's old name, or a file's last page, to go.
-            let found = found.filter(|found| {
-                let pages = ledger.pages(found.node());
-                !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
-                    && !ledger.places().has_moved(found.node(), context.node)
-            });
-            let known = found.map(|found| found.enter(ledger, context, now));
-            let mode = convert::type_bits(entry.kind);
-            self.listing.push(name.as_bytes(), entry.ino.0, mode, name.hashed().0, known.as_ref());
-        }
-        self.listing
-    }
 }

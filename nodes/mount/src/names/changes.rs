@@ -21,9 +21,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::caches::Caches;
+use crate::caller::threads;
 use crate::convert::Result;
-use crate::threads;
+use crate::kernel::Caches;
 
 /// A second try that has not reached us after this long has probably failed in the kernel. The time
 /// that it may have spent there behind another call's locks does not count.

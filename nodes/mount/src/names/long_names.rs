@@ -18,9 +18,9 @@ use baton_protocol::Name;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::Names;
+use crate::caller::threads::{self, Position};
 use crate::convert::Result;
-use crate::serve::FileSystem;
-use crate::threads::{self, Position};
 
 /// After so many requests with no path walk in their stacks, we conclude that none will show.
 pub const LOOKS_FOR_A_WALK: u32 = 10_000;
@@ -30,9 +30,9 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 /// How long we hold a thread that may have the lock. `ESTALE` then makes it unlock and try again.
 const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
 
-impl FileSystem {
+impl Names {
     /// Names stay short until we have seen that this kernel's stacks show a path walk.
-    pub async fn look_for_a_walk(&self, thread: u32) {
+    pub(super) async fn look_for_a_walk(&self, thread: u32) {
         let has_a_look_left = || {
             self.looks_for_a_walk.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
         };
@@ -45,7 +45,7 @@ impl FileSystem {
 
     /// Returns once a request for a directory's attributes may be answered. `is_leased` says
     /// whether the client gave those attributes under a lease.
-    pub async fn pass_gate(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
+    pub(super) async fn pass_gate(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
         let (caches, dir) = (&self.caches, context.node);
         if !caches.ledger().has_long_names(dir) {
             return Ok(());
@@ -72,7 +72,7 @@ impl FileSystem {
     }
 
     /// The names that the request changes, in the directories for which stand-ins stand.
-    pub fn changed_names(&self, dir: NodeId, operation: &Operation) -> Vec<Place> {
+    pub(super) fn changed_names(&self, dir: NodeId, operation: &Operation) -> Vec<Place> {
         use Operation::*;
         let names = match operation {
             _ if !self.long_names => return Vec::new(),
@@ -93,7 +93,7 @@ impl FileSystem {
     }
 
     /// For a change that goes ahead with the directory locked: walks there wait until it is over.
-    pub async fn withdraw_long_names(&self, places: &[Place]) {
+    pub(super) async fn withdraw_long_names(&self, places: &[Place]) {
         if !places.is_empty() {
             let recall = self.caches.ledger().withdraw_long_names(places, now());
             if !recall.gates.is_empty() {
@@ -104,8 +104,8 @@ impl FileSystem {
 
     /// The kernel has asked for a file's attributes. If it keeps asking about files in that
     /// directory, we list the directory ourselves, which renews them all at a fraction of the cost.
-    pub fn renew_neighbours(&self, file: &RequestContext) {
-        let Some(inode_probe) = &self.caches.inode_probe else { return };
+    pub(super) fn renew_neighbours(&self, file: &RequestContext) {
+        let Some(inode_probe) = self.caches.inode_probe() else { return };
         let Some((dir, limit)) = self.caches.ledger().start_renewal(file, now()) else { return };
         let (caches, inode_probe) = (self.caches.clone(), inode_probe.clone());
         spawn_blocking(move || {

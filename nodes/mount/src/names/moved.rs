@@ -16,33 +16,36 @@ use baton_net::clock::tick as now;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::answer::{Answer, Found};
-use crate::caches::Changing;
-use crate::changes::{Change, PATIENCE, PendingReparent};
-use crate::serve::FileSystem;
-use crate::threads::{self, Doing};
+use super::changes::{Change, PATIENCE, PendingReparent};
+use super::{Found, LookedUp, Names};
+use crate::caller::threads::{self, Doing};
+use crate::kernel::Changing;
 
-impl FileSystem {
+impl Names {
     /// The answer to a lookup that has found a directory.
-    pub async fn found_directory(&self, context: &RequestContext, mut found: Found) -> Answer {
+    pub(super) async fn found_directory(
+        &self,
+        context: &RequestContext,
+        mut found: Found,
+    ) -> LookedUp {
         let (dir, parent, thread) = (found.node(), context.node, context.thread);
         let has_moved = || self.caches.ledger().places().has_moved(dir, parent);
         if !has_moved() || threads::is_ours(thread) {
-            return Answer::Found(found);
+            return LookedUp::Found(found);
         }
         // The kernel would refuse to make a directory its own ancestor.
         if self.caches.ledger().places().is_above(dir, parent) {
-            return Answer::StandIn(found);
+            return LookedUp::StandIn(found);
         }
         let (doing, way_is_made) =
             (threads::doing(thread).await, self.caches.make_way(dir, parent));
         if doing == Doing::ChangingNames {
-            return Answer::StandIn(found);
+            return LookedUp::StandIn(found);
         }
         way_is_made.await;
         // `getcwd` fails in a stand-in once that has been replaced.
         if has_moved() && self.second_tries.is_on_one(thread) && doing != Doing::Entering {
-            return Answer::StandIn(found);
+            return LookedUp::StandIn(found);
         }
 
         // If the kernel manages, the thread asks for these next. If it does not, the second try
@@ -58,16 +61,16 @@ impl FileSystem {
         let place = (parent, found.name.clone());
         self.second_tries
             .reparent(thread, PendingReparent { dir, place, may_change: doing == Doing::Unknown });
-        Answer::Found(found)
+        LookedUp::Found(found)
     }
 
     /// Sees the move through that the thread's last lookup began, from a thread that has no lock.
-    pub async fn finish_reparent(
+    pub(super) async fn finish_reparent(
         &self,
         context: &RequestContext,
         PendingReparent { dir, place, .. }: PendingReparent,
     ) {
-        let has_settled = match self.caches.inode_probe.clone() {
+        let has_settled = match self.caches.inode_probe().cloned() {
             None => context.node == dir,
             Some(inode_probe) => {
                 let ((parent, name), until) = (place.clone(), now() + PATIENCE);
@@ -90,7 +93,7 @@ impl FileSystem {
     }
 
     /// The kernel does not know that a change in a stand-in is one in the real directory too.
-    pub async fn clear_real_directories(
+    pub(super) async fn clear_real_directories(
         &self,
         context: &RequestContext,
         operation: &Operation,

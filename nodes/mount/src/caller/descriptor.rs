@@ -7,7 +7,7 @@
 
 use std::fs;
 
-use crate::caller::{SystemCall, system_call};
+use super::{SystemCall, system_call};
 
 /// One descriptor of one process.
 #[derive(Clone, Copy, PartialEq)]

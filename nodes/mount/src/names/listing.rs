@@ -1,0 +1,93 @@
+//! Open directories, and the listings that are read through them.
+
+use baton_client::{DirPage, Generation, Leased};
+use baton_fuse::{HandleId, Listing, NodeId};
+use baton_kernel_cache::RequestContext;
+use baton_net::clock::tick as now;
+use baton_protocol::{Entry, Id, Name, NameHash};
+use parking_lot::Mutex;
+
+use super::{Found, Listed, Names, in_directory};
+use crate::convert::Result;
+
+/// The cookies that follow `.` and `..`. No name's hash is so small.
+const AFTER_DOT: u64 = 1;
+const AFTER_DOT_DOT: u64 = 2;
+
+pub struct OpenDirectory {
+    opened_in: Generation,
+    /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
+    /// request, along with the cookie at which the page began.
+    page: Mutex<Option<(NameHash, DirPage)>>,
+}
+
+impl Names {
+    pub fn open_dir(&self, node: NodeId, opened_in: Generation) -> HandleId {
+        self.directories.insert(node, OpenDirectory { opened_in, page: Mutex::default() })
+    }
+
+    pub fn release_dir(&self, handle: HandleId) -> Result<()> {
+        self.directories.remove(handle).map(drop)
+    }
+
+    /// Whether the node has a handle from before an expiry.
+    pub fn has_old_directory(&self, node: NodeId) -> bool {
+        let now = self.client.generation();
+        self.directories.any_of(node, |it| it.opened_in != now)
+    }
+
+    pub async fn read_dir(
+        &self,
+        context: &RequestContext,
+        handle: HandleId,
+        cookie: u64,
+        size: u32,
+        with_entries: bool,
+    ) -> Result<Listed> {
+        let (dir, open) = (context.id, self.directories.get(handle)?);
+        let real = self.caches.ledger().stands_in_for(context.node).unwrap_or(context.node);
+        let mut listing = Listing::new(size, with_entries);
+        if cookie < AFTER_DOT {
+            listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
+        }
+        if cookie < AFTER_DOT_DOT {
+            let parent = self.client.getattr(dir).await.map_err(in_directory)?.value.parent;
+            let parent = parent.and_then(|parent| self.caches.ledger().node(parent));
+            listing.push(b"..", parent.unwrap_or(real).0, libc::S_IFDIR, AFTER_DOT_DOT, None);
+        }
+
+        let after = NameHash(if cookie <= AFTER_DOT_DOT { 0 } else { cookie });
+        let rest = |page: &DirPage| page.names.partition_point(|(name, _)| name.hashed() <= after);
+        let kept = open.page.lock().take().filter(|(began, page)| {
+            *began < after && (rest(page) < page.names.len() || !page.more)
+        });
+        let (began, page) = match kept {
+            Some(kept) => kept,
+            None => (after, self.client.readdir(dir, after).await.map_err(in_directory)?),
+        };
+        let with_entries =
+            with_entries && self.caches.ledger().is_worth_entries(context.node, now());
+        let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
+            let is_fresh = || {
+                let node = NodeId(entry.ino.0);
+                self.long_names && self.caches.ledger().is_fresh(context.node, name, node, now())
+            };
+            let found =
+                (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
+            (name.clone(), *entry, found)
+        });
+        let names = names.collect();
+        *open.page.lock() = Some((began, page));
+        Ok(Listed { listing, names })
+    }
+
+    /// A listing may be old and must not ask every writer to flush, so it carries only what is
+    /// cached.
+    fn cached(&self, dir: Id, name: &Name, entry: Entry) -> Option<Found> {
+        let attr = self.client.cached_attr(entry.id)?;
+        let named =
+            self.client.cached_name(dir, name).filter(|named| named.value == Some(entry))?;
+        let entry = Leased { value: entry, valid_for: named.valid_for };
+        Some(Found { name: name.clone(), entry, attr })
+    }
+}

@@ -1,0 +1,21 @@
+//! What whoever starts a mount can choose.
+
+use std::sync::Arc;
+
+use baton_fuse::MountOptions;
+
+use crate::file_handles::HandleTable;
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub kernel: MountOptions,
+    pub client: baton_client::Options,
+    /// `close` waits as `fsync` does.
+    pub sync_close: bool,
+    /// The kernel keeps names until they are revoked, and not for a quarter of a second.
+    pub long_names: bool,
+    /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
+    pub squash_root: bool,
+    /// Without one, file handles last for this mount's life, as far as a table in memory reaches.
+    pub handle_table: Option<Arc<HandleTable>>,
+}

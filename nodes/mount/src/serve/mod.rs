@@ -1,0 +1,347 @@
+//! The way from a request to its reply.
+//!
+//! Each request becomes a future that is polled once on the thread that read it. Whatever the
+//! client has cached is answered there and then; only what must wait goes to the runtime.
+
+mod answer;
+mod upper_cache;
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use baton_client::{Client, Generation, Host};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, RequestId, Session};
+use baton_kernel_cache::RequestContext;
+use baton_net::clock::tick as now;
+use baton_net::latency::Recorder;
+use baton_protocol::{Kind, NewInode};
+use futures::future::OptionFuture;
+
+use self::answer::Answer;
+use self::upper_cache::KernelCache;
+use crate::attrs::Attrs;
+use crate::caller::threads;
+use crate::convert::{self, Failure, Result, name};
+use crate::expiry::{Arrivals, Expiry, Step};
+use crate::file_handles::HandleTable;
+use crate::files::Files;
+use crate::kernel::Caches;
+use crate::locks::Locks;
+use crate::names::Names;
+use crate::options::Options;
+
+/// How often we look whether the caller of a slow request has been killed.
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// How long an exiting process is kept while its files are closed.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// The user, and its group.
+const NOBODY: u32 = 65534;
+
+/// A long name lasts only while the client caches it. A listed file that is in use counts four times.
+const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
+
+/// The mount's components. Only this module knows them all.
+pub struct FileSystem {
+    client: Client,
+    caches: Arc<Caches>,
+    attrs: Attrs,
+    files: Arc<Files>,
+    locks: Locks,
+    names: Arc<Names>,
+    arrivals: Arc<Arrivals>,
+    expiry: Expiry,
+    handle_table: Option<Arc<HandleTable>>,
+    waits: Arc<Recorder>,
+    long_names: bool,
+    squash_root: bool,
+}
+
+impl FileSystem {
+    /// Starts the client too, since each needs the other.
+    pub fn new(host: Arc<dyn Host>, session: &Session, mut options: Options) -> Arc<FileSystem> {
+        let Options { long_names, sync_close, squash_root, .. } = options;
+        let caches = Caches::new(session.kernel(), session.inode_probe());
+        let arrivals = Arrivals::new(session.kernel(), session.inode_probe());
+        let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
+        options.client.upper_cache = Some(kernel_cache.clone());
+        if long_names {
+            options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
+        }
+        let client = Client::new(host, options.client);
+        let attrs = Attrs::new(client.clone(), caches.clone(), long_names);
+        let files = Arc::new(Files::new(
+            client.clone(),
+            caches.clone(),
+            attrs.clone(),
+            sync_close,
+            session.maps_direct_files(),
+        ));
+        let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone(), long_names));
+        let file_system = Arc::new(FileSystem {
+            locks: Locks::new(client.clone(), caches.clone(), files.clone()),
+            expiry: Expiry::new(client.clone(), arrivals.clone(), files.clone(), names.clone()),
+            handle_table: options
+                .handle_table
+                .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
+            waits: Arc::default(),
+            client,
+            caches,
+            attrs,
+            files,
+            names,
+            arrivals,
+            long_names,
+            squash_root,
+        });
+        kernel_cache.serve(&file_system);
+        file_system
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn waits(&self) -> Arc<Recorder> {
+        self.waits.clone()
+    }
+
+    /// Does the work that no request asks for. Never returns.
+    pub async fn keep_house(self: Arc<Self>) {
+        let sweep = self.caches.clone().sweep(self.client.clone());
+        let shed = self.long_names.then(|| self.caches.clone().shed());
+        tokio::join!(sweep, OptionFuture::from(shed), self.locks.watch_for_abandoned_locks());
+    }
+
+    /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
+    pub fn serve(self: &Arc<Self>, session: &Session) -> std::io::Result<()> {
+        session.serve(
+            || self.arrivals.stamp(),
+            |request, reply, began| self.take(request, reply, began),
+        )
+    }
+
+    fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
+        let Request { node, caller, operation } = request;
+        match &operation {
+            Operation::Write { offset, data, .. } => {
+                tracing::trace!(node = node.0, caller.thread, "Write {} at {offset}", data.len())
+            }
+            _ => tracing::trace!(node = node.0, caller.thread, "{operation:?}"),
+        }
+        let node = match operation {
+            Operation::Forget(forgotten) => {
+                return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
+            }
+            Operation::Interrupt(request) => return self.locks.interrupt(request),
+            // These can outlive their node, or have none.
+            Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
+                NodeId::ROOT
+            }
+            _ => node,
+        };
+        let known = self.caches.ledger().begin(node, caller.thread, now());
+        let by_handle = || {
+            let is_dot = matches!(&operation, Operation::Lookup { name } if name == ".");
+            let id = self.handle_table.as_ref().filter(|_| is_dot)?.find(node)?;
+            Some(self.caches.ledger().begin_with_id((node, id), caller.thread, now()))
+        };
+        let Some(context) = known.or_else(by_handle) else {
+            return reply.error(Errno::STALE);
+        };
+        let (this, id) = (self.clone(), reply.id());
+        let mut answer = Box::pin(async move {
+            let began = this.expiry.began(caller.thread, began).await;
+            let step = (Step::of(&operation), caller.thread, began);
+            Client::began_in(began, async {
+                let answer = this.answer(id, context, caller, operation, began).await;
+                this.expiry.end_step(step, answer).await
+            })
+            .await
+        });
+        if let std::task::Poll::Ready(answer) =
+            answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            return self.finish(&context, answer, reply);
+        }
+        let (this, began) = (self.clone(), now());
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                answer = &mut answer => {
+                    this.names.held_up_for(now() - began);
+                    this.finish(&context, answer, reply);
+                    tracing::trace!(caller.thread, "waited {:?}", now() - began);
+                    return this.waits.record(now() - began);
+                }
+                () = until_dying(caller.thread) => reply.error(Errno::INTR),
+            }
+            // The kernel believes that the request failed, but it may yet change something.
+            drop(answer.await);
+            let recall = this.caches.ledger().revoke_all();
+            this.caches.recall(recall).await;
+        });
+    }
+
+    fn forget(&self, node: NodeId, lookups: u64) {
+        let id = self.caches.ledger().id(node);
+        if let Some((table, id)) = self.handle_table.as_ref().zip(id)
+            && self.caches.ledger().stands_in_for(node).is_none()
+        {
+            table.record(node, id);
+        }
+        self.caches.ledger().forget(node, lookups);
+    }
+
+    fn finish(&self, context: &RequestContext, answer: Result<Answer>, reply: Reply) {
+        match answer {
+            Ok(answer) => self.send(context, answer, reply),
+            Err(Failure(errno)) => {
+                if errno == Errno::STALE {
+                    self.names.expect_second_try(context.thread);
+                }
+                reply.error(errno)
+            }
+        }
+    }
+
+    async fn answer(
+        &self,
+        request: RequestId,
+        context: RequestContext,
+        caller: Caller,
+        operation: Operation,
+        began: Generation,
+    ) -> Result<Answer> {
+        use Operation::*;
+        let RequestContext { node, id, .. } = context;
+        let owner = |id| if id == 0 && self.squash_root { NOBODY } else { id };
+        let new = |mode, rdev| NewInode {
+            kind: convert::kind(mode),
+            mode: convert::permissions(mode),
+            uid: owner(caller.uid),
+            gid: owner(caller.gid),
+            rdev,
+            ..NewInode::default()
+        };
+        let FileSystem { client, attrs, files, locks, names, .. } = self;
+        if matches!(operation, Lookup { .. } | GetAttr { .. }) {
+            names.begin_step(&context).await;
+        }
+        self.expiry.check_descriptor(&context, &operation).await?;
+        let _cleared = names.clear(&context, &operation).await?;
+        match operation {
+            Lookup { name: it } if it == "." || it == ".." => {
+                let (entry, attr) = names.look_up_by_handle(node, id, it == "..").await?;
+                Ok(Answer::Nameless(entry, attr))
+            }
+            Lookup { name: it } => names.lookup(&context, name(it)?).await.map(Answer::from),
+            Make { name: it, mode, umask, rdev } => {
+                names.make(id, name(it)?, new(mode, rdev), umask).await.map(Answer::Made)
+            }
+            Symlink { name: it, target } => {
+                let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
+                names.make(id, name(it)?, link, 0).await.map(Answer::Made)
+            }
+            Create { name: it, mode, umask, flags } => {
+                let (found, open) = names.create(id, name(it)?, new(mode, 0), umask, flags).await?;
+                Ok(Answer::Created(found, open))
+            }
+            Link { name: it, target } => names.link(id, name(it)?, target).await.map(Answer::Made),
+            Unlink { name: it } => done(client.unlink(id, &name(it)?).await),
+            RemoveDir { name: it } => done(client.rmdir(id, &name(it)?).await),
+            Rename { name: it, to_dir, to_name, flags } => {
+                done(names.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await)
+            }
+            OpenDir => Ok(Answer::Directory(began)),
+            ReadDir { handle, cookie, size, with_entries } => names
+                .read_dir(&context, handle, cookie, size, with_entries)
+                .await
+                .map(Answer::Listing),
+            ReleaseDir { handle } => done(names.release_dir(handle)),
+            FsyncDir => done(client.sync_file(id).await),
+
+            GetAttr { handle } => {
+                let attr = client.getattr(id).await?;
+                names.before_attributes(&context, !attr.valid_for.is_zero()).await?;
+                match handle {
+                    Some(_) => self.caches.prepare_to_read(&attr.value).await,
+                    None => self.caches.before_telling(&attr.value).await,
+                }
+                Ok(Answer::Attr(attr))
+            }
+            SetAttr(change) => files.setattr(id, caller, change).await.map(Answer::Changed),
+            ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
+            GetXattr { name, size } => Answer::fitted(attrs.get_xattr(id, &name).await?, size),
+            ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
+            SetXattr { name, value, flags, drop_setgid } => {
+                done(attrs.set_xattr(id, name, value, flags, drop_setgid).await)
+            }
+            RemoveXattr { name } => done(attrs.remove_xattr(id, name).await),
+            StatFs => attrs.statfs().await.map(Answer::Space),
+            SyncFs => done(client.sync_all().await),
+
+            Open { flags } => files.open(node, id, flags).await.map(Answer::File),
+            Read { handle, offset, size, fills_pages } => {
+                let open = files.get(handle)?;
+                files
+                    .read(&open, offset, size, fills_pages, caller.thread)
+                    .await
+                    .map(Answer::Pieces)
+            }
+            Write { handle, offset, data, flags, drop_setid } => {
+                let open = files.get(handle)?;
+                let written = files.write(&open, caller, (offset, data), flags, drop_setid).await;
+                open.note_write(written.is_err());
+                written.map(Answer::Count)
+            }
+            Fallocate { handle, offset, length, mode } => {
+                done(files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await)
+            }
+            Seek { handle, offset, whence } => {
+                files.get(handle)?.seek(offset, whence).await.map(Answer::Offset)
+            }
+            CopyRange { from, from_offset, to, to_offset, length } => {
+                let (from, to) = (files.get(from)?, files.get(to)?);
+                let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
+                copy.await.map(Answer::Count)
+            }
+            Fsync { handle } => done(files.get(handle)?.file.sync().await),
+            Flush { handle, lock_owner } => {
+                let open = files.get(handle)?;
+                let written = files.close(&open).await;
+                locks.closed_by(&open, lock_owner).await;
+                done(written)
+            }
+            Release { handle } => {
+                locks.released(&*files.release(handle)?, handle).await;
+                Ok(Answer::Done)
+            }
+
+            TestLock(lock) => locks.test_lock(lock).await.map(Answer::Lock),
+            SetLock { request: lock, wait } => {
+                done(locks.set_lock(caller, lock, wait.then_some(request)).await)
+            }
+            Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
+        }
+    }
+}
+
+fn done<T, E: Into<Failure>>(result: std::result::Result<T, E>) -> Result<Answer> {
+    result.map(|_| Answer::Done).map_err(Into::into)
+}
+
+/// Once we have read a request, the kernel holds its caller until we answer, through any signal.
+/// Answering `EINTR` to every interrupt would break programs that expect no such thing of `stat`,
+/// and a second, fatal signal sends no second interrupt. So we look for ourselves.
+async fn until_dying(thread: u32) {
+    let started = now();
+    loop {
+        tokio::time::sleep(WATCH_EVERY).await;
+        if threads::is_being_killed(thread)
+            || (now() - started > EXIT_PATIENCE && threads::is_exiting(thread))
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The way from the client to the kernel: revocations, expiries, and other clients' changes.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use baton_client::{Generation, Stale, UpperCache};
+use baton_net::clock::tick as now;
+use baton_protocol::Id;
+use futures::future::BoxFuture;
+
+use super::FileSystem;
+use crate::expiry::Arrivals;
+use crate::kernel::Caches;
+
+/// What the client calls when it loses a capability or expires, and when another client has changed a file.
+pub struct KernelCache {
+    caches: Arc<Caches>,
+    arrivals: Arc<Arrivals>,
+    file_system: OnceLock<Weak<FileSystem>>,
+}
+
+impl KernelCache {
+    pub fn new(caches: Arc<Caches>, arrivals: Arc<Arrivals>) -> KernelCache {
+        KernelCache { caches, arrivals, file_system: OnceLock::new() }
+    }
+
+    pub fn serve(&self, file_system: &Arc<FileSystem>) {
+        self.file_system.get_or_init(|| Arc::downgrade(file_system));
+    }
+}
+
+impl UpperCache for KernelCache {
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
+        let caches = self.caches.clone();
+        let recall = caches.ledger().revoke(stale, now());
+        Box::pin(async move { caches.recall(recall).await })
+    }
+
+    fn expired(&self, generation: Generation) {
+        let arrivals = self.arrivals.clone();
+        tokio::spawn(async move { arrivals.catch_up(generation).await });
+    }
+
+    fn catch_up(&self, id: Id) -> BoxFuture<'static, ()> {
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        let found = file_system.zip(self.caches.ledger().node(id));
+        Box::pin(async move {
+            if let Some((file_system, node)) = found {
+                file_system.locks.release_abandoned(node).await;
+                file_system.files.catch_up(id).await;
+            }
+        })
+    }
+}
