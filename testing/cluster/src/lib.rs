@@ -18,6 +18,7 @@
 mod binary;
 mod clients;
 mod load;
+mod namespaces;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -41,6 +42,7 @@ pub struct Builder {
     options: Vec<String>,
     environment: Vec<(String, String)>,
     time_limit: Duration,
+    pid_namespaces: bool,
 }
 
 impl Builder {
@@ -80,6 +82,12 @@ impl Builder {
         self
     }
 
+    /// Each mount runs in a pid namespace of its own, so it sees none of its callers. Setting
+    /// `BATON_PID_NAMESPACES` asks this of every cluster.
+    pub fn mounts_in_pid_namespaces(self) -> Builder {
+        Builder { pid_namespaces: true, ..self }
+    }
+
     /// Three minutes, unless set.
     pub fn time_limit(self, time_limit: Duration) -> Builder {
         Builder { time_limit, ..self }
@@ -94,7 +102,12 @@ impl Builder {
         reaper.args(["-c", include_str!("reaper.sh"), "reaper"]).arg(&dir);
         reaper.arg(self.time_limit.as_secs().to_string()).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-        Cluster { dir, environment: self.environment.clone(), reaper }
+        Cluster {
+            dir,
+            environment: self.environment.clone(),
+            pid_namespaces: self.pid_namespaces,
+            reaper,
+        }
     }
 
     /// `BATON_MOUNT_OPTIONS` gives mount options to the clusters that ask for none themselves.
@@ -106,9 +119,7 @@ impl Builder {
         }
         let cluster = self.prepare();
         let sizes = [format!("--servers={}", self.servers), format!("--mounts={}", self.mounts)];
-        let mut up = vec!["up", cluster.dir.to_str().unwrap()];
-        up.extend(sizes.iter().chain(&self.options).map(String::as_str));
-        cluster.baton(&up);
+        cluster.up_with(sizes.iter().chain(&self.options).map(String::as_str));
         cluster
     }
 }
@@ -117,6 +128,7 @@ impl Builder {
 pub struct Cluster {
     dir: PathBuf,
     environment: Vec<(String, String)>,
+    pid_namespaces: bool,
     reaper: Child,
 }
 
@@ -124,7 +136,14 @@ impl Cluster {
     /// Three servers, two mounts and the default leases, unless told otherwise.
     pub fn builder() -> Builder {
         let time_limit = Duration::from_secs(180);
-        Builder { servers: 3, mounts: 2, options: Vec::new(), environment: Vec::new(), time_limit }
+        Builder {
+            servers: 3,
+            mounts: 2,
+            options: Vec::new(),
+            environment: Vec::new(),
+            time_limit,
+            pid_namespaces: std::env::var_os("BATON_PID_NAMESPACES").is_some(),
+        }
     }
 
     pub fn start() -> Cluster {
@@ -187,7 +206,16 @@ impl Cluster {
     /// Starts whatever is not running, and waits until each server has its own shard.
     #[track_caller]
     pub fn up(&self) {
-        self.baton(&["up", self.dir.to_str().unwrap()]);
+        self.up_with([].into_iter());
+    }
+
+    #[track_caller]
+    fn up_with<'a>(&'a self, options: impl Iterator<Item = &'a str>) {
+        let up = ["up", self.dir.to_str().unwrap()];
+        self.baton(&up.into_iter().chain(options).collect::<Vec<_>>());
+        if self.pid_namespaces {
+            self.move_mounts_into_pid_namespaces();
+        }
     }
 
     #[track_caller]
