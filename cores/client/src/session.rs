@@ -125,6 +125,11 @@ impl Core {
         self.session.turn.write_lease.is_in_doubt(self.session.turn.now)
     }
 
+    /// For how long the client may have been expired without knowing it.
+    pub fn lease_lapsed_for(&self) -> Option<std::time::Duration> {
+        self.session.turn.write_lease.lapsed_for(self.session.turn.now)
+    }
+
     /// Whether any shard is serving us.
     pub fn has_lease(&self, now: Tick) -> bool {
         self.session.links.has_lease(now)

@@ -70,6 +70,11 @@ impl WriteLease {
         self.sure_until() <= now + self.length / 4
     }
 
+    /// For how long it has been possible that a shard has ended a claim.
+    pub fn lapsed_for(&self, now: Tick) -> Option<Duration> {
+        (self.sure_until() <= now).then(|| now - self.sure_until())
+    }
+
     /// Until when a change that is sent now may take effect. It is never far off, so that it also
     /// comes before the end of any claim that is granted while the change waits.
     pub fn deadline(&self, now: Tick) -> Tick {

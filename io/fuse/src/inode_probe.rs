@@ -46,11 +46,6 @@ impl InodeProbe {
         sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root)).map(Visited)
     }
 
-    /// Puts a request at the end of the kernel's queue, and waits for its answer.
-    pub fn ping(&self) -> Result<(), Errno> {
-        self.open_root().map(drop)
-    }
-
     fn open_root(&self) -> Result<OwnedFd, Errno> {
         let root =
             rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;

@@ -4,6 +4,8 @@
 //! between any two. So the generation travels with the call's future, and every change that the
 //! future asks for is checked against it, however deep in the call that is.
 
+use std::time::Duration;
+
 use baton_client_core::Core;
 use baton_protocol::sabotage::{Defence, is_off};
 
@@ -41,11 +43,8 @@ impl Client {
         BEGAN.scope(BEGAN.try_with(|began| *began).unwrap_or_else(|_| self.generation()), call)
     }
 
-    /// `None` while the client cannot tell whether it has expired since the call began.
-    pub fn call_is_current(&self) -> Option<bool> {
-        self.driver().with(|core| match check(core) {
-            Ok(()) => (!core.is_in_doubt()).then_some(true),
-            Err(_) => Some(false),
-        })
+    /// The generation, and for how long it may have been over without the client's knowing.
+    pub fn standing(&self) -> (Generation, Option<Duration>) {
+        self.driver().with(|core| (core.generation(), core.lease_lapsed_for()))
     }
 }

@@ -1,6 +1,6 @@
 //! Finds the file for a handle from `name_to_handle_at` after the kernel has forgotten its inode.
 //!
-//! Of a handle the kernel passes on only the node id, which is the inode number. A shard finds a
+//! Of a handle the kernel passes on only the node id, which holds the inode number. A shard finds a
 //! file by its [`Id`], which is too long for that. So the mount keeps a table from one to the other.
 //! The table is only a hint: whatever it says is checked against the inode number of the file.
 
@@ -48,10 +48,9 @@ impl HandleTable {
     /// Each shard's inodes follow one another, so files made together share a block of the table.
     /// The shards' runs start at multiples of the golden ratio, which spreads any number evenly.
     fn offset(&self, node: NodeId) -> u64 {
-        let shards = u64::from(ShardId::LIMIT);
-        let start =
-            (node.0 % shards).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - self.slots.ilog2());
-        (start + node.0 / shards) % self.slots * SLOT as u64
+        let (ino, shards) = (node.ino().0, u64::from(ShardId::LIMIT));
+        let start = (ino % shards).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - self.slots.ilog2());
+        (start + ino / shards) % self.slots * SLOT as u64
     }
 
     pub fn record(&self, node: NodeId, id: Id) {

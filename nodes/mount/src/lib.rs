@@ -14,7 +14,7 @@
 //! | `files` | open files, and the stores into their mappings |
 //! | `attrs` | what a change of attributes implies, and extended attributes |
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
-//! | `caller` | what `/proc` adds to a request |
+//! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
 //! | `handles`, `acl`, `convert` | the kernel's numbers for open files, and its encodings |
 
@@ -74,7 +74,7 @@ impl Mount {
             );
             options.client.write_through = true;
         }
-        let file_system = FileSystem::new(host, &session, options);
+        let file_system = FileSystem::new(host, &session, at, options);
         let sweeper = tokio::spawn(file_system.clone().keep_house()).abort_handle();
 
         let (ended, readers) = mpsc::channel(READERS);

@@ -3,9 +3,12 @@
 //! A process loses such locks when it closes the file or dies. The kernel tells us so only if we
 //! asked for that when the file was opened, and it costs a request at every `close`. We do not ask
 //! for a read-only descriptor of a file that nobody has locked. If a lock is then taken through it,
-//! we watch the descriptor in `/proc` instead.
+//! we watch the descriptor in `/proc` instead. Where we could not do that, we ask after all.
 
 use std::fs;
+use std::sync::LazyLock;
+
+use rustix::thread::{CapabilitySet, capabilities};
 
 use super::{SystemCall, system_call};
 
@@ -19,6 +22,14 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    /// Whether we may read which call a thread is in, and which descriptors it has.
+    pub fn can_be_watched(thread: u32) -> bool {
+        static MAY_TRACE: LazyLock<bool> = LazyLock::new(|| {
+            capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_PTRACE))
+        });
+        thread != 0 && *MAY_TRACE
+    }
+
     /// The descriptor through which a thread is taking a lock that belongs to its process. The
     /// locks of an open file description look the same to us, and outlive any one descriptor.
     pub async fn being_locked(thread: u32, process: u32) -> Option<Descriptor> {

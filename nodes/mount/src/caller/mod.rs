@@ -5,6 +5,7 @@
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
 mod descriptor;
+mod signals;
 pub mod threads;
 
 use std::time::{Duration, Instant};
@@ -13,6 +14,8 @@ use baton_fuse::Caller;
 use baton_kernel_cache::TAKEN_IN_WITHIN;
 
 pub use self::descriptor::Descriptor;
+pub use self::signals::{Listener, Signals};
+pub use self::threads::is_dying;
 use crate::acl::{SETGID, SETUID};
 
 /// The system call in which a thread is waiting for us.

@@ -10,28 +10,12 @@ fn stat_field(thread: u32, number: usize) -> Option<String> {
     Some(stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.to_owned())
 }
 
-fn has_bit(thread: u32, field: usize, bit: u64) -> bool {
-    stat_field(thread, field)
-        .and_then(|text| text.parse::<u64>().ok())
-        .is_some_and(|n| n & bit != 0)
-}
-
 pub fn exists(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/{thread}")).exists()
 }
 
 pub fn is_ours(thread: u32) -> bool {
     std::path::Path::new(&format!("/proc/self/task/{thread}")).exists()
-}
-
-/// All of the machine's threads that are in an uninterruptible sleep, as on a lock in the kernel.
-pub fn blocked() -> Vec<u32> {
-    let numbers_in = |dir: String| {
-        let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
-    };
-    let threads = numbers_in("/proc".into()).flat_map(|it| numbers_in(format!("/proc/{it}/task")));
-    threads.filter(|thread| stat_field(*thread, 3).is_some_and(|state| state == "D")).collect()
 }
 
 /// The system call that a thread is in.
@@ -42,64 +26,6 @@ pub enum Doing {
     /// It will hold on to the directory that it reaches.
     Entering,
     Unknown,
-}
-
-/// False only if the thread is known to be in a system call that changes no file.
-pub async fn may_be_changing(thread: u32) -> bool {
-    system_call(thread).await.is_none_or(|call| may_change(&call))
-}
-
-pub fn may_change(&SystemCall { number, arguments }: &SystemCall) -> bool {
-    const CHANGING: u64 = (libc::O_CREAT | libc::O_TRUNC | libc::O_ACCMODE) as u64;
-    match number {
-        libc::SYS_openat => arguments[2] & CHANGING != 0,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => arguments[1] & CHANGING != 0,
-        libc::SYS_statx
-        | libc::SYS_newfstatat
-        | libc::SYS_fstat
-        | libc::SYS_statfs
-        | libc::SYS_faccessat
-        | libc::SYS_faccessat2 => false,
-        libc::SYS_read
-        | libc::SYS_pread64
-        | libc::SYS_readv
-        | libc::SYS_preadv
-        | libc::SYS_lseek
-        | libc::SYS_getdents64 => false,
-        libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr | libc::SYS_readlinkat => {
-            false
-        }
-        libc::SYS_chdir | libc::SYS_fchdir | libc::SYS_execve | libc::SYS_mmap => false,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => false,
-        _ => true,
-    }
-}
-
-/// True only if the thread is known to be changing attributes without naming a descriptor.
-pub async fn changes_attributes_by_path(thread: u32) -> bool {
-    const SYS_FCHMODAT2: i64 = 452;
-    let Some(SystemCall { number, arguments }) = system_call(thread).await else { return false };
-    // With an empty path or none, a call changes the file that its descriptor has open.
-    let has_path =
-        |flags: usize| arguments[1] != 0 && arguments[flags] & libc::AT_EMPTY_PATH as u64 == 0;
-    match number {
-        libc::SYS_fchmodat
-        | libc::SYS_setxattr
-        | libc::SYS_lsetxattr
-        | libc::SYS_removexattr
-        | libc::SYS_lremovexattr => true,
-        libc::SYS_utimensat | SYS_FCHMODAT2 => has_path(3),
-        libc::SYS_fchownat => has_path(4),
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_chmod
-        | libc::SYS_chown
-        | libc::SYS_lchown
-        | libc::SYS_utime
-        | libc::SYS_utimes => true,
-        _ => false,
-    }
 }
 
 pub async fn doing(thread: u32) -> Doing {
@@ -171,17 +97,15 @@ fn position_in(stack: &str) -> Position {
     }
 }
 
-/// The kernel turns every fatal signal into a pending `SIGKILL`.
-pub fn is_being_killed(thread: u32) -> bool {
-    const PENDING_SIGNALS: usize = 31;
-    has_bit(thread, PENDING_SIGNALS, 1 << (libc::SIGKILL - 1))
-}
-
-/// Such a thread is closing its files, and takes no more signals.
-pub fn is_exiting(thread: u32) -> bool {
+/// Whether the thread has been killed or is exiting. `None` if we cannot see it.
+pub fn is_dying(thread: u32) -> Option<bool> {
     const FLAGS: usize = 9;
     const PF_EXITING: u64 = 4;
-    has_bit(thread, FLAGS, PF_EXITING)
+    const PENDING_SIGNALS: usize = 31;
+    let has_bit =
+        |field, bit: u64| Some(stat_field(thread, field)?.parse::<u64>().ok()? & bit != 0);
+    // The kernel turns every fatal signal into a pending `SIGKILL`.
+    Some(has_bit(PENDING_SIGNALS, 1 << (libc::SIGKILL - 1))? || has_bit(FLAGS, PF_EXITING)?)
 }
 
 /// Blocks until threads that we have answered have taken their answers in.

@@ -1,185 +1,176 @@
 //! Keeps what began before the client expired from changing anything afterwards.
 //!
 //! The client library does that for the calls and files that it knows. This module covers what
-//! only the kernel knows: how long a request has been in its queue, which system call a lookup is
-//! part of, and which descriptor or mapping is behind a request that names none, or the wrong one.
+//! only the kernel knows:
+//!
+//! - how long a request has been in its queue ([`Arrivals`]);
+//! - that a lookup may be followed by a change, in a new request of the same system call;
+//! - which descriptor or mapping is behind a request that names none. Its node says so, because
+//!   the ledger gives a file a new one for all that is opened after an expiry.
+//!
+//! We never ask which system call a thread is in. So a call is new unless one of its requests has
+//! waited through the expiry, in the kernel's queue or with us.
 
-mod old_calls;
+mod arrivals;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_client::{Client, Error, Generation};
-use baton_fuse::{Errno, InodeProbe, Kernel, Operation};
-use baton_kernel_cache::RequestContext;
-use tokio::task::spawn_blocking;
+use baton_client::{Access, Client, Error, Generation};
+use baton_fuse::{Errno, NodeId, Operation};
+use baton_net::clock::tick as now;
+use baton_protocol::Tick;
+use parking_lot::Mutex;
 
-use self::old_calls::OldCalls;
-use crate::caller::threads;
+pub use self::arrivals::Arrivals;
 use crate::convert::{Failure, Result};
-use crate::files::Files;
-use crate::names::Names;
+use crate::files::{Files, OpenFile, access};
+use crate::kernel::Caches;
 
-const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
-const DOUBT_LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How long a step waits for a server to say whether a lease that has just lapsed is really over.
+const VERDICT_PATIENCE: Duration = Duration::from_secs(1);
+const VERDICT_LOOK_EVERY: Duration = Duration::from_millis(5);
 
-/// Gives each of the kernel's requests the generation in which it may have been made.
-///
-/// Requests carry no time, and those made while this process was frozen wait in the kernel's queue.
-/// So after an expiry, requests count as old until that queue has once been seen empty. On a busy
-/// mount it may never be, so it is also enough that a request of our own has passed through it.
-pub struct Arrivals {
-    kernel: Kernel,
-    generation: AtomicU64,
-    inode_probe: Option<InodeProbe>,
-    catching_up: tokio::sync::Mutex<()>,
-    old_calls: OldCalls,
-}
-
-impl Arrivals {
-    pub fn new(kernel: Kernel, inode_probe: Option<InodeProbe>) -> Arc<Arrivals> {
-        Arc::new(Arrivals {
-            kernel,
-            generation: AtomicU64::new(0),
-            inode_probe,
-            catching_up: ().into(),
-            old_calls: OldCalls::default(),
-        })
-    }
-
-    /// For the request that is about to be read.
-    pub fn stamp(&self) -> Generation {
-        Generation(self.generation.load(SeqCst))
-    }
-
-    /// Returns once new requests are stamped with `generation`, which has begun.
-    pub async fn catch_up(&self, generation: Generation) {
-        let _turn = self.catching_up.lock().await;
-        if generation <= self.stamp() {
-            return;
-        }
-        self.old_calls.note_blocked_threads(self.stamp()).await;
-        let is_empty = async {
-            while self.kernel.has_unread_requests() {
-                tokio::time::sleep(QUEUE_LOOK_EVERY).await;
-            }
-        };
-        let probe = self.inode_probe.clone();
-        let ping = async { spawn_blocking(|| probe.is_some_and(|it| it.ping().is_ok())).await };
-        tokio::select! {
-            biased;
-            () = is_empty => {}
-            Ok(true) = ping => {}
-        }
-        self.generation.fetch_max(generation.0, SeqCst);
-    }
-}
-
-/// What a request is to the system call that made it.
+/// What an expiry that comes before its answer means for a request.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Step {
+enum Stake {
+    /// None, or only what the client sees to: it fails a change that comes too late.
+    None,
+    /// It is a step of a system call that may go on to make a change.
+    Step,
+    /// A step that Linux takes again after any error but this one, having first detached whatever
+    /// is mounted on the name.
     Lookup,
-    /// Another request may follow, and make the call's change.
-    Preparation,
-    Last,
+    /// A step of `truncate` or `chown`, which go on even if it fails.
+    CapabilityCheck,
+    /// Its bytes may take the place of a page that held a mapping's stores.
+    Fill,
 }
 
-impl Step {
-    pub fn of(operation: &Operation) -> Step {
-        use Operation::*;
-        match operation {
-            Lookup { .. } => Step::Lookup,
-            GetAttr { .. } | GetXattr { .. } | Open { .. } | ReadLink => Step::Preparation,
-            _ => Step::Last,
-        }
-    }
+/// A request that has been let in, and whose answer must pass [`Expiry::review`].
+pub struct Admitted {
+    node: NodeId,
+    began: Generation,
+    arrived: Tick,
+    stake: Stake,
 }
 
 pub struct Expiry {
     client: Client,
+    caches: Arc<Caches>,
     arrivals: Arc<Arrivals>,
     files: Arc<Files>,
-    names: Arc<Names>,
+    /// When a step first found the lease lapsed, unless one has since found it good.
+    doubt_noticed: Mutex<Option<Tick>>,
 }
 
 impl Expiry {
     pub fn new(
         client: Client,
+        caches: Arc<Caches>,
         arrivals: Arc<Arrivals>,
         files: Arc<Files>,
-        names: Arc<Names>,
     ) -> Expiry {
-        Expiry { client, arrivals, files, names }
+        Expiry { client, caches, arrivals, files, doubt_noticed: Mutex::default() }
     }
 
-    /// The generation in which the thread's system call began, given its request's stamp.
-    pub async fn began(&self, thread: u32, stamp: Generation) -> Generation {
-        self.arrivals.old_calls.began(thread).await.unwrap_or(stamp)
-    }
-
-    /// Sees to it that a system call from before the expiry does not go on to make its change by a
-    /// new request. The kernel also goes on after `ESTALE`, by making the whole call again.
-    pub async fn end_step<T>(
+    /// Refuses a change that comes through a descriptor from before the expiry, where the client
+    /// could not tell. Only a call that reached its file by no name can still be on an old node.
+    pub async fn admit(
         &self,
-        (step, thread, began): (Step, u32, Generation),
-        mut answer: Result<T>,
-    ) -> Result<T> {
-        let goes_on = step != Step::Last || matches!(answer, Err(Failure(Errno::STALE)));
-        if goes_on && let Err(stopped) = self.check_system_call(thread).await {
-            if step == Step::Lookup {
-                // Failing might not end the call. If the kernel was checking a name that it has, it
-                // could detach what is mounted there, and look the name up again.
-                self.arrivals.catch_up(self.client.generation()).await;
-                self.arrivals.old_calls.note(thread, began).await;
-                return answer;
-            }
-            answer = Err(stopped);
-        }
-        if matches!(answer, Err(Failure(Errno::IO))) {
-            // A caller that hears of an expiry may open its file again at once.
-            self.arrivals.catch_up(self.client.generation()).await;
-            self.arrivals.old_calls.ended(thread);
-        }
-        answer
-    }
-
-    /// Fails if the thread's system call began before an expiry and may change something.
-    async fn check_system_call(&self, thread: u32) -> Result<()> {
-        if self.client.call_is_current() == Some(true) || !threads::may_be_changing(thread).await {
-            return Ok(());
-        }
-        loop {
-            match self.client.call_is_current() {
-                Some(true) => return Ok(()),
-                Some(false) => return Err(Error::Lost.into()),
-                None => tokio::time::sleep(DOUBT_LOOK_EVERY).await,
-            }
-        }
-    }
-
-    /// Refuses a change of attributes that may have come through a descriptor from before the
-    /// expiry. Only `ftruncate` and `O_TRUNC` say which descriptor they use.
-    pub async fn check_descriptor(
-        &self,
-        context: &RequestContext,
+        node: NodeId,
         operation: &Operation,
-    ) -> Result<()> {
-        match operation {
-            Operation::SetAttr(baton_fuse::SetAttr { handle: Some(handle), .. }) => {
-                return Ok(self.files.get(*handle)?.file.check_generation()?);
+        began: Generation,
+    ) -> Result<Admitted> {
+        use Operation::*;
+        let (changed, stake) = match operation {
+            Lookup { .. } => (None, Stake::Lookup),
+            GetXattr { name, size: 0 } if name == "security.capability" => {
+                (None, Stake::CapabilityCheck)
             }
-            Operation::SetAttr(baton_fuse::SetAttr { size: None, .. })
-            | Operation::SetXattr { .. }
-            | Operation::RemoveXattr { .. } => {}
-            _ => return Ok(()),
-        }
-        let (node, now) = (context.node, self.client.generation());
-        let has_old_descriptor = now != Generation(0)
-            && (self.files.has_old_file(node, |_| true) || self.names.has_old_directory(node));
-        if has_old_descriptor && !threads::changes_attributes_by_path(context.thread).await {
+            GetAttr { handle: None } | GetXattr { .. } | ReadLink => (None, Stake::Step),
+            Open { flags } if access(*flags) == Access::Write => (Some(node), Stake::Step),
+            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => (Some(node), Stake::None),
+            Link { target, .. } => (Some(*target), Stake::None),
+            Read { fills_pages: true, .. } => (None, Stake::Fill),
+            // Only a write-back comes without the right to write among its flags.
+            Write { flags, .. } if access(*flags) == Access::Read => {
+                self.caches.ledger().note_stores(node);
+                (None, Stake::None)
+            }
+            _ => (None, Stake::None),
+        };
+        if changed.is_some_and(|node| self.caches.ledger().is_old(node)) {
+            self.catch_up().await;
             return Err(Error::Lost.into());
         }
-        Ok(())
+        Ok(Admitted { node, began, arrived: now(), stake })
+    }
+
+    /// Fails a request whose system call would otherwise outlive the expiry.
+    pub async fn review<T>(&self, request: Admitted, answer: Result<T>) -> Result<T> {
+        let (node, errno) = (request.node, answer.as_ref().err().map(|Failure(errno)| *errno));
+        let refusal = match request.stake {
+            Stake::Fill => self.would_hide_lost_stores(node).then_some(Errno::IO),
+            // After `ESTALE` the kernel makes the whole call again.
+            Stake::None if errno != Some(Errno::STALE) => None,
+            _ if !self.has_outlived_its_generation(&request).await => None,
+            Stake::Lookup => Some(Errno::NOMEM),
+            // Whatever the call goes on to change there is refused, and so an old `fstat` works.
+            Stake::Step | Stake::CapabilityCheck if self.caches.ledger().is_old(node) => None,
+            Stake::CapabilityCheck => {
+                self.retire(node).await;
+                Some(Errno::IO)
+            }
+            Stake::Step | Stake::None => Some(Errno::IO),
+        };
+        if refusal.is_some() || errno == Some(Errno::IO) {
+            self.catch_up().await;
+        }
+        refusal.map_or(answer, |errno| Err(errno.into()))
+    }
+
+    /// A caller that hears of an expiry may try again at once, and that call must count as new.
+    async fn catch_up(&self) {
+        self.arrivals.catch_up(self.client.generation()).await;
+    }
+
+    /// A mapping whose stores are lost gets `SIGBUS`, and not the file's older bytes. Its pages are
+    /// the node's, so no other descriptor may bring them in either.
+    fn would_hide_lost_stores(&self, node: NodeId) -> bool {
+        let may_have_lost_stores = self.caches.ledger().may_have_lost_stores(node);
+        may_have_lost_stores && self.files.any_of(node, OpenFile::may_be_stored_into)
+    }
+
+    async fn retire(&self, node: NodeId) {
+        let is_file = self.caches.id(node).is_ok_and(|id| !id.is_directory());
+        if is_file && self.caches.ledger().retire(node) {
+            self.arrivals.take_back_names().await;
+        }
+    }
+
+    /// Whether the client is known to have expired since the request was made.
+    ///
+    /// While the lease has lapsed and no server has said what became of it, a step may be answered,
+    /// since the change that follows it will wait in our hands. Only a call that is between two
+    /// requests just as we hear of the expiry would slip through. That is likely after a freeze or
+    /// an outage, when everything is answered at once, so then we wait a moment for the verdict.
+    /// A doubt that lasts holds nobody up.
+    async fn has_outlived_its_generation(&self, request: &Admitted) -> bool {
+        let mut deadline = None;
+        loop {
+            let (generation, lapsed_for) = self.client.standing();
+            if generation != request.began || lapsed_for.is_none() {
+                *self.doubt_noticed.lock() = None;
+                return generation != request.began;
+            }
+            let now = now();
+            let noticed = *self.doubt_noticed.lock().get_or_insert(now);
+            let since = if now - request.arrived > VERDICT_PATIENCE { now } else { noticed };
+            if now >= *deadline.get_or_insert(since + VERDICT_PATIENCE) {
+                return false;
+            }
+            tokio::time::sleep(VERDICT_LOOK_EVERY).await;
+        }
     }
 }

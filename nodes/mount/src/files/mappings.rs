@@ -32,7 +32,7 @@ impl Files {
     /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
     /// which files are really below the directory, which is in `parent`, and wait only for those.
     pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
-        mapped.retain(|node| published.id.is_directory() || node.0 == published.ino.0);
+        mapped.retain(|node| published.id.is_directory() || node.ino() == published.ino);
         if published.id.is_directory() {
             let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
             let mut were_dropped = join_all(tries).await.into_iter();
@@ -83,24 +83,12 @@ impl Files {
     /// The stores into these pages have returned long ago, so a failure here is a lost write.
     pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
         let bytes = offset..offset + data.len() as u64;
-        let written = async {
-            self.check_write_back(open.node)?;
-            self.write_stores(open, offset, data).await
-        };
+        // No writers of different generations share a node, so the handle is as old as the mapping.
+        let written = self.write_stores(open, offset, data);
         Ok(written.await.inspect_err(|why| {
             open.file.lost(bytes, why);
             // The kernel keeps the pages as if they were clean, with the lost stores in them.
             self.caches.pages(open.node, |pages| pages.wrote(false));
         })?)
-    }
-
-    /// The kernel writes a dirty page back through the descriptor that was mapped last, whichever
-    /// mapping dirtied it. A mapping keeps its own descriptor open until its pages are written.
-    fn check_write_back(&self, node: NodeId) -> baton_client::Result<()> {
-        if self.has_old_file(node, OpenFile::may_be_stored_into) {
-            Err(baton_client::Error::Lost)
-        } else {
-            Ok(())
-        }
     }
 }

@@ -4,6 +4,7 @@ mod mappings;
 mod open_file;
 mod originals;
 mod truncate;
+mod twins;
 mod write_back;
 
 use std::sync::Arc;
@@ -64,26 +65,33 @@ impl Files {
         self.handles.get(handle)
     }
 
-    pub fn hand_out(&self, ledger: &mut Ledger, file: OpenFile) -> Opened {
+    /// Fails if an expiry has come between the file's opening and that of the node's other users.
+    pub fn hand_out(
+        &self,
+        ledger: &mut Ledger,
+        mut file: OpenFile,
+        (thread, opened_in): (u32, Generation),
+    ) -> Result<Opened> {
+        if !ledger.admit(file.node, file.is_writable().then_some(opened_in)) {
+            return Err(Errno::IO.into());
+        }
+        file.reports_close |= !caller::Descriptor::can_be_watched(thread);
         if file.uses_pages() {
             ledger.opened(file.node);
         }
         let (direct, flush_on_close) = (file.is_direct, file.reports_close);
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
-        Opened {
+        Ok(Opened {
             handle: self.handles.insert(file.node, file),
             direct,
             keep_pages: true,
             flush_on_close,
-        }
+        })
     }
 
-    /// Whether the node has a handle from before an expiry that `counts`.
-    pub fn has_old_file(&self, node: NodeId, counts: impl Fn(&OpenFile) -> bool) -> bool {
-        self.client.generation() != Generation(0)
-            && self
-                .handles
-                .any_of(node, |open| counts(open) && open.file.check_generation().is_err())
+    /// Whether `test` holds for any of the node's open files.
+    pub fn any_of(&self, node: NodeId, test: impl Fn(&OpenFile) -> bool) -> bool {
+        self.handles.any_of(node, test)
     }
 
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
@@ -122,15 +130,15 @@ impl Files {
                 open.file.watch().await;
                 attr = open.file.attr().await?;
             }
-            self.caches.show_new_bytes(&attr.value).await;
+            self.caches.show_new_bytes(node, &attr.value).await;
         }
         Ok(open)
     }
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
-    pub async fn catch_up(&self, id: Id) {
+    pub async fn catch_up(&self, node: NodeId, id: Id) {
         if let Ok(attr) = self.client.getattr(id).await {
-            self.caches.show_new_bytes(&attr.value).await;
+            self.caches.show_new_bytes(node, &attr.value).await;
         }
     }
 
@@ -143,14 +151,9 @@ impl Files {
         thread: u32,
     ) -> Result<Vec<Bytes>> {
         let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
-        // A writable handle from before an expiry can no longer read. But a page belongs to every
-        // mapping of the file, and a failure to fill it would kill the process with `SIGBUS`.
-        let is_expired = fills_pages && open.is_writable() && open.file.check_generation().is_err();
-        let reopened = is_expired.then(|| self.client.open(open.file.id(), Access::Read));
-        let file = reopened.as_ref().unwrap_or(&open.file);
         loop {
             let began_at = self.caches.pages(open.node, |pages| pages.size().newest_version());
-            let pieces = file.read_pieces(offset, size as usize).await?;
+            let pieces = open.file.read_pieces(offset, size as usize).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             // A short read would take back a greater size that some reader has since been told.
             let is_overtaken = |pages: &mut Pages| {
@@ -210,7 +213,7 @@ impl Files {
             let landed = self.bypass_pages(open, appends, write(data)).await?;
             // The kernel will believe that the file ends where it meant the append to end.
             if landed.end > end && self.caches.pages(open.node, |pages| pages.is_open()) {
-                self.catch_up(open.file.id()).await;
+                self.catch_up(open.node, open.file.id()).await;
             }
         }
         drop(changing);
@@ -331,6 +334,7 @@ impl Files {
 
     pub fn release(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
         let open = self.handles.remove(handle)?;
+        self.caches.ledger().dismiss(open.node);
         if open.uses_pages() {
             self.caches.pages(open.node, Pages::closed);
         }

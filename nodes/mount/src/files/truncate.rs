@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_client::{Attr, Leased};
-use baton_fuse::{Caller, Errno, HandleId, SetAttr};
+use baton_fuse::{Caller, Errno, HandleId, NodeId, SetAttr};
 use baton_protocol::Id;
 use tokio::time::timeout;
 
@@ -15,7 +15,12 @@ use crate::kernel::Transfer;
 const MAPPED_TRUNCATE_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Files {
-    pub async fn setattr(&self, id: Id, caller: Caller, asked: SetAttr) -> Result<Leased<Attr>> {
+    pub async fn setattr(
+        &self,
+        (node, id): (NodeId, Id),
+        caller: Caller,
+        asked: SetAttr,
+    ) -> Result<Leased<Attr>> {
         if let Some(handle) = asked.handle.filter(|_| asked.size.is_some())
             && self.is_rollback(handle, caller).await?
         {
@@ -24,13 +29,12 @@ impl Files {
         let change = self.attrs.complete(id, caller, &asked).await?;
         // Until we answer a truncate, the kernel cannot drop the file's dirty pages. Another mount
         // that is truncating it too may be waiting for just that, so neither may wait long for the other.
-        let node = asked.size.and_then(|_| self.caches.ledger().node(id));
-        let mapped = node.filter(|node| self.is_mapped_for_writing(*node));
+        let mapped = asked.size.map(|_| node).filter(|node| self.is_mapped_for_writing(*node));
         let holds_pages = mapped.map(|node| Transfer::start(&self.caches, node));
         let attr = self.attrs.change(id, change).await?.ok_or(Errno::STALE)?;
         // During a truncate the kernel writes no page back, so dropping one could wait for ever.
         if asked.size.is_none() {
-            self.caches.before_telling(&attr.value).await;
+            self.caches.before_telling(node, &attr.value).await;
         } else if holds_pages.is_some() {
             timeout(MAPPED_TRUNCATE_PATIENCE, self.client.let_others_catch_up(id))
                 .await

@@ -35,6 +35,11 @@ impl Drop for Transfer<'_> {
 }
 
 impl Caches {
+    /// The node that a name of this inode leads to.
+    pub fn node_for(&self, inode: &Inode) -> NodeId {
+        self.ledger().node_for(inode.ino)
+    }
+
     /// A node that the kernel has forgotten has no pages to act on.
     pub fn pages<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Pages) -> T) -> T {
         self.ledger().pages(node).map(act).unwrap_or_default()
@@ -77,8 +82,7 @@ impl Caches {
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
-    pub async fn before_telling(self: &Arc<Self>, inode: &Inode) {
-        let node = NodeId(inode.ino.0);
+    pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         if self.pages(node, |pages| pages.would_show_padding(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
             let caches = self.clone();
@@ -90,8 +94,7 @@ impl Caches {
     ///
     /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
     /// first, and carries on with its old size and pages. So we set both right by other means.
-    pub async fn prepare_to_read(self: &Arc<Self>, inode: &Inode) {
-        let node = NodeId(inode.ino.0);
+    pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         let has_shrunk = self.pages(node, |pages| {
             pages.size().rely_on(inode);
             pages.size().may_seem_longer_than(inode.size)
@@ -100,12 +103,11 @@ impl Caches {
             let caches = self.clone();
             let _ = spawn_blocking(move || caches.shorten(node)).await;
         }
-        self.show_new_bytes(inode).await;
+        self.show_new_bytes(node, inode).await;
     }
 
     /// Drops the pages that are older than this inode, and makes the file at least as long.
-    pub async fn show_new_bytes(self: &Arc<Self>, inode: &Inode) {
-        let node = NodeId(inode.ino.0);
+    pub async fn show_new_bytes(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         self.pages(node, |pages| pages.size().rely_on(inode));
         if self.pages(node, |pages| pages.is_stale(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;

@@ -29,6 +29,7 @@ pub struct Listed {
 }
 
 impl Found {
+    /// Of a directory, which has no twins.
     pub fn node(&self) -> NodeId {
         NodeId(self.entry.value.ino.0)
     }
@@ -55,7 +56,7 @@ impl Listed {
             }
             // Only a lookup can wait for a directory's old name, or a file's last page, to go.
             let found = found.filter(|found| {
-                let pages = ledger.pages(found.node());
+                let pages = ledger.pages(ledger.node_for(entry.ino));
                 !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
                     && !ledger.places().has_moved(found.node(), context.node)
             });

@@ -1,6 +1,6 @@
 //! Open directories, and the listings that are read through them.
 
-use baton_client::{DirPage, Generation, Leased};
+use baton_client::{DirPage, Leased};
 use baton_fuse::{HandleId, Listing, NodeId};
 use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
@@ -15,25 +15,18 @@ const AFTER_DOT: u64 = 1;
 const AFTER_DOT_DOT: u64 = 2;
 
 pub struct OpenDirectory {
-    opened_in: Generation,
     /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
     /// request, along with the cookie at which the page began.
     page: Mutex<Option<(NameHash, DirPage)>>,
 }
 
 impl Names {
-    pub fn open_dir(&self, node: NodeId, opened_in: Generation) -> HandleId {
-        self.directories.insert(node, OpenDirectory { opened_in, page: Mutex::default() })
+    pub fn open_dir(&self, node: NodeId) -> HandleId {
+        self.directories.insert(node, OpenDirectory { page: Mutex::default() })
     }
 
     pub fn release_dir(&self, handle: HandleId) -> Result<()> {
         self.directories.remove(handle).map(drop)
-    }
-
-    /// Whether the node has a handle from before an expiry.
-    pub fn has_old_directory(&self, node: NodeId) -> bool {
-        let now = self.client.generation();
-        self.directories.any_of(node, |it| it.opened_in != now)
     }
 
     pub async fn read_dir(
@@ -69,7 +62,7 @@ impl Names {
             with_entries && self.caches.ledger().is_worth_entries(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
             let is_fresh = || {
-                let node = NodeId(entry.ino.0);
+                let node = self.caches.ledger().node_for(entry.ino);
                 self.long_names && self.caches.ledger().is_fresh(context.node, name, node, now())
             };
             let found =

@@ -129,10 +129,10 @@ impl Names {
             attr => attr?,
         };
         let (ino, kind) = (attr.value.ino, attr.value.kind);
-        if attr.value.nlink == 0 || !parent && ino.0 != node.0 {
+        if attr.value.nlink == 0 || !parent && ino != node.ino() {
             return Err(Errno::STALE.into());
         }
-        self.caches.before_telling(&attr.value).await;
+        self.caches.before_telling(if parent { NodeId(ino.0) } else { node }, &attr.value).await;
         Ok((Entry { id, ino, kind }, attr))
     }
 
@@ -212,7 +212,9 @@ impl Names {
                 Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
                 attr => {
                     let (entry, attr) = (Leased { value, valid_for }, attr?);
-                    self.caches.before_telling(&attr.value).await;
+                    self.caches
+                        .before_telling(self.caches.node_for(&attr.value), &attr.value)
+                        .await;
                     return Ok(LookedUp::Found(Found { name, entry, attr }));
                 }
             }
@@ -225,7 +227,9 @@ impl Names {
     /// can do without attributes: whoever needs them asks again.
     fn to_be_ignored(&self, entry: Entry) -> Option<Leased<Attr>> {
         let inode = self.caches.ledger().as_last_told(entry)?;
-        self.caches.forget_attrs(NodeId(entry.ino.0)).then(|| Leased::uncached(inode.into()))
+        self.caches
+            .forget_attrs(self.caches.node_for(&inode))
+            .then(|| Leased::uncached(inode.into()))
     }
 
     async fn inherit(&self, dir: Id, new: NewInode, umask: u32) -> Result<NewInode> {
@@ -254,7 +258,8 @@ impl Names {
                 outcome => {
                     let (created, file) = outcome.map_err(in_directory)?;
                     let found = found(name, created);
-                    let open = self.files.opened(file, found.node(), flags);
+                    let open =
+                        self.files.opened(file, self.caches.node_for(&found.attr.value), flags);
                     return Ok((found, open));
                 }
             }
@@ -279,7 +284,7 @@ impl Names {
         if inode.kind != Kind::File || !is_allowed || has_setid {
             return Err(Errno::STALE.into());
         }
-        let open = self.files.open(found.node(), id, flags).await?;
+        let open = self.files.open(self.caches.node_for(inode), id, flags).await?;
         if flags & libc::O_TRUNC != 0 && access(flags) == baton_client::Access::Write {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
             found.attr = self.client.setattr(id, change).await?.ok_or(Errno::STALE)?;
@@ -293,7 +298,7 @@ impl Names {
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         self.files.collect_stores(self.files.mapped_for_writing(), entry, Id::ROOT).await;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
-        self.caches.before_telling(&created.attr.value).await;
+        self.caches.before_telling(target, &created.attr.value).await;
         Ok(found(name, created))
     }
 

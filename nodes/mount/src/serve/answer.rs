@@ -12,7 +12,7 @@ use baton_protocol::{Entry, Kind, Name, Tick};
 use bytes::Bytes;
 
 use super::FileSystem;
-use crate::convert::{self, Result};
+use crate::convert::{self, Failure, Result};
 use crate::files::OpenFile;
 use crate::names::{Found, Listed, LookedUp};
 
@@ -37,8 +37,7 @@ pub enum Answer {
     Made(Found),
     Created(Found, OpenFile),
     File(OpenFile),
-    /// A directory, opened in this generation.
-    Directory(Generation),
+    Directory,
     Listing(Listed),
 }
 
@@ -76,8 +75,14 @@ impl Answer {
 }
 
 impl FileSystem {
-    pub(super) fn send(&self, context: &RequestContext, answer: Answer, reply: Reply) {
-        let caches = &self.caches;
+    pub(super) fn send(
+        &self,
+        context: &RequestContext,
+        began: Generation,
+        answer: Answer,
+        reply: Reply,
+    ) {
+        let (caches, opener) = (&self.caches, (context.thread, began));
         if let Some(table) = self.handle_table.as_ref().filter(|it| it.outlives_the_mount()) {
             answer.for_each_entry(|entry| table.record(NodeId(entry.ino.0), entry.id));
         }
@@ -112,8 +117,10 @@ impl FileSystem {
             ),
             Answer::Nameless(entry, attr) => caches.promise(
                 |ledger, now| {
-                    let (node, Leased { value, valid_for }) =
-                        (ledger.remember(entry, &attr.value), attr);
+                    let Leased { value, valid_for } = attr;
+                    let is_directory = entry.kind == Kind::Directory;
+                    let node = if is_directory { NodeId(entry.ino.0) } else { context.node };
+                    ledger.remember_by_handle(node, entry, &value);
                     let attr_timeout =
                         ledger.promise_attrs(context, (node, &value), false, valid_for, now);
                     fuse::Entry {
@@ -149,19 +156,34 @@ impl FileSystem {
                     |entry| reply.entry(&entry),
                 )
             }
-            Answer::Created(mut found, file) => caches.promise(
+            Answer::Created(mut found, mut file) => caches.promise(
                 |ledger, now| {
                     ledger.with_newest_size(context, &mut found.attr, now);
-                    (found.enter(ledger, context, now), self.files.hand_out(ledger, file))
+                    let mut entry = found.enter(ledger, context, now);
+                    file.node = entry.node;
+                    let opened = self.files.hand_out(ledger, file, opener);
+                    if opened.is_err() {
+                        ledger.forget(entry.node, 1);
+                    } else if ledger.is_old(entry.node) {
+                        // It was made in time, but answered after an expiry.
+                        entry.name_timeout = Duration::ZERO;
+                    }
+                    opened.map(|opened| (entry, opened))
                 },
-                |(entry, opened)| reply.created(&entry, &opened),
+                |created| match created {
+                    Ok((entry, opened)) => reply.created(&entry, &opened),
+                    Err(Failure(errno)) => reply.error(errno),
+                },
             ),
             Answer::File(file) => {
-                let opened = self.files.hand_out(&mut caches.ledger(), file);
-                reply.opened(&opened);
+                let opened = self.files.hand_out(&mut caches.ledger(), file, opener);
+                match opened {
+                    Ok(opened) => reply.opened(&opened),
+                    Err(Failure(errno)) => reply.error(errno),
+                }
             }
-            Answer::Directory(opened_in) => {
-                let handle = self.names.open_dir(context.node, opened_in);
+            Answer::Directory => {
+                let handle = self.names.open_dir(context.node);
                 reply.opened(&Opened {
                     handle,
                     direct: false,

@@ -4,26 +4,29 @@
 //! client has cached is answered there and then; only what must wait goes to the runtime.
 
 mod answer;
+mod patience;
 mod upper_cache;
 
+use std::path::Path;
 use std::sync::Arc;
-use std::task::{Context, Waker};
-use std::time::Duration;
+use std::task::{Context, Poll, Waker};
 
 use baton_client::{Client, Generation, Host};
-use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, RequestId, Session};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, Session};
 use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::{Kind, NewInode};
 use futures::future::OptionFuture;
+use tracing::Instrument;
 
 use self::answer::Answer;
+use self::patience::{Patience, Wait};
 use self::upper_cache::KernelCache;
 use crate::attrs::Attrs;
-use crate::caller::threads;
+use crate::caller::{Listener, Signals};
 use crate::convert::{self, Failure, Result, name};
-use crate::expiry::{Arrivals, Expiry, Step};
+use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::Files;
 use crate::kernel::Caches;
@@ -31,10 +34,6 @@ use crate::locks::Locks;
 use crate::names::Names;
 use crate::options::Options;
 
-/// How often we look whether the caller of a slow request has been killed.
-const WATCH_EVERY: Duration = Duration::from_millis(250);
-/// How long an exiting process is kept while its files are closed.
-const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// The user, and its group.
 const NOBODY: u32 = 65534;
 
@@ -51,6 +50,8 @@ pub struct FileSystem {
     names: Arc<Names>,
     arrivals: Arc<Arrivals>,
     expiry: Expiry,
+    signals: Arc<Signals>,
+    patience: Patience,
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
     long_names: bool,
@@ -59,15 +60,22 @@ pub struct FileSystem {
 
 impl FileSystem {
     /// Starts the client too, since each needs the other.
-    pub fn new(host: Arc<dyn Host>, session: &Session, mut options: Options) -> Arc<FileSystem> {
+    pub fn new(
+        host: Arc<dyn Host>,
+        session: &Session,
+        mountpoint: &Path,
+        mut options: Options,
+    ) -> Arc<FileSystem> {
         let Options { long_names, sync_close, squash_root, .. } = options;
         let caches = Caches::new(session.kernel(), session.inode_probe());
-        let arrivals = Arrivals::new(session.kernel(), session.inode_probe());
+        let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
+        let arrivals = Arrivals::new(session.kernel(), caches.clone(), mountpoint);
         let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
         if long_names {
             options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
         }
+        let leases = host.leases();
         let client = Client::new(host, options.client);
         let attrs = Attrs::new(client.clone(), caches.clone(), long_names);
         let files = Arc::new(Files::new(
@@ -80,7 +88,9 @@ impl FileSystem {
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone(), long_names));
         let file_system = Arc::new(FileSystem {
             locks: Locks::new(client.clone(), caches.clone(), files.clone()),
-            expiry: Expiry::new(client.clone(), arrivals.clone(), files.clone(), names.clone()),
+            expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
+            signals: Arc::default(),
+            patience: Patience::new(client.clone(), leases),
             handle_table: options
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
@@ -123,17 +133,22 @@ impl FileSystem {
 
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
         let Request { node, caller, operation } = request;
+        let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
+            .entered();
         match &operation {
             Operation::Write { offset, data, .. } => {
-                tracing::trace!(node = node.0, caller.thread, "Write {} at {offset}", data.len())
+                tracing::trace!("Write {} at {offset}", data.len())
             }
-            _ => tracing::trace!(node = node.0, caller.thread, "{operation:?}"),
+            _ => tracing::trace!("{operation:?}"),
         }
+        self.arrivals.note(caller.thread);
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
             }
-            Operation::Interrupt(request) => return self.locks.interrupt(request),
+            Operation::Interrupt(request) if self.signals.interrupt(request) => return,
+            // The kernel then sends it again, unless its request has been answered.
+            Operation::Interrupt(_) => return reply.error(Errno::AGAIN),
             // These can outlive their node, or have none.
             Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
                 NodeId::ROOT
@@ -149,38 +164,50 @@ impl FileSystem {
         let Some(context) = known.or_else(by_handle) else {
             return reply.error(Errno::STALE);
         };
-        let (this, id) = (self.clone(), reply.id());
-        let mut answer = Box::pin(async move {
-            let began = this.expiry.began(caller.thread, began).await;
-            let step = (Step::of(&operation), caller.thread, began);
-            Client::began_in(began, async {
-                let answer = this.answer(id, context, caller, operation, began).await;
-                this.expiry.end_step(step, answer).await
-            })
-            .await
-        });
-        if let std::task::Poll::Ready(answer) =
-            answer.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-        {
-            return self.finish(&context, answer, reply);
+        let wait = Wait::of(&operation);
+        let listen = || Arc::new(self.signals.listen(reply.id()));
+        let listener = (wait == Wait::Lock).then(listen);
+        let (this, for_a_lock) = (self.clone(), listener.clone());
+        let mut answer = Box::pin(Client::began_in(began, async move {
+            let admitted = this.expiry.admit(node, &operation, began).await?;
+            let rewritten = this.rewritten_by(node, &operation);
+            let answer = this.answer(context, caller, operation, for_a_lock.as_deref()).await;
+            OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
+            this.expiry.review(admitted, answer).await
+        }));
+        if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return self.finish(&context, began, answer, reply);
         }
-        let (this, began) = (self.clone(), now());
-        tokio::spawn(async move {
+        let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
+        let waiting = async move {
             tokio::select! {
                 biased;
                 answer = &mut answer => {
-                    this.names.held_up_for(now() - began);
-                    this.finish(&context, answer, reply);
-                    tracing::trace!(caller.thread, "waited {:?}", now() - began);
-                    return this.waits.record(now() - began);
+                    this.names.held_up_for(now() - arrived);
+                    this.finish(&context, began, answer, reply);
+                    tracing::trace!("waited {:?}", now() - arrived);
+                    return this.waits.record(now() - arrived);
                 }
-                () = until_dying(caller.thread) => reply.error(Errno::INTR),
+                () = this.patience.run_out(wait, caller.thread, &listener) => reply.error(wait.errno()),
             }
-            // The kernel believes that the request failed, but it may yet change something.
             drop(answer.await);
-            let recall = this.caches.ledger().revoke_all();
-            this.caches.recall(recall).await;
-        });
+            if wait.may_take_effect() {
+                // The kernel believes that nothing has changed.
+                let recall = this.caches.ledger().revoke_all();
+                this.caches.recall(recall).await;
+            }
+        };
+        tokio::spawn(waiting.instrument(span.exit()));
+    }
+
+    /// The node through which the request may change a file's bytes or size.
+    fn rewritten_by(&self, node: NodeId, operation: &Operation) -> Option<NodeId> {
+        match operation {
+            Operation::Write { .. } | Operation::Fallocate { .. } => Some(node),
+            Operation::SetAttr(change) => change.size.map(|_| node),
+            Operation::CopyRange { to, .. } => self.files.get(*to).ok().map(|open| open.node),
+            _ => None,
+        }
     }
 
     fn forget(&self, node: NodeId, lookups: u64) {
@@ -193,9 +220,15 @@ impl FileSystem {
         self.caches.ledger().forget(node, lookups);
     }
 
-    fn finish(&self, context: &RequestContext, answer: Result<Answer>, reply: Reply) {
+    fn finish(
+        &self,
+        context: &RequestContext,
+        began: Generation,
+        answer: Result<Answer>,
+        reply: Reply,
+    ) {
         match answer {
-            Ok(answer) => self.send(context, answer, reply),
+            Ok(answer) => self.send(context, began, answer, reply),
             Err(Failure(errno)) => {
                 if errno == Errno::STALE {
                     self.names.expect_second_try(context.thread);
@@ -207,11 +240,10 @@ impl FileSystem {
 
     async fn answer(
         &self,
-        request: RequestId,
         context: RequestContext,
         caller: Caller,
         operation: Operation,
-        began: Generation,
+        listener: Option<&Listener>,
     ) -> Result<Answer> {
         use Operation::*;
         let RequestContext { node, id, .. } = context;
@@ -228,7 +260,6 @@ impl FileSystem {
         if matches!(operation, Lookup { .. } | GetAttr { .. }) {
             names.begin_step(&context).await;
         }
-        self.expiry.check_descriptor(&context, &operation).await?;
         let _cleared = names.clear(&context, &operation).await?;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
@@ -253,7 +284,7 @@ impl FileSystem {
             Rename { name: it, to_dir, to_name, flags } => {
                 done(names.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await)
             }
-            OpenDir => Ok(Answer::Directory(began)),
+            OpenDir => Ok(Answer::Directory),
             ReadDir { handle, cookie, size, with_entries } => names
                 .read_dir(&context, handle, cookie, size, with_entries)
                 .await
@@ -265,12 +296,12 @@ impl FileSystem {
                 let attr = client.getattr(id).await?;
                 names.before_attributes(&context, !attr.valid_for.is_zero()).await?;
                 match handle {
-                    Some(_) => self.caches.prepare_to_read(&attr.value).await,
-                    None => self.caches.before_telling(&attr.value).await,
+                    Some(_) => self.caches.prepare_to_read(node, &attr.value).await,
+                    None => self.caches.before_telling(node, &attr.value).await,
                 }
                 Ok(Answer::Attr(attr))
             }
-            SetAttr(change) => files.setattr(id, caller, change).await.map(Answer::Changed),
+            SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
             GetXattr { name, size } => Answer::fitted(attrs.get_xattr(id, &name).await?, size),
             ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
@@ -319,9 +350,7 @@ impl FileSystem {
             }
 
             TestLock(lock) => locks.test_lock(lock).await.map(Answer::Lock),
-            SetLock { request: lock, wait } => {
-                done(locks.set_lock(caller, lock, wait.then_some(request)).await)
-            }
+            SetLock { request, .. } => done(locks.set_lock(caller, request, listener).await),
             Forget(_) | Interrupt(_) => unreachable!("these take no answer"),
         }
     }
@@ -329,19 +358,4 @@ impl FileSystem {
 
 fn done<T, E: Into<Failure>>(result: std::result::Result<T, E>) -> Result<Answer> {
     result.map(|_| Answer::Done).map_err(Into::into)
-}
-
-/// Once we have read a request, the kernel holds its caller until we answer, through any signal.
-/// Answering `EINTR` to every interrupt would break programs that expect no such thing of `stat`,
-/// and a second, fatal signal sends no second interrupt. So we look for ourselves.
-async fn until_dying(thread: u32) {
-    let started = now();
-    loop {
-        tokio::time::sleep(WATCH_EVERY).await;
-        if threads::is_being_killed(thread)
-            || (now() - started > EXIT_PATIENCE && threads::is_exiting(thread))
-        {
-            return;
-        }
-    }
 }

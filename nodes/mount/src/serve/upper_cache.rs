@@ -36,8 +36,7 @@ impl UpperCache for KernelCache {
     }
 
     fn expired(&self, generation: Generation) {
-        let arrivals = self.arrivals.clone();
-        tokio::spawn(async move { arrivals.catch_up(generation).await });
+        self.arrivals.expired(generation);
     }
 
     fn catch_up(&self, id: Id) -> BoxFuture<'static, ()> {
@@ -45,8 +44,11 @@ impl UpperCache for KernelCache {
         let found = file_system.zip(self.caches.ledger().node(id));
         Box::pin(async move {
             if let Some((file_system, node)) = found {
-                file_system.locks.release_abandoned(node).await;
-                file_system.files.catch_up(id).await;
+                file_system.locks.release_abandoned(id).await;
+                let twins = file_system.caches.ledger().twins_of(node);
+                for node in twins.into_iter().chain([node]) {
+                    file_system.files.catch_up(node, id).await;
+                }
             }
         })
     }

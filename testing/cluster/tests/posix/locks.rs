@@ -1,12 +1,14 @@
 //! `flock` and `fcntl` locks across mounts.
 
 use std::fs::{self, File};
-use std::process::Command;
+use std::io::{Read, Write};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use baton_testing::{Cluster, eventually};
 use rustix::fs::{FlockOperation::*, fcntl_lock, flock};
 use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{Farm, in_parallel, read_write, text};
 
@@ -140,6 +142,77 @@ fn a_process_that_waits_on_a_frozen_cluster_can_be_killed() {
         let [here, there] = farm.both("late").map(|path| path.exists());
         here == there
     });
+}
+
+/// A process that has run `before` in Python, and will run `after` once `go` is called.
+struct Waiter(Child);
+
+impl Waiter {
+    fn start(farm: &Farm, before: &str, after: &str) -> Waiter {
+        let script = format!(
+            "import fcntl, os, signal\nhere = {:?}\n{before}\nprint(flush=True)\ninput()\n{after}",
+            farm.here
+        );
+        let mut python = Command::new("python3");
+        let python = python.args(["-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = python.spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        Waiter(child)
+    }
+
+    fn go(&mut self) {
+        writeln!(self.0.stdin.as_mut().unwrap()).unwrap();
+        let waits_in = format!("/proc/{}/wchan", self.0.id());
+        eventually("it waits", || fs::read_to_string(&waits_in).unwrap() == "request_wait_answer");
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    fn has_ended(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+    }
+}
+
+const HANDLER: &str = "signal.signal(signal.SIGUSR1, lambda *_: None)";
+
+/// The second signal sends no second interrupt.
+#[test]
+fn a_process_can_be_killed_after_a_handled_signal_whether_or_not_the_mount_sees_it() {
+    for builder in [Cluster::builder(), Cluster::builder().mounts_in_pid_namespaces()] {
+        let farm = Farm::on(builder.servers(1).start());
+        let mut waiter = Waiter::start(&farm, HANDLER, "os.mkdir(here + '/late')");
+        farm.cluster.pause("server-0");
+        waiter.go();
+        waiter.signal(Signal::USR1);
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(!waiter.has_ended(), "a handled signal has ended a call within its bound");
+        waiter.signal(Signal::KILL);
+        eventually("it is gone", || waiter.has_ended());
+        farm.cluster.resume("server-0");
+    }
+}
+
+#[test]
+fn a_killed_process_does_not_end_while_its_locks_may_still_be_held() {
+    let farm = Farm::on(Cluster::builder().servers(1).start());
+    let lock = "f = open(here + '/lock', 'w')\nfcntl.lockf(f, fcntl.LOCK_EX)";
+    let mut holder = Waiter::start(&farm, lock, "");
+    farm.cluster.pause("server-0");
+    holder.signal(Signal::KILL);
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(!holder.has_ended());
+    // It does not outlast the write lease by much, though.
+    eventually("it is gone", || holder.has_ended());
+    farm.cluster.resume("server-0");
+    fcntl_lock(read_write(&farm.there.join("lock")), LockExclusive).unwrap();
 }
 
 #[test]

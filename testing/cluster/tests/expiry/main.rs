@@ -1,7 +1,11 @@
 //! A mount that expires while another takes its place, and a mount that loses writes.
 
+mod calls;
+mod nodes;
+
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,8 +14,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use baton_test_stores::Disk;
-use baton_testing::{Cluster, eventually, syncfs};
-use rustix::fs::{AtFlags, CWD, FallocateFlags, FlockOperation, RenameFlags, XattrFlags, flock};
+use baton_testing::{Builder, Cluster, eventually, syncfs};
+use rustix::fs::{CWD, FallocateFlags, FlockOperation, RenameFlags, XattrFlags, flock};
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
 
 const SIZE: usize = 8192;
@@ -33,8 +37,12 @@ fn turn() -> MutexGuard<'static, ()> {
 }
 
 fn farm() -> Farm {
+    farm_on(Cluster::builder())
+}
+
+fn farm_on(builder: Builder) -> Farm {
     let _turn = turn();
-    let cluster = Cluster::builder().leases(Duration::from_secs(2), Duration::from_secs(6)).start();
+    let cluster = builder.leases(Duration::from_secs(2), Duration::from_secs(6)).start();
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("work"));
     // The lock is at one server, and the files at another.
     cluster.baton(&["balancer", "off"]);
@@ -68,6 +76,21 @@ fn assert_holds(path: &Path, byte: u8) {
 #[track_caller]
 fn assert_eio<T, E: Into<io::Error>>(result: Result<T, E>) {
     assert_eq!(result.map(drop).map_err(|it| it.into().raw_os_error()), Err(Some(libc::EIO)));
+}
+
+/// A call by path that waited through an expiry gets `ENOMEM` if it waited in a lookup.
+#[track_caller]
+fn assert_refused<T, E: Into<io::Error>>(result: Result<T, E>) {
+    let errno = result.map(drop).map_err(|it| it.into().raw_os_error());
+    assert!(matches!(errno, Err(Some(libc::EIO | libc::ENOMEM))), "{errno:?}");
+}
+
+fn truncate(path: &Path, size: i64) -> io::Result<()> {
+    let path = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
+    #[expect(unsafe_code, reason = "nothing safe truncates by path")]
+    // SAFETY: the path outlives the call.
+    let failed = unsafe { libc::truncate(path.as_ptr(), size) } != 0;
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 /// Freezes the first mount. It wakes when this is dropped, so that a failed test hangs nobody.
@@ -104,6 +127,26 @@ impl Mapping {
         unsafe { self.0.cast::<u8>().add(at).write_volatile(byte) }
     }
 
+    /// Has the kernel load the byte, so that what would be `SIGBUS` is `None`.
+    fn try_load(&self, at: usize) -> Option<u8> {
+        assert!(at < SIZE);
+        let ((mut from, to), mut byte) = (io::pipe().unwrap(), [0]);
+        // SAFETY: the kernel reads one byte within the mapping.
+        (unsafe { libc::write(to.as_raw_fd(), self.0.byte_add(at), 1) } == 1).then(|| {
+            from.read_exact(&mut byte).unwrap();
+            byte[0]
+        })
+    }
+
+    /// Has the kernel store the byte, unless that would be `SIGBUS`.
+    fn try_store(&self, at: usize, byte: u8) {
+        assert!(at < SIZE);
+        let (from, mut to) = io::pipe().unwrap();
+        to.write_all(&[byte]).unwrap();
+        // SAFETY: the kernel writes one byte within the mapping, to which there are no references.
+        unsafe { libc::read(from.as_raw_fd(), self.0.byte_add(at), 1) };
+    }
+
     fn sync(&self) -> rustix::io::Result<()> {
         // SAFETY: this is the whole of the mapping.
         unsafe { rustix::mm::msync(self.0, SIZE, MsyncFlags::SYNC) }
@@ -132,22 +175,15 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     put(&here.join("rename/draft"), b'A');
     let _lock = lock(here);
     let [idle, waiting] = ["idle", "ftruncate"].map(|name| read_write(&path(name)));
-    let (reader, dir) = (File::open(path("idle")).unwrap(), File::open(here.join("idle")).unwrap());
+    let reader = File::open(path("idle")).unwrap();
     let mapping = Mapping::of(&read_write(&path("mapped")));
     mapping.store(0, b'A');
 
     std::thread::scope(|scope| {
         let frozen = Frozen::new(&farm);
-        let truncate = || {
-            let path = std::ffi::CString::new(path("truncate").to_str().unwrap()).unwrap();
-            #[expect(unsafe_code, reason = "nothing safe truncates by path")]
-            // SAFETY: the path outlives the call.
-            let failed = unsafe { libc::truncate(path.as_ptr(), 1) } != 0;
-            if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
-        };
+        let by_descriptor = scope.spawn(|| waiting.set_len(1));
         let calls = [
-            scope.spawn(|| waiting.set_len(1)),
-            scope.spawn(truncate),
+            scope.spawn(|| truncate(&path("truncate"), 1)),
             scope.spawn(|| File::create(path("reopen")).map(drop)),
             scope.spawn(|| fs::remove_file(path("unlink"))),
             scope.spawn(|| fs::rename(here.join("rename/draft"), path("rename"))),
@@ -155,7 +191,8 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
         let _successor = lock(there);
         names.iter().for_each(|name| put(&there.join(name).join("f"), b'B'));
         drop(frozen);
-        calls.into_iter().for_each(|call| assert_eio(call.join().unwrap()));
+        assert_eio(by_descriptor.join().unwrap());
+        calls.into_iter().for_each(|call| assert_refused(call.join().unwrap()));
     });
 
     assert_eio(idle.write_at(b"A", 0));
@@ -163,7 +200,7 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     assert_eio(rustix::fs::fallocate(&idle, FallocateFlags::ZERO_RANGE, 0, 10));
     let source = File::open(here.join("rename/draft")).unwrap();
     assert_eio(rustix::fs::copy_file_range(&source, None, &idle, None, 10));
-    for old in [&idle, &reader, &dir] {
+    for old in [&idle, &reader] {
         assert_eio(old.set_permissions(Permissions::from_mode(0o700)));
         assert_eio(old.set_modified(SystemTime::UNIX_EPOCH));
         assert_eio(rustix::fs::fsetxattr(old, "user.by", b"A", XattrFlags::empty()));
@@ -171,7 +208,8 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     assert_eio(flock(&reader, FlockOperation::LockExclusive));
     // The kernel writes the old mapping's pages back through the descriptor that was mapped last.
     let newer = Mapping::of(&read_write(&path("mapped")));
-    mapping.store(1, b'A');
+    mapping.try_store(1, b'A');
+    assert_eio(mapping.sync());
     assert_eio(newer.sync());
     drop((mapping, newer));
     names.iter().for_each(|name| assert_holds(&there.join(name).join("f"), b'B'));
@@ -194,34 +232,6 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
             .success()
     );
     assert_eq!(fs::read_to_string(there.join("newer")).unwrap(), "on\n");
-}
-
-#[test]
-fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
-    let farm = farm();
-    let (here, there) = (&farm.here, &farm.there);
-    for n in 0..4 {
-        put(&here.join(format!("draft{n}")), b'A');
-    }
-    let _lock = lock(here);
-    // From a descriptor, and with its attributes cached, a call goes straight to the directory's lock.
-    let dir = &File::open(here).unwrap();
-    let rename = |n| rustix::fs::renameat(dir, format!("draft{n}"), dir, format!("frame{n}"));
-    dir.metadata().unwrap();
-    std::thread::scope(|scope| {
-        let frozen = Frozen::new(&farm);
-        let calls = [0, 1, 2, 3].map(|n| scope.spawn(move || (rename(n), rename(n + 4))));
-        let _successor = lock(there);
-        (0..4).for_each(|n| put(&there.join(format!("frame{n}")), b'B'));
-        drop(frozen);
-        for (old, next) in calls.map(|call| call.join().unwrap()) {
-            assert_eio(old);
-            assert_eq!(next, Err(rustix::io::Errno::NOENT));
-        }
-    });
-    (0..4).for_each(|n| assert_holds(&there.join(format!("frame{n}")), b'B'));
-    // Such a call by path works, although it begins at a descriptor and an old one is open.
-    rustix::fs::chownat(dir, ".", None, Some(rustix::fs::Gid::ROOT), AtFlags::empty()).unwrap();
 }
 
 #[test]
@@ -274,6 +284,7 @@ fn no_new_name_or_mapped_page_hides_a_lost_write() {
     let frozen = Frozen::new(&farm);
     let _successor = lock(there);
     drop(frozen);
+    assert_eio(files[0].write_at(b"late", 0));
     drop((files, mappings));
 
     ["scene", "shown/f"].iter().for_each(|name| assert_holds(&there.join(name), b'A'));
@@ -371,6 +382,8 @@ fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_
     let frozen = Frozen::new(&farm);
     let _successor = lock(there);
     drop(frozen);
+    // Once this has failed, the mount knows. Until then even an `open` for reading may be refused.
+    assert_eio(files[0].write_at(b"late", 0));
     drop(files);
 
     for _ in 0..2 {

@@ -1,0 +1,69 @@
+//! Signals that reach a thread while it waits for us.
+//!
+//! Once we have read a request, the kernel holds its thread until we answer, through any signal. It
+//! tells us of the first by an interrupt, which does not say whether the signal is fatal. No thread
+//! waits for a write-back, a read-ahead or a release, so those are never interrupted.
+
+use std::sync::Arc;
+
+use baton_fuse::RequestId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::SetOnce;
+
+/// The requests that could not be answered at once. The kernel's threads bound their number.
+#[derive(Default)]
+pub struct Signals(Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>);
+
+/// Listens for the interrupt of one request, until it is dropped.
+pub struct Listener {
+    signals: Arc<Signals>,
+    request: RequestId,
+    interrupt: Arc<SetOnce<()>>,
+}
+
+impl Signals {
+    pub fn listen(self: &Arc<Self>, request: RequestId) -> Listener {
+        let interrupt = Arc::<SetOnce<()>>::default();
+        let earlier = self.0.lock().insert(request, interrupt.clone());
+        assert!(earlier.is_none(), "a request has one listener");
+        Listener { signals: self.clone(), request, interrupt }
+    }
+
+    /// Returns whether anybody was listening. If not, the interrupt has overtaken its request or
+    /// missed its answer.
+    #[must_use]
+    pub fn interrupt(&self, request: RequestId) -> bool {
+        self.0.lock().get(&request).map(|interrupt| interrupt.set(())).is_some()
+    }
+}
+
+impl Listener {
+    pub async fn until_interrupted(&self) {
+        self.interrupt.wait().await;
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.signals.0.lock().remove(&self.request);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn an_interrupt_is_taken_only_while_its_own_request_is_listened_for() {
+        let (signals, [first, second]) = (Arc::<Signals>::default(), [2, 4].map(RequestId));
+        assert!(!signals.interrupt(first));
+        let listeners = [first, second].map(|request| signals.listen(request));
+        assert!(signals.interrupt(first));
+        let heard = listeners.map(|it| it.until_interrupted().now_or_never().is_some());
+        assert_eq!(heard, [true, false]);
+        assert!(!signals.interrupt(first));
+    }
+}

@@ -1,0 +1,96 @@
+//! Tells the requests that may have been made before an expiry from those that cannot have been.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use baton_client::Generation;
+use baton_fuse::Kernel;
+
+use crate::kernel::Caches;
+
+const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
+/// No request comes from this thread.
+const NO_THREAD: u32 = u32::MAX;
+
+/// Gives each of the kernel's requests the generation in which it may have been made.
+///
+/// Requests carry no time, and those made while this process was frozen wait in the kernel's queue.
+/// So after an expiry, requests count as old until that queue has once been seen empty. On a busy
+/// mount it may never be, so it is also enough that a marker of our own has passed through it.
+pub struct Arrivals {
+    kernel: Kernel,
+    caches: Arc<Caches>,
+    mountpoint: PathBuf,
+    generation: AtomicU64,
+    /// The thread whose request is the marker. It is [`NO_THREAD`] again once that has been read.
+    marker: AtomicU32,
+    /// The last generation for which [`Arrivals::catch_up`] has done all its work.
+    caught_up: tokio::sync::Mutex<Generation>,
+}
+
+impl Arrivals {
+    pub fn new(kernel: Kernel, caches: Arc<Caches>, mountpoint: PathBuf) -> Arc<Arrivals> {
+        let (generation, marker) = (AtomicU64::new(0), AtomicU32::new(NO_THREAD));
+        let caught_up = Generation(0).into();
+        Arc::new(Arrivals { kernel, caches, mountpoint, generation, marker, caught_up })
+    }
+
+    /// For the request that is about to be read.
+    pub fn stamp(&self) -> Generation {
+        Generation(self.generation.load(SeqCst))
+    }
+
+    /// A request of this thread has been read.
+    pub fn note(&self, thread: u32) {
+        if self.marker.load(SeqCst) == thread {
+            let _ = self.marker.compare_exchange(thread, NO_THREAD, SeqCst, SeqCst);
+        }
+    }
+
+    /// The client has begun `generation`. The nodes that are open are old from this moment.
+    pub fn expired(self: &Arc<Self>, generation: Generation) {
+        self.caches.ledger().expire(generation);
+        let this = self.clone();
+        tokio::spawn(async move { this.catch_up(generation).await });
+    }
+
+    /// Returns once new requests are stamped with `generation`, which has begun, and no name leads
+    /// to an old node any more.
+    pub async fn catch_up(self: &Arc<Self>, generation: Generation) {
+        let mut caught_up = self.caught_up.lock().await;
+        if generation <= *caught_up {
+            return;
+        }
+        if self.kernel.has_unread_requests() {
+            self.send_marker().await;
+            while self.kernel.has_unread_requests() && self.marker.load(SeqCst) != NO_THREAD {
+                tokio::time::sleep(QUEUE_LOOK_EVERY).await;
+            }
+        }
+        let before = self.generation.swap(generation.0, SeqCst);
+        assert_eq!(before, caught_up.0, "only one task at a time catches up");
+        self.take_back_names().await;
+        *caught_up = generation;
+    }
+
+    /// Pages are left to the next sweep. Dropping one can wait for a request that is waiting for us.
+    pub async fn take_back_names(&self) {
+        let mut recall = self.caches.ledger().revoke_all();
+        recall.pages.clear();
+        self.caches.recall(recall).await;
+    }
+
+    /// The kernel passes on every `statfs`, and asks nothing else first.
+    async fn send_marker(self: &Arc<Self>) {
+        let (this, (started, has_started)) = (self.clone(), tokio::sync::oneshot::channel());
+        // A new thread, since one from a pool could have an older request in the queue.
+        std::thread::spawn(move || {
+            this.marker.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
+            let _ = started.send(());
+            let _ = rustix::fs::statfs(&this.mountpoint);
+        });
+        let _ = has_started.await;
+    }
+}

@@ -1,0 +1,40 @@
+//! Shows a change of our own to the file's other nodes, which it has after an expiry.
+
+use std::sync::Arc;
+
+use baton_fuse::NodeId;
+use baton_protocol::Id;
+
+use super::Files;
+
+impl Files {
+    /// The file's bytes or size have been changed through `node`. Nobody revokes our own change
+    /// from us, and the kernel takes the node's twins for other files.
+    pub async fn show_to_twins(self: &Arc<Self>, node: NodeId) {
+        let twins = self.caches.ledger().twins_of(node);
+        if twins.is_empty() || self.caches.ledger().is_old(node) {
+            return;
+        }
+        let Ok(id) = self.caches.id(node) else { return };
+        for twin in twins {
+            let refresh = self.clone().refresh(twin, id);
+            // A twin that is not old may be written too, and then each would wait for the other's
+            // locked pages. Only a file handle or a bind mount leads to such a twin.
+            if self.caches.ledger().is_old(twin) {
+                refresh.await;
+            } else {
+                tokio::spawn(refresh);
+            }
+        }
+    }
+
+    async fn refresh(self: Arc<Self>, twin: NodeId, id: Id) {
+        self.caches.pages(twin, |pages| pages.wrote(false));
+        if self.caches.pages(twin, |pages| pages.may_be_mapped()) {
+            self.caches.drop_pages(twin, None).await;
+        }
+        if self.caches.pages(twin, |pages| pages.is_open()) {
+            self.catch_up(twin, id).await;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! When a thread that waits for the cluster is let go without an answer.
+//!
+//! Answering `EINTR` to every signal would break programs that expect no such thing of `stat`, so
+//! only a dying thread is let go. `/proc` says which those are. A thread that we cannot see there
+//! is let go after any signal, but only once its call has taken longer than any one fault explains.
+
+use std::time::Duration;
+
+use baton_client::Client;
+use baton_fuse::{Errno, Operation};
+use baton_net::clock::tick as now;
+use baton_protocol::Leases;
+use tokio::time::sleep;
+
+use crate::caller::{self, Listener};
+
+/// How often we look at a thread that has had a signal. A later one sends no second interrupt.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// One fault delays a call by a read lease and this much.
+const BEYOND_THE_READ_LEASE: Duration = Duration::from_secs(2);
+
+/// What a request may be waiting for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wait {
+    /// An answer that changes nothing.
+    Answer,
+    Change,
+    /// A change that may have to wait until a silent writer has lost its lease.
+    Write,
+    /// Writes that were made earlier.
+    Sync,
+    /// The release of a process's locks, which others expect to be free once it has gone.
+    Close,
+    /// A lock, which any signal gives up. `Locks` sees to that.
+    Lock,
+}
+
+impl Wait {
+    pub fn of(operation: &Operation) -> Wait {
+        use Operation::*;
+        match operation {
+            SetLock { wait: true, .. } => Wait::Lock,
+            Flush { .. } => Wait::Close,
+            Fsync { .. } | FsyncDir | SyncFs => Wait::Sync,
+            Write { .. } | Fallocate { .. } | CopyRange { .. } | SetAttr(_) => Wait::Write,
+            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } | Rename { .. } => {
+                Wait::Change
+            }
+            Unlink { .. } | RemoveDir { .. } | SetXattr { .. } | RemoveXattr { .. } => Wait::Change,
+            SetLock { .. } => Wait::Change,
+            _ => Wait::Answer,
+        }
+    }
+
+    /// Whether the request may still change something after its thread has been let go.
+    pub fn may_take_effect(self) -> bool {
+        matches!(self, Wait::Change | Wait::Write | Wait::Lock)
+    }
+
+    /// What a thread that is let go hears. Programs repeat a call after `EINTR`, and a change must
+    /// not be made twice.
+    pub fn errno(self) -> Errno {
+        if self.may_take_effect() { Errno::IO } else { Errno::INTR }
+    }
+}
+
+pub struct Patience {
+    client: Client,
+    leases: Leases,
+}
+
+impl Patience {
+    pub fn new(client: Client, leases: Leases) -> Patience {
+        Patience { client, leases }
+    }
+
+    /// Returns once the thread should wait no longer, which for most is never.
+    pub async fn run_out(&self, wait: Wait, thread: u32, listener: &Listener) {
+        let (began, one_fault) = (now(), self.leases.read + BEYOND_THE_READ_LEASE);
+        let bound = match wait {
+            Wait::Answer | Wait::Change | Wait::Lock => one_fault,
+            Wait::Write | Wait::Sync | Wait::Close => one_fault + self.leases.write,
+        };
+        if wait == Wait::Close {
+            // Once our lease is over, the locks have gone without us.
+            while now() - began < bound && self.client.standing().1 < Some(one_fault) {
+                sleep(LOOK_EVERY).await;
+            }
+            // A process that is exiting takes no more signals.
+            if until_dying(thread).await.is_none() {
+                listener.until_interrupted().await;
+            }
+        } else {
+            listener.until_interrupted().await;
+            if until_dying(thread).await.is_none() {
+                sleep(began + bound - now()).await;
+            }
+        }
+    }
+}
+
+/// Returns `None` if we cannot see the thread.
+async fn until_dying(thread: u32) -> Option<()> {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if caller::is_dying(thread)? {
+            return Some(());
+        }
+    }
+}

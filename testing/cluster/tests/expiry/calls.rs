@@ -1,0 +1,116 @@
+//! Which calls count as having begun before an expiry.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use baton_testing::Cluster;
+use rustix::io::Errno;
+
+use crate::{Frozen, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
+
+#[test]
+fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them() {
+    type Call = fn(&Path) -> std::io::Result<()>;
+    let calls: [Call; 6] = [
+        |path| truncate(path, 1),
+        |path| File::create(path).map(drop),
+        |path| fs::remove_file(path),
+        |path| fs::rename(path.with_extension("draft"), path),
+        |path| fs::set_permissions(path, Permissions::from_mode(0o600)),
+        |path| std::os::unix::fs::chown(path, Some(0), Some(0)),
+    ];
+    let farm = farm_on(Cluster::builder().mounts_in_pid_namespaces());
+    // What a call first waits for depends on whether the kernel still has its names and attributes.
+    for delay in [0, 500, 2500].map(Duration::from_millis) {
+        let path = |work: &Path, call: usize| work.join(format!("{delay:?}-{call}/f"));
+        for path in (0..calls.len()).map(|call| path(&farm.there, call)) {
+            fs::create_dir(path.parent().unwrap()).unwrap();
+            put(&path, b'0');
+            put(&path.with_extension("draft"), b'A');
+        }
+        let _lock = lock(&farm.here);
+        (0..calls.len()).for_each(|call| assert_holds(&path(&farm.here, call), b'0'));
+        std::thread::scope(|scope| {
+            let frozen = Frozen::new(&farm);
+            std::thread::sleep(delay);
+            let begin = |(number, call): (usize, Call)| {
+                let path = path(&farm.here, number);
+                scope.spawn(move || call(&path))
+            };
+            let waiting = Vec::from_iter(calls.into_iter().enumerate().map(begin));
+            let _successor = lock(&farm.there);
+            (0..calls.len()).for_each(|call| put(&path(&farm.there, call), b'B'));
+            drop(frozen);
+            waiting.into_iter().for_each(|call| assert_refused(call.join().unwrap()));
+        });
+        for (number, call) in calls.into_iter().enumerate() {
+            assert_holds(&path(&farm.there, number), b'B');
+            call(&path(&farm.here, number)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_lookup_that_an_expiry_fails_detaches_nothing_and_spoils_no_later_call() {
+    struct Mounted<'a>(&'a Path);
+    impl Drop for Mounted<'_> {
+        fn drop(&mut self) {
+            let _ = Command::new("umount").arg("-l").arg(self.0).status();
+        }
+    }
+    let farm = farm();
+    let (scratch, taken) = (farm.here.join("scratch"), farm.here.join("taken"));
+    [&scratch, &taken].into_iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    let mount = Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&scratch).status();
+    assert!(mount.unwrap().success());
+    let (_mounted, device) = (Mounted(&scratch), scratch.metadata().unwrap().dev());
+    let (_lock, dir) = (lock(&farm.here), &File::open(&farm.here).unwrap());
+    dir.metadata().unwrap();
+    // The kernel always looks a name up again before it makes a directory there.
+    let make = |name| rustix::fs::mkdirat(dir, name, rustix::fs::Mode::RWXU);
+    std::thread::scope(|scope| {
+        let frozen = Frozen::new(&farm);
+        let calls = scope.spawn(|| [make("scratch"), make("scratch"), make("taken")]);
+        let _successor = lock(&farm.there);
+        fs::remove_dir(farm.there.join("taken")).unwrap();
+        drop(frozen);
+        let [old, same_again, next] = calls.join().unwrap();
+        assert_refused(old);
+        assert_eq!((same_again, next), (Err(Errno::EXIST), Ok(())));
+    });
+    assert_eq!(scratch.metadata().unwrap().dev(), device);
+}
+
+/// Only the call that has the directory's lock has sent us anything. The others count as new.
+#[test]
+fn of_the_calls_that_wait_for_one_directory_through_an_expiry_the_first_changes_nothing() {
+    let farm = farm();
+    let (here, there) = (&farm.here, &farm.there);
+    (0..4).for_each(|n| put(&here.join(format!("draft{n}")), b'A'));
+    let (_lock, dir) = (lock(here), &File::open(here).unwrap());
+    let rename = |n| rustix::fs::renameat(dir, format!("draft{n}"), dir, format!("frame{n}"));
+    dir.metadata().unwrap();
+    let outcomes = std::thread::scope(|scope| {
+        let frozen = Frozen::new(&farm);
+        let calls = [0, 1, 2, 3].map(|n| {
+            let call = scope.spawn(move || (rename(n), rename(n + 4)));
+            std::thread::sleep(Duration::from_millis(200));
+            call
+        });
+        let _successor = lock(there);
+        (0..4).for_each(|n| put(&there.join(format!("frame{n}")), b'B'));
+        drop(frozen);
+        calls.map(|call| call.join().unwrap())
+    });
+    assert_refused(outcomes[0].0);
+    for (n, (waited, next)) in outcomes.into_iter().enumerate() {
+        assert_holds(&there.join(format!("frame{n}")), if waited.is_ok() { b'A' } else { b'B' });
+        assert_eq!(next, Err(Errno::NOENT));
+    }
+    // A descriptor of a directory is only a place, like a working directory.
+    dir.set_permissions(Permissions::from_mode(0o750)).unwrap();
+    fs::set_permissions(here, Permissions::from_mode(0o755)).unwrap();
+}

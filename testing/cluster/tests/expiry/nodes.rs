@@ -1,0 +1,157 @@
+//! Files that are opened after an expiry, beside descriptors and mappings from before it.
+
+use std::fs::{self, File, Permissions};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::process::{Command, Stdio};
+
+use baton_testing::eventually;
+use rustix::fs::FlockOperation::{NonBlockingLockExclusive, NonBlockingLockShared};
+use rustix::fs::{AtFlags, CWD, fcntl_lock};
+use rustix::io::Errno;
+
+use crate::{Farm, Frozen, Mapping, SIZE, assert_eio, assert_holds, farm, lock, put, read_write};
+
+/// Returns once the first mount has expired, and knows it.
+fn expire(farm: &Farm) {
+    let held = lock(&farm.here);
+    let frozen = Frozen::new(farm);
+    drop((lock(&farm.there), frozen));
+    assert_eio(held.write_at(b"late", 0));
+}
+
+fn byte_at(file: &File, at: usize) -> u8 {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, at as u64).unwrap();
+    byte[0]
+}
+
+#[test]
+fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
+    let farm = farm();
+    let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
+    put(&there, b'0');
+    let mut old = Vec::new();
+    for _ in 0..2 {
+        let file = read_write(&here);
+        old.push((Mapping::of(&file), file));
+        expire(&farm);
+    }
+
+    let new = read_write(&here);
+    let [first, second] = [&new, &read_write(&here)].map(Mapping::of);
+    first.store(0, b'N');
+    assert_eq!(second.try_load(0), Some(b'N'));
+    first.sync().unwrap();
+    assert_eq!(fs::read(&there).unwrap()[..2], *b"N0");
+    new.set_permissions(Permissions::from_mode(0o640)).unwrap();
+    fcntl_lock(&new, NonBlockingLockExclusive).unwrap();
+
+    for (mapping, file) in &old {
+        let seen = file.metadata().unwrap();
+        assert_eq!((seen.ino(), seen.mode() & 0o777), (new.metadata().unwrap().ino(), 0o640));
+        assert_eio(file.set_permissions(Permissions::from_mode(0o600)));
+        assert_eio(fcntl_lock(file, NonBlockingLockShared));
+        let by_descriptor = format!("/proc/self/fd/{}", file.as_raw_fd());
+        assert_eio(File::create(&by_descriptor));
+        let link = farm.here.join("link");
+        assert_eio(rustix::fs::linkat(CWD, by_descriptor, CWD, link, AtFlags::SYMLINK_FOLLOW));
+        mapping.store(1, b'O');
+        assert_eio(mapping.sync());
+    }
+    assert_eq!((first.try_load(0), first.try_load(1)), (Some(b'N'), Some(b'0')));
+    assert_eq!(fs::read(&there).unwrap()[..2], *b"N0");
+
+    // Closing any descriptor of a file ends the process's locks on it, also if that one is old.
+    let rival = read_write(&there);
+    assert_eq!(fcntl_lock(&rival, NonBlockingLockShared), Err(Errno::AGAIN));
+    drop(old);
+    fcntl_lock(&rival, NonBlockingLockShared).unwrap();
+}
+
+#[test]
+fn an_old_reader_sees_what_is_written_afterwards_here_and_elsewhere() {
+    let farm = farm();
+    let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
+    put(&there, b'0');
+    let (reader, mapping) = (File::open(&here).unwrap(), Mapping::of(&read_write(&here)));
+    expire(&farm);
+
+    let writers = [read_write(&here), read_write(&there)];
+    for round in 1..=20 {
+        let (writer, end) = (&writers[round / 5 % 2], SIZE * round);
+        writer.write_all_at(&[round as u8], 0).unwrap();
+        assert_eq!(byte_at(&reader, 0), round as u8);
+        writer.write_all_at(&[round as u8], end as u64).unwrap();
+        writer.sync_all().unwrap();
+        // `sendfile` and the mapping ask us nothing first.
+        let (_from, to) = std::io::pipe().unwrap();
+        assert_eq!(rustix::fs::sendfile(&to, &reader, Some(&mut (end as u64)), 9), Ok(1));
+        assert_eq!((mapping.try_load(0), byte_at(&reader, end)), (Some(round as u8), round as u8));
+    }
+    writers[0].set_len(1).unwrap();
+    assert_eq!(reader.read_at(&mut [0; SIZE], 0).unwrap(), 1);
+    let reopened = format!("/proc/self/fd/{}", reader.as_raw_fd());
+    assert_eq!(fs::read(reopened).unwrap(), [20]);
+}
+
+#[test]
+fn a_mapping_whose_stores_are_lost_is_told_and_never_shown_older_bytes() {
+    let farm = farm();
+    let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
+    put(&there, b'0');
+    let (reader, mapping) = (File::open(&here).unwrap(), Mapping::of(&read_write(&here)));
+    let held = lock(&farm.here);
+    let frozen = {
+        mapping.store(0, b'A');
+        Frozen::new(&farm)
+    };
+    mapping.store(0, b'B');
+    drop((lock(&farm.there), frozen));
+    assert_eio(held.write_at(b"late", 0));
+
+    put(&there, b'C');
+    eventually("the mapping has lost its page", || {
+        // This reader shares the mapping's pages, and must not bring the file's bytes into them.
+        let _ = reader.read_at(&mut [0], 0);
+        mapping.try_load(0).inspect(|byte| assert_eq!(*byte, b'B')).is_none()
+    });
+    assert_holds(&here, b'C');
+    drop(mapping);
+    eventually("the reader reads again", || reader.read_at(&mut [0], 0).is_ok());
+    assert_eq!(byte_at(&reader, 0), b'C');
+}
+
+#[test]
+fn a_database_with_a_shared_index_takes_new_commits_and_none_from_an_old_process() {
+    let farm = farm();
+    let sql = |work: &std::path::Path, statements: &str| {
+        let mut sqlite = Command::new("sqlite3");
+        let output = sqlite.args(["-cmd", ".timeout 30000"]).arg(work.join("db")).arg(statements);
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    sql(&farm.here, "pragma journal_mode=wal; create table t(x); create index i on t(x)");
+    let mut old = Command::new("sqlite3");
+    let old = old.arg(farm.here.join("db")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut old = old.spawn().unwrap();
+    let mut commands = old.stdin.take().unwrap();
+    writeln!(commands, "select count(*) from t;").unwrap();
+    BufReader::new(old.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    expire(&farm);
+
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            let insert = "insert into t values ('new');".repeat(5);
+            let farm = &farm;
+            scope.spawn(move || (0..10).for_each(|_| drop(sql(&farm.here, &insert))));
+        }
+    });
+    writeln!(commands, "insert into t values ('old');").unwrap();
+    drop(commands);
+    assert!(!old.wait().unwrap().success(), "the old process was not told");
+    let verdict = sql(&farm.there, "pragma integrity_check; select x, count(*) from t group by x");
+    assert_eq!(verdict, "ok\nnew|150\n");
+}
