@@ -35,7 +35,7 @@ mod write_lease;
 pub use answer::Answer;
 pub use error::Error;
 pub use extents::View;
-pub use files::Write;
+pub use files::{Tenure, Write};
 pub use interface::{
     Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
 };

@@ -12,6 +12,7 @@
 //! | `dentries` | the names that are cached in one directory for a short time |
 //! | `gate` | the long names in one directory, which last until they are revoked |
 //! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
+//! | `originals` | what each page that may be stored into held before, by which a write-back's stores are found |
 //! | `places` | the parent under which the kernel has each directory |
 //! | `timing` | how late the kernel and its threads may be |
 
@@ -19,6 +20,7 @@ mod dentries;
 mod gate;
 mod ledger;
 mod node_id;
+mod originals;
 mod pages;
 mod places;
 mod recall;
@@ -28,8 +30,9 @@ mod timing;
 pub use gate::Doubt;
 pub use ledger::{Ledger, NameDrop, RequestContext};
 pub use node_id::NodeId;
+pub use originals::{Originals, Serial, Stores};
 pub use pages::{Dropping, Pages};
 pub use places::{Place, Places};
 pub use recall::Recall;
-pub use size::{Mark, Size};
+pub use size::{Late, Mark, Size};
 pub use timing::*;

@@ -11,8 +11,10 @@ pub struct Pages {
     size: Size,
     /// Open handles that use the page cache, and so perhaps mappings.
     handles: u32,
-    /// Reads and writes under way that hold pages locked.
+    /// Requests under way that keep the kernel from dropping some page until we answer them.
     transfers: u32,
+    /// Notices under way, which may be waiting for one of those.
+    notices: u32,
     /// Somebody has asked this mount for an `fcntl` lock on the file.
     was_locked: bool,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
@@ -38,6 +40,7 @@ impl Pages {
             size: Size::new(inode),
             handles: 0,
             transfers: 0,
+            notices: 0,
             was_locked: false,
             version: Some(inode.data_version),
             fills: 0,
@@ -71,12 +74,30 @@ impl Pages {
         self.transfers += 1;
     }
 
+    /// A truncate has arrived. Until it is answered the kernel writes no page back, and so drops no dirty one.
+    pub fn start_truncate(&mut self) {
+        self.transfers += 1;
+    }
+
+    /// Ends a truncate too.
     pub fn end_transfer(&mut self) {
         self.transfers = self.transfers.saturating_sub(1);
     }
 
     pub fn has_transfers(&self) -> bool {
         self.transfers > 0
+    }
+
+    pub fn start_notice(&mut self) {
+        self.notices += 1;
+    }
+
+    pub fn end_notice(&mut self) {
+        self.notices = self.notices.saturating_sub(1);
+    }
+
+    pub fn has_notices(&self) -> bool {
+        self.notices > 0
     }
 
     pub fn lock_requested(&mut self) {
@@ -89,6 +110,7 @@ impl Pages {
 
     pub(crate) fn check_invariants(&self) {
         assert!(self.dropped_fills <= self.fills, "more pages were dropped than were filled");
+        self.size.check_invariants();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -123,9 +145,6 @@ impl Pages {
 
     pub fn closed(&mut self) {
         self.handles = self.handles.saturating_sub(1);
-        if self.handles == 0 {
-            self.size.last_closed();
-        }
     }
 
     fn filled(&mut self) {
@@ -134,8 +153,7 @@ impl Pages {
 
     /// Whether these attributes would let a reader see the zeros that fill up the last page.
     pub fn would_show_padding(&self, inode: &Inode) -> bool {
-        let has_padding = self.is_stale(inode) || self.size.end_is_being_read();
-        self.handles > 0 && has_padding && self.size.may_seem_shorter_than(inode.size)
+        self.handles > 0 && self.is_stale(inode) && self.size.may_seem_shorter_than(inode.size)
     }
 
     /// We have written to the file, and perhaps seen to it that the pages show that.

@@ -1,39 +1,54 @@
 //! What the kernel may believe one file's size to be.
 //!
 //! A `read` through the page cache ends where the kernel thinks that the file ends. It asks us
-//! first, but ignores the answer if anything else has touched the inode meanwhile. And it believes
-//! the size in the reply to a change, however old. So we keep a lower bound, which only a notice
-//! raises, and an upper one, which only a look at the inode lowers.
+//! first, but ignores the answer if anything else has touched the inode meanwhile. So we keep a
+//! lower and an upper bound, which only a notice or a look at the inode is sure to move.
+//!
+//! The answer to a change or a write is never ignored, and takes effect whenever its thread next
+//! runs, which may be long after a newer size was told. Such an answer is **late** until it is
+//! known to have been taken in. Its thread holds the inode's lock until then, so the proof is
+//! another request from that thread, or anybody else's getting the lock.
 
-use baton_protocol::{Inode, Tick};
-
-use crate::timing::TAKEN_IN_WITHIN;
+use baton_protocol::Inode;
 
 pub struct Size {
     at_least: u64,
     at_most: u64,
-    /// The last few sizes that the kernel was given, newest first. It believes one of them.
-    given: [u64; 3],
+    /// Every size that the kernel may believe lies in one of these spans. The newest is first.
+    given: [(u64, u64); 3],
     /// Looks at the inode that are under way, and the greatest size told since the first began.
     looks: u32,
     told_meanwhile: u64,
+    /// Notices under way that may lengthen the file.
+    lengthenings: u32,
     /// Counts the replies that may have shortened the file.
     ends_told: u64,
     /// The highest data version that a reader may be relying on, and its size.
     newest: (u64, u64),
-    /// Threads whose answer depends on the size once they run, and when they were answered.
-    /// Some have read a page with the end of the file in it, and some will set the size.
-    read_the_end: Vec<(u32, Tick)>,
-    setting: Vec<(u32, Tick)>,
+    late: Option<LateAnswer>,
+    late_answers: u64,
 }
 
 /// A moment, by which to tell whether the size has been spoken of since.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Mark(u64);
 
-fn note(threads: &mut Vec<(u32, Tick)>, thread: u32, now: Tick) {
-    threads.retain(|(other, _)| *other != thread);
-    threads.push((thread, now));
+/// Names a late answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Late(u64);
+
+struct LateAnswer {
+    /// Zero if it cannot be seen.
+    thread: u32,
+    size: u64,
+    /// It sets the size. Otherwise it only raises it.
+    sets: bool,
+    /// The least and the greatest of `size` and of all that has been told since.
+    span: (u64, u64),
+    /// It answers a piece of a write whose next piece has arrived, and takes effect with that one.
+    is_continued: bool,
+    sweeps: u8,
+    is_awaited: bool,
 }
 
 impl Size {
@@ -41,13 +56,14 @@ impl Size {
         Size {
             at_least: inode.size,
             at_most: inode.size,
-            given: [inode.size; 3],
+            given: [(inode.size, inode.size); 3],
             looks: 0,
             told_meanwhile: 0,
+            lengthenings: 0,
             ends_told: 0,
             newest: (inode.data_version, inode.size),
-            read_the_end: Vec::new(),
-            setting: Vec::new(),
+            late: None,
+            late_answers: 0,
         }
     }
 
@@ -59,18 +75,17 @@ impl Size {
         self.at_least < size
     }
 
+    /// False only if the kernel surely believes some other size.
     pub fn may_be_believed(&self, size: u64) -> bool {
-        self.given.contains(&size)
+        let within = |(least, most): &(u64, u64)| (*least..=*most).contains(&size);
+        within(&(self.at_least, self.at_most)) && self.given.iter().any(within)
     }
 
     fn give(&mut self, size: u64) {
-        if size != self.given[0] {
-            self.given = [size, self.given[0], self.given[1]];
+        let [newest, older, oldest] = self.given;
+        if newest != (size, size) {
+            self.given = [(size, size), newest, (older.0.min(oldest.0), older.1.max(oldest.1))];
         }
-    }
-
-    pub fn mark(&self) -> Mark {
-        Mark(self.ends_told)
     }
 
     /// From now on no reply may give an older size than this.
@@ -95,70 +110,156 @@ impl Size {
 
     pub fn told(&mut self, inode: &Inode) {
         self.rely_on(inode);
-        self.ends_at(inode.size);
+        self.may_end_at(inode.size);
         self.may_grow_to(inode.size);
     }
 
-    /// By attributes, a notice or a write of ours. None of these is sure to have done it yet.
-    pub fn may_grow_to(&mut self, size: u64) {
-        self.give(size.max(self.given[0]));
+    /// Attributes tell the kernel where the file ends, and so does a short read of its pages.
+    pub fn may_end_at(&mut self, size: u64) {
+        self.give(size);
+        self.at_least = self.at_least.min(size);
+        self.ends_told += 1;
+        self.late.iter_mut().for_each(|late| late.span.0 = late.span.0.min(size));
+    }
+
+    fn may_grow_to(&mut self, size: u64) {
+        if size > self.at_least {
+            self.give(size);
+        }
         self.at_most = self.at_most.max(size);
         self.told_meanwhile = self.told_meanwhile.max(size);
+        self.late.iter_mut().for_each(|late| late.span.1 = late.span.1.max(size));
+    }
+
+    /// The thread is being answered a change, and will take over this size whatever it has heard since.
+    pub fn will_be_set(&mut self, size: u64, thread: u32) {
+        self.may_end_at(size);
+        self.answered(size, true, thread);
+    }
+
+    /// The thread is being answered a write, and will make the file at least this long.
+    pub fn will_reach(&mut self, end: u64, thread: u32) {
+        self.answered(end, false, thread);
+    }
+
+    fn answered(&mut self, size: u64, sets: bool, thread: u32) {
+        self.may_grow_to(size);
+        self.late_answers += 1;
+        self.late = Some(LateAnswer {
+            thread,
+            size,
+            sets,
+            span: (size, size),
+            is_continued: false,
+            sweeps: 0,
+            is_awaited: false,
+        });
+    }
+
+    /// A request has arrived for which the kernel holds the inode's lock, and which is a write if
+    /// it has an offset. Returns whether somebody is waiting for this news.
+    pub fn heard_with_the_lock(&mut self, offset: Option<u64>) -> bool {
+        match &mut self.late {
+            // The kernel raises the size once, after the last piece.
+            Some(late) if !late.sets && offset == Some(late.size) => {
+                late.is_continued = true;
+                late.is_awaited
+            }
+            _ => self.settle(),
+        }
+    }
+
+    /// A request has arrived that no thread makes in the middle of a write or a change. Returns as above.
+    pub fn heard_from(&mut self, thread: u32) -> bool {
+        thread != 0 && self.late.as_ref().is_some_and(|late| late.thread == thread) && self.settle()
+    }
+
+    /// We have had the inode's lock ourselves since that answer was sent.
+    pub fn passed_the_lock(&mut self, since: Late) {
+        if since == Late(self.late_answers) {
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) -> bool {
+        let Some(LateAnswer { sets, span: (least, most), is_awaited, .. }) = self.late.take()
+        else {
+            return false;
+        };
+        // What was told before the answer is ignored after it, but a notice is not.
+        self.at_least = self.at_least.max(least);
+        if sets && self.lengthenings == 0 {
+            self.at_most = most;
+        }
+        is_awaited
+    }
+
+    /// The late answer that could make the kernel believe something other than this size.
+    pub fn late_against(&self, size: u64) -> Option<Late> {
+        let differs = |late: &LateAnswer| late.size > size || (late.sets && late.size < size);
+        let late = self.late.as_ref().filter(|late| differs(late) && !late.is_continued);
+        late.map(|_| Late(self.late_answers))
+    }
+
+    /// Returns the late answer, if nobody has yet set out to pass the lock behind it. The caller must.
+    pub fn start_to_await(&mut self) -> Option<Late> {
+        let was_awaited = std::mem::replace(&mut self.late.as_mut()?.is_awaited, true);
+        (!was_awaited).then_some(Late(self.late_answers))
+    }
+
+    /// No proof can be had, so nobody should wait for one. The bounds stay wide.
+    pub fn give_up_on(&mut self, late: Late) {
+        if late == Late(self.late_answers) {
+            self.late.iter_mut().for_each(|late| late.is_continued = true);
+        }
+    }
+
+    /// Is true once for an answer that sets the size, when it has been late for a whole sweep.
+    pub(crate) fn is_due_to_settle(&mut self) -> bool {
+        self.late.as_mut().is_some_and(|late| {
+            late.sweeps = late.sweeps.saturating_add(1);
+            late.sets && late.sweeps == 2
+        })
+    }
+
+    /// A notice is about to make the file at least this long.
+    pub fn start_lengthening(&mut self, size: u64) -> Mark {
+        self.lengthenings += 1;
+        self.may_grow_to(size);
+        Mark(self.ends_told)
+    }
+
+    /// It has made it this long, unless some reply has overtaken it or still may.
+    pub fn end_lengthening(&mut self, began: Mark, size: u64) {
+        self.lengthenings = self.lengthenings.saturating_sub(1);
+        self.may_grow_to(size);
+        let late = self.late.as_ref().filter(|late| late.sets);
+        if began == Mark(self.ends_told) {
+            self.at_least = self.at_least.max(late.map_or(size, |late| late.size.min(size)));
+        }
     }
 
     pub fn start_look(&mut self) {
         if self.looks == 0 {
-            self.told_meanwhile = 0;
+            self.told_meanwhile = if self.lengthenings > 0 { self.at_most } else { 0 };
         }
+        let late = self.late.as_ref().map_or(0, |late| late.size);
+        self.told_meanwhile = self.told_meanwhile.max(late);
         self.looks += 1;
     }
 
     pub fn end_look(&mut self, seen: Option<u64>) {
         self.looks = self.looks.saturating_sub(1);
-        self.at_most = seen.map_or(self.at_most, |seen| seen.max(self.told_meanwhile));
-    }
-
-    /// A short read tells the kernel where the file ends, as attributes do.
-    pub fn read_to_the_end(&mut self, thread: u32, end: u64, now: Tick) {
-        self.ends_at(end);
-        note(&mut self.read_the_end, thread, now);
-    }
-
-    pub fn will_be_set_by(&mut self, thread: u32, now: Tick) {
-        note(&mut self.setting, thread, now);
-    }
-
-    fn ends_at(&mut self, size: u64) {
-        self.give(size);
-        self.at_least = self.at_least.min(size);
-        self.ends_told += 1;
-    }
-
-    /// Whether some reader may hold the last page, and be about to look at the size.
-    pub fn end_is_being_read(&self) -> bool {
-        !self.read_the_end.is_empty()
-    }
-
-    /// Those who must have run before the size is changed.
-    pub fn threads(&self) -> Vec<u32> {
-        self.read_the_end.iter().chain(&self.setting).map(|(thread, _)| *thread).collect()
-    }
-
-    /// A notice has lengthened the file, unless some reply has overtaken it.
-    pub fn grown(&mut self, since: Mark, size: u64) {
-        if since == self.mark() {
-            self.at_least = self.at_least.max(size);
+        if let Some(seen) = seen {
+            self.at_most = seen.max(self.told_meanwhile).max(self.at_least);
         }
     }
 
-    pub fn sweep(&mut self, now: Tick) {
-        for threads in [&mut self.read_the_end, &mut self.setting] {
-            threads.retain(|(_, at)| now - *at < TAKEN_IN_WITHIN);
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.at_least <= self.at_most, "the kernel can believe no size");
+        if let Some(late) = &self.late {
+            assert!(late.size <= self.at_most && (!late.sets || self.at_least <= late.size));
         }
-    }
-
-    pub fn last_closed(&mut self) {
-        (self.read_the_end, self.setting) = (Vec::new(), Vec::new());
     }
 }
 
@@ -173,9 +274,9 @@ mod tests {
     #[test]
     fn after_a_short_read_the_kernel_may_believe_the_file_short() {
         let mut size = Size::new(&inode(1, 512));
-        let notice = size.mark();
-        size.read_to_the_end(7, 0, Tick(0));
-        size.grown(notice, 512);
+        let notice = size.start_lengthening(512);
+        size.may_end_at(0);
+        size.end_lengthening(notice, 512);
         assert!(size.may_seem_shorter_than(512));
     }
 
@@ -183,7 +284,7 @@ mod tests {
     fn neither_attributes_nor_a_write_are_sure_to_have_lengthened_the_file() {
         let mut size = Size::new(&inode(1, 0));
         size.told(&inode(2, 100));
-        size.may_grow_to(200);
+        size.will_reach(200, 7);
         assert!(size.may_seem_shorter_than(1) && size.may_seem_longer_than(199));
     }
 
@@ -193,7 +294,7 @@ mod tests {
         size.told(&inode(2, 0));
         assert!(size.may_seem_longer_than(299));
         size.start_look();
-        size.may_grow_to(100);
+        size.will_reach(100, 7);
         size.end_look(Some(0));
         assert!(size.may_seem_longer_than(99) && !size.may_seem_longer_than(100));
     }
@@ -204,5 +305,37 @@ mod tests {
         size.rely_on(&inode(3, 300));
         size.told(&inode(2, 200));
         assert_eq!((size.newer_than(2), size.newer_than(3)), (Some(300), None));
+    }
+
+    #[test]
+    fn an_answer_is_late_until_its_own_thread_or_the_lock_proves_otherwise() {
+        let mut size = Size::new(&inode(1, 100));
+        for (thread, is_proof) in [(0, false), (7, true)] {
+            size.will_be_set(100, thread);
+            size.heard_from(8);
+            assert!(size.late_against(200).is_some() && size.late_against(100).is_none());
+            size.heard_from(thread);
+            assert_eq!(size.late_against(200).is_none(), is_proof);
+        }
+        size.will_be_set(100, 0);
+        let first = size.start_to_await().unwrap();
+        size.will_be_set(100, 0);
+        size.passed_the_lock(first);
+        assert!(size.late_against(200).is_some());
+        size.heard_with_the_lock(None);
+        assert!(size.late_against(200).is_none());
+    }
+
+    #[test]
+    fn the_next_piece_of_a_write_does_not_prove_that_the_file_has_grown() {
+        let mut size = Size::new(&inode(1, 0));
+        size.will_reach(4096, 7);
+        size.heard_with_the_lock(Some(4096));
+        assert!(size.may_be_believed(0) && size.late_against(0).is_none());
+        size.will_reach(5000, 7);
+        size.heard_with_the_lock(None);
+        assert!(
+            size.may_be_believed(5000) && !size.may_be_believed(4096) && !size.may_be_believed(0)
+        );
     }
 }

@@ -4,13 +4,16 @@
 //! its file handle, which takes the privilege of root, and hold nothing open between calls, which
 //! would keep the mount busy.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::{NodeId, hidden_root, sys};
+
+/// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
+pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
 
 #[derive(Clone)]
 pub struct InodeProbe {
@@ -66,6 +69,16 @@ impl Visited {
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.
     pub fn true_size(&self) -> Result<u64, Errno> {
         self.size(AtFlags::STATX_FORCE_SYNC)
+    }
+
+    /// Returns once the kernel has given us the inode's lock. Every call that had it before has then
+    /// taken in its answer. Removing an attribute is the cheapest call that takes the lock.
+    pub fn pass_lock(&self) -> Result<(), Errno> {
+        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        match rustix::fs::removexattr(path, LOCK_XATTR) {
+            Ok(()) | Err(Errno::NODATA) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn size(&self, how: AtFlags) -> Result<u64, Errno> {

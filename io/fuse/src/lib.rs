@@ -23,8 +23,11 @@ pub use hidden_root::ROOT_NAME;
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
-pub use request::{Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime};
+pub use request::{
+    Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,
+};
 pub use rustix::io::Errno;
+pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::memory_file;
 

@@ -22,6 +22,17 @@ pub struct Caller {
     pub thread: u32,
 }
 
+/// Where the kernel took the bytes of a write from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WriteSource {
+    /// The caller's own memory. The page cache knows nothing of them.
+    Caller,
+    /// The page cache, into which it has just copied them for the caller.
+    Pages,
+    /// Whole pages into which a mapping has stored. No caller is waiting.
+    Mapping,
+}
+
 /// `flags` and `mode` are those of the system call of the same name. Modes arrive with the umask
 /// not yet applied, because a default ACL overrides it.
 #[derive(Debug, PartialEq)]
@@ -88,6 +99,7 @@ pub enum Operation {
         data: Bytes,
         /// The descriptor's flags now, which `fcntl` may have changed. Zero for mapped pages.
         flags: i32,
+        source: WriteSource,
         drop_setid: bool,
     },
     /// One descriptor was closed.
@@ -278,6 +290,8 @@ impl Operation {
         use opcode::*;
         const GETATTR_FH: u32 = 1 << 0;
         const READ_LOCKOWNER: u32 = 1 << 1;
+        const WRITE_CACHE: u32 = 1 << 0;
+        const WRITE_LOCKOWNER: u32 = 1 << 1;
         const WRITE_KILL_SUIDGID: u32 = 1 << 2;
         const SETXATTR_ACL_KILL_SGID: u32 = 1 << 0;
 
@@ -335,10 +349,16 @@ impl Operation {
             },
             WRITE => {
                 let (handle, offset, size) = (handle(f)?, f.u64()?, f.u32()?);
+                let how = f.u32()?;
                 Write {
                     handle,
                     offset,
-                    drop_setid: f.u32()? & WRITE_KILL_SUIDGID != 0,
+                    source: match (how & WRITE_CACHE, how & WRITE_LOCKOWNER) {
+                        (0, 0) => WriteSource::Pages,
+                        (0, _) => WriteSource::Caller,
+                        _ => WriteSource::Mapping,
+                    },
+                    drop_setid: how & WRITE_KILL_SUIDGID != 0,
                     flags: f.skip(8)?.u32()? as i32,
                     data: f.skip(4)?.bytes(size)?,
                 }

@@ -8,6 +8,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::attach::{self, MountError, MountOptions, SyncDelivery};
+use crate::inode_probe::LOCK_XATTR;
 use crate::request::{Header, opcode};
 use crate::wire::{Fields, Record};
 use crate::{InodeProbe, Kernel, NodeId, Operation, Reply, Request, hidden_root};
@@ -206,6 +207,9 @@ impl Session {
                     if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
                 {
                     reply_with_count(reply, requests, size);
+                }
+                Ok(Operation::RemoveXattr { name }) if name == LOCK_XATTR => {
+                    reply.error(Errno::NODATA);
                 }
                 Ok(operation) => handler(
                     Request { node: header.node, caller: header.caller, operation },

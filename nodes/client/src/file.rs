@@ -1,5 +1,6 @@
 //! An open file: writing, syncing and locking. Reading is in [`crate::read`].
 
+use std::ops::Range;
 use std::pin::pin;
 
 use baton_client_core::{Handle, Ticket, Write};
@@ -7,11 +8,18 @@ use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome,
 };
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
 use crate::{Attr, Client, Error, Leased, Result};
+
+/// A write-back of no more runs than this is not worth a read.
+const RUNS_UNMERGED_MAX: usize = 16;
+/// A wider grant, which a growing file needs now and then, begins a new tenure.
+const MERGE_ATTEMPTS: usize = 2;
+/// Enough to fill a flush while the one before it is on its way.
+const RUNS_AT_ONCE: usize = 1024;
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
 pub struct File {
@@ -73,6 +81,56 @@ impl File {
         self.write(offset, pages).await
     }
 
+    /// Writes these runs of a mapping's `pages`, which begin at `offset`, and leaves the bytes between them alone.
+    ///
+    /// Each run makes an extent. So while no other client can be writing, many are laid over the
+    /// file's own bytes and written as one. The caller keeps its other writes away meanwhile.
+    pub async fn write_back_runs(
+        &self,
+        offset: u64,
+        pages: &Bytes,
+        mut runs: &[Range<u64>],
+    ) -> Result<()> {
+        let part = |run: &Range<u64>| {
+            pages.slice((run.start - offset) as usize..(run.end - offset) as usize)
+        };
+        for _ in 0..MERGE_ATTEMPTS {
+            let [first, rest @ ..] = runs else { break };
+            if rest.len() < RUNS_UNMERGED_MAX {
+                break;
+            }
+            // This also asks for the right to write alone.
+            self.write_back(first.start, part(first)).await?;
+            runs = rest;
+            if self.merge(runs, offset, pages).await.is_some() {
+                return Ok(());
+            }
+        }
+        for runs in runs.chunks(RUNS_AT_ONCE) {
+            let writes = runs.iter().map(|run| self.write_back(run.start, part(run)));
+            join_all(writes).await.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the runs have to be written in some other way.
+    async fn merge(&self, runs: &[Range<u64>], offset: u64, pages: &[u8]) -> Option<()> {
+        let tenure = self.client.driver().with(|core| core.tenure(self.id))?;
+        let (start, len) = (runs[0].start, (runs.last()?.end - runs[0].start) as usize);
+        if len > Write::AT_MAX {
+            return None;
+        }
+        let mut merged = self.read_pieces(start, len).await.ok()?.concat();
+        merged.resize(len, 0);
+        for run in runs {
+            let from = |base: u64| (run.start - base) as usize..(run.end - base) as usize;
+            merged[from(start)].copy_from_slice(&pages[from(offset)]);
+        }
+        self.client.driver().with(|core| core.begin_write_back(self.id));
+        let _ends = WriteBack(self);
+        self.change(Write::Merged(start, merged.into(), tenure)).await.ok().map(drop)
+    }
+
     /// Returns where it landed. Up to 1 MiB lands in one piece, whoever else is appending.
     pub async fn append(&self, mut data: Bytes) -> Result<u64> {
         let mut first = None;
@@ -120,7 +178,7 @@ impl File {
 
     /// Records that a cache above the client has dropped these bytes of the file, although their
     /// writer believes them written. The file is then incomplete, as after any lost write.
-    pub fn lost(&self, bytes: std::ops::Range<u64>, why: &Error) {
+    pub fn lost(&self, bytes: Range<u64>, why: &Error) {
         self.client.driver().with(|core| core.lost_above(self.id, bytes, why));
     }
 

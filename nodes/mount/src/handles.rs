@@ -42,13 +42,6 @@ impl<T> Handles<T> {
         Ok(opened)
     }
 
-    /// The nodes that have a handle for which `test` holds. It runs with the table locked.
-    pub fn nodes_with(&self, test: impl Fn(&T) -> bool) -> Vec<NodeId> {
-        let table = self.0.lock();
-        let found = table.open.values().filter(|(_, it)| test(it)).map(|(node, _)| node.0);
-        found.collect::<BTreeSet<_>>().into_iter().map(NodeId).collect()
-    }
-
     /// Whether `test` holds for any handle of the node. It runs with the table unlocked.
     pub fn any_of(&self, node: NodeId, test: impl Fn(&T) -> bool) -> bool {
         let table = self.0.lock();

@@ -53,6 +53,8 @@ pub(super) struct File {
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     pub hold: Option<Hold>,
+    /// How often a hold has been granted or widened, which alone can begin a tenure.
+    pub grants: u64,
     pub watch: Watch,
     pub guard: OpenFileGuard,
     pub locks: Locks,
@@ -89,6 +91,7 @@ impl File {
             jobs: VecDeque::new(),
             change: None,
             hold: None,
+            grants: 0,
             watch: Watch::new(session),
             guard: OpenFileGuard::new(session.turn.now),
             locks: Locks::default(),
@@ -185,6 +188,10 @@ impl File {
                     self.renew_if_due(session);
                 }
                 return Progress::Waiting;
+            }
+            Job::Write(_, Write::Merged(.., tenure), _) if self.tenure() != Some(*tenure) => {
+                self.fail_next_job(session, Refusal::Raced.into());
+                return Progress::Done;
             }
             Job::Write(..) => return self.try_write(session, room),
             Job::Lock(ticket, lock) if self.change.is_none() && self.locks.is_needless(lock) => {

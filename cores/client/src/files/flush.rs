@@ -76,7 +76,7 @@ impl File {
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
-            Write::At(_, data) => (write.end(), Some(data)),
+            Write::At(_, data) | Write::Merged(_, data, _) => (write.end(), Some(data)),
             Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
@@ -149,6 +149,10 @@ impl File {
                     if alone
                         || (1..WINDOW).contains(&(data.cost as u64)) && write.end() <= granted =>
                 {
+                    offset = *at;
+                    data.write(session.turn.now, offset, bytes.clone(), *mtime);
+                }
+                Write::Merged(at, bytes, _) if alone => {
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }

@@ -4,9 +4,9 @@ use baton_protocol::{
     Error as Refusal, FILE_SIZE_MAX, Grant, Op, Outcome, Release, Tick, Token, WINDOW,
 };
 
-use super::Answered;
 use super::file::{Change, File, Job};
 use super::locks::Locks;
+use super::{Answered, Tenure};
 use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Error, Stale};
@@ -70,6 +70,10 @@ impl File {
         self.hold.as_ref()?.grant
     }
 
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.grant().filter(|grant| grant.buffer).map(|_| Tenure(self.grants))
+    }
+
     pub fn is_recalled(&self) -> bool {
         self.hold.as_ref().is_some_and(|hold| hold.recalled)
     }
@@ -93,6 +97,7 @@ impl File {
 
     pub fn held(&mut self, session: &mut Session, token: Token, asked: Tick, grant: Option<Grant>) {
         let (now, leases) = (session.turn.now, session.config.leases);
+        self.grants += 1;
         self.hold = Some(Hold {
             token,
             grant,

@@ -39,9 +39,16 @@ pub enum Write {
     At(u64, Bytes),
     /// At most [`Write::APPEND_MAX`] bytes.
     Append(Bytes),
+    /// As `At`, of bytes that were partly read from the file in this tenure. If that is over, they
+    /// might undo another client's write, and this fails with `Raced`.
+    Merged(u64, Bytes, Tenure),
     Punch(Range<u64>),
     ExtendTo(u64),
 }
+
+/// An unbroken stretch of time in which no other client can write to a file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Tenure(u64);
 
 impl Write {
     pub const AT_MAX: usize = WINDOW as usize;
@@ -50,7 +57,9 @@ impl Write {
     /// How large the file must be allowed to be. An append needs its length on top of the size.
     fn end(&self) -> u64 {
         match self {
-            Write::At(offset, data) => offset.saturating_add(data.len() as u64),
+            Write::At(offset, data) | Write::Merged(offset, data, _) => {
+                offset.saturating_add(data.len() as u64)
+            }
             Write::Append(data) => data.len() as u64,
             Write::Punch(_) => 0,
             Write::ExtendTo(size) => *size,
@@ -156,6 +165,11 @@ impl Core {
     /// Whether this client may buffer writes to the file, so that no other can be making any.
     pub fn is_sole_writer(&self, id: Id) -> bool {
         self.files.files.get(&id).is_some_and(|file| file.may_buffer(&self.session))
+    }
+
+    /// `None` while other clients may be writing to the file.
+    pub fn tenure(&self, id: Id) -> Option<Tenure> {
+        self.files.files.get(&id)?.tenure()
     }
 
     pub fn dirty_files(&self) -> Vec<Id> {

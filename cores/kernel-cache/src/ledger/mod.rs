@@ -317,25 +317,22 @@ impl Ledger {
     }
 
     /// For a reply whose size the kernel takes over even if it has heard a newer one.
-    pub fn with_newest_size(
-        &mut self,
-        context: &RequestContext,
-        attr: &mut Leased<Attr>,
-        now: Tick,
-    ) {
+    pub fn with_newest_size(&mut self, context: &RequestContext, attr: &mut Leased<Attr>) {
         // The kernel takes the timeout over too, which would open a gate that has since been shut.
         if self.allows_long_names && attr.value.kind == Kind::Directory {
             attr.valid_for = Duration::ZERO;
         }
         let (asked, ino) = (context.node, attr.value.ino);
         let node = if asked.ino() == ino { asked } else { self.node_for(ino) };
-        let pages = self.pages(node).filter(|pages| pages.is_open());
-        let Some(size) = pages.map(Pages::size) else { return };
-        size.will_be_set_by(context.thread, now);
-        if let Some(newer) = size.newer_than(attr.value.data_version) {
+        let Some(pages) = self.pages(node).filter(|_| attr.value.kind == Kind::File) else {
+            return;
+        };
+        let newer = pages.size().newer_than(attr.value.data_version);
+        if let Some(newer) = newer.filter(|_| pages.is_open()) {
             Arc::make_mut(&mut attr.value).size = newer;
             attr.valid_for = Duration::ZERO;
         }
+        pages.size().will_be_set(attr.value.size, context.thread);
     }
 
     /// The timeout for attributes. `getattr` says whether they answer that very request, before
@@ -558,11 +555,19 @@ impl Ledger {
                 known.attrs_until = Tick(0);
             }
             known.names.sweep(now);
-            known.pages.size().sweep(now);
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
             known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.is_open()
         });
         doubtful
+    }
+
+    /// The open files whose size a late answer may still lower, each named once for that answer.
+    pub fn unsettled_sizes(&mut self) -> Vec<NodeId> {
+        let is_due = |node: &NodeId| {
+            let pages = &mut self.nodes.get_mut(node).expect("only known nodes are live").pages;
+            pages.is_open() && pages.size().is_due_to_settle()
+        };
+        self.live.iter().copied().filter(is_due).collect()
     }
 
     /// Panics if the ledger contradicts itself. It visits every node, so it is for tests.

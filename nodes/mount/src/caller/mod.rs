@@ -8,10 +8,13 @@ mod descriptor;
 mod signals;
 pub mod threads;
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use baton_fuse::Caller;
 use baton_kernel_cache::TAKEN_IN_WITHIN;
+use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
 pub use self::signals::{Listener, Signals};
@@ -41,26 +44,29 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
     Some(SystemCall { number, arguments })
 }
 
-/// Who wants an open file's size set.
-#[derive(Debug, PartialEq)]
-pub enum Truncater {
-    Program,
-    /// After a failed asynchronous write, the kernel puts back the size that it remembers.
-    Rollback,
+/// Whether the thread is known to be in an `ftruncate` to this size. A worker of io_uring shows
+/// the last system call of the thread that started it, hence the size.
+pub async fn truncates_to(thread: u32, size: u64) -> bool {
+    let call = system_call(thread).await;
+    call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
 }
 
-pub async fn truncater(thread: u32) -> Option<Truncater> {
-    if system_call(thread).await?.number == libc::SYS_ftruncate {
-        return Some(Truncater::Program);
+/// All that the thread is writing, if it is in a `write` or `pwrite` that begins with `piece` and
+/// has more to come, but no more than `at_most` in all.
+pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Option<Bytes> {
+    /// The memory may be a mapping of the very page that the kernel has locked for this write.
+    const PATIENCE: Duration = Duration::from_secs(1);
+    let SystemCall { number, arguments: [_, address, len, ..] } = system_call(thread).await?;
+    let is_write = number == libc::SYS_write || number == libc::SYS_pwrite64;
+    if !is_write || len <= piece.len() as u64 || len > at_most {
+        return None;
     }
-    // The workers of io_uring are in no system call, and they both write and truncate.
-    let stack = std::fs::read_to_string(format!("/proc/{thread}/stack")).unwrap_or_default();
-    match system_call(thread).await?.number {
-        _ if stack.contains("ftruncate") => Some(Truncater::Program),
-        _ if stack.contains("write_iter") => Some(Truncater::Rollback),
-        libc::SYS_io_submit | libc::SYS_io_uring_enter => Some(Truncater::Rollback),
-        _ => None,
-    }
+    let read = tokio::task::spawn_blocking(move || {
+        let (memory, mut data) = (File::open(format!("/proc/{thread}/mem")), vec![0; len as usize]);
+        memory.and_then(|memory| memory.read_exact_at(&mut data, address)).ok().map(|()| data)
+    });
+    let data = tokio::time::timeout(PATIENCE, read).await.ok()?.ok()??;
+    data.starts_with(piece).then(|| data.into())
 }
 
 /// Whether the thread is in a `pwritev2` that overrides its descriptor's `O_APPEND`, and how.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Access, Client, Error, Generation};
-use baton_fuse::{Errno, NodeId, Operation};
+use baton_fuse::{Errno, NodeId, Operation, WriteSource};
 use baton_net::clock::tick as now;
 use baton_protocol::Tick;
 use parking_lot::Mutex;
@@ -93,8 +93,7 @@ impl Expiry {
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => (Some(node), Stake::None),
             Link { target, .. } => (Some(*target), Stake::None),
             Read { fills_pages: true, .. } => (None, Stake::Fill),
-            // Only a write-back comes without the right to write among its flags.
-            Write { flags, .. } if access(*flags) == Access::Read => {
+            Write { source: WriteSource::Mapping, .. } => {
                 self.caches.ledger().note_stores(node);
                 (None, Stake::None)
             }

@@ -1,94 +1,219 @@
 //! Stores into shared mappings, and their way from the kernel's pages into the file.
+//!
+//! [`Originals`] finds the stores. This module tells it of every page that the kernel gets, sends
+//! the notices that it asks for, and keeps each write-back apart from this mount's other writes.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::sync::Arc;
 
+use baton_client::{Error, File};
 use baton_fuse::NodeId;
-use baton_protocol::{Entry, Id};
+use baton_kernel_cache::{Originals, Serial};
 use bytes::Bytes;
-use futures::future::join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, RwLock};
+use tokio::time::timeout;
 
-use super::{Files, OpenFile};
 use crate::convert::Result;
+use crate::kernel::{Caches, LOCK_PATIENCE};
 
-/// How long the rename of a directory waits for the mapped files that may be elsewhere.
-const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
+pub struct Mappings {
+    caches: Arc<Caches>,
+    originals: Mutex<Originals>,
+    /// Notified whenever a file begins or ends to shed pages.
+    shedding: Notify,
+    /// For the files that are being written just now. Write-backs share a turn, and a write has its own.
+    turns: Mutex<FxHashMap<NodeId, Arc<RwLock<()>>>>,
+}
 
-impl Files {
+/// While this lasts, a file's pages have originals. Each handle that can read and write has one.
+pub struct Mappable {
+    mappings: Arc<Mappings>,
+    node: NodeId,
+    /// The kernel may have had pages before that.
+    has_older_pages: bool,
+}
+
+impl Mappable {
+    pub fn for_twin(&self, node: NodeId) -> Mappable {
+        self.mappings.open(node)
+    }
+
+    pub async fn drop_older_pages(&self) {
+        let Mappings { caches, originals, .. } = &*self.mappings;
+        if self.has_older_pages && !caches.pages(self.node, |pages| pages.is_empty()) {
+            caches.drop_pages(self.node, None).await;
+        }
+        originals.lock().covered(self.node);
+    }
+}
+
+impl Drop for Mappable {
+    fn drop(&mut self) {
+        self.mappings.originals.lock().closed(self.node);
+    }
+}
+
+/// Pages that the kernel has asked for.
+pub struct Fetch {
+    node: NodeId,
+    bytes: Range<u64>,
+    thread: u32,
+    began: Serial,
+}
+
+impl Mappings {
+    pub fn new(caches: Arc<Caches>, bytes: u64) -> Arc<Mappings> {
+        Arc::new(Mappings {
+            caches,
+            originals: Mutex::new(Originals::new(bytes)),
+            shedding: Notify::new(),
+            turns: Mutex::default(),
+        })
+    }
+
+    pub fn open(self: &Arc<Self>, node: NodeId) -> Mappable {
+        let has_older_pages = !self.originals.lock().opened(node);
+        Mappable { mappings: self.clone(), node, has_older_pages }
+    }
+
+    pub fn may_be_stored_into(&self, node: NodeId) -> bool {
+        self.originals.lock().may_be_stored_into(node)
+    }
+
     /// The files that may have stores in a shared mapping which the kernel has not written back.
-    pub fn mapped_for_writing(&self) -> Vec<NodeId> {
-        let mut nodes = self.handles.nodes_with(OpenFile::may_be_stored_into);
+    pub fn with_stores(&self) -> Vec<NodeId> {
+        let mut nodes = self.originals.lock().nodes();
         nodes.retain(|node| self.caches.pages(*node, |pages| pages.may_be_mapped()));
         nodes
     }
 
-    pub fn is_mapped_for_writing(&self, node: NodeId) -> bool {
-        self.caches.pages(node, |pages| pages.may_be_mapped())
-            && self.handles.any_of(node, OpenFile::may_be_stored_into)
+    pub async fn begin_fetch(&self, node: NodeId, bytes: Range<u64>, thread: u32) -> Fetch {
+        let began = self.originals.lock().begin_fetch(node, bytes.clone(), thread);
+        self.until_there_is_room(node, &bytes).await;
+        Fetch { node, bytes, thread, began }
     }
 
-    /// Has the kernel write back what was stored into a file that is about to get another name, so
-    /// that those stores are committed first as writes are. A directory may hold any file.
-    ///
-    /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
-    /// which files are really below the directory, which is in `parent`, and wait only for those.
-    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
-        mapped.retain(|node| published.id.is_directory() || node.ino() == published.ino);
-        if published.id.is_directory() {
-            let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
-            let mut were_dropped = join_all(tries).await.into_iter();
-            mapped.retain(|_| were_dropped.next() == Some(false));
-            let slow = mapped.iter().filter_map(|node| self.caches.id(*node).ok()).collect();
-            if let Ok(below) = self.client.published_with(published.id, parent, slow).await {
-                mapped.retain(|node| self.caches.id(*node).is_ok_and(|id| below.contains(&id)));
+    pub fn end_fetch(
+        self: &Arc<Self>,
+        Fetch { node, bytes, thread, began }: Fetch,
+        data: &[Bytes],
+    ) {
+        if self.may_be_stored_into(node) {
+            let data = data.concat();
+            self.originals.lock().end_fetch((node, began), bytes, &data, thread);
+            self.shed();
+        }
+    }
+
+    async fn until_there_is_room(&self, node: NodeId, bytes: &Range<u64>) {
+        loop {
+            let changed = self.shedding.notified();
+            if self.originals.lock().has_room(node, bytes) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn shed(self: &Arc<Self>) {
+        loop {
+            let Some((node, ranges)) = self.originals.lock().begin_shedding() else { return };
+            self.shedding.notify_waiters();
+            let this = self.clone();
+            tokio::spawn(async move {
+                this.caches.drop_some_pages(node, ranges).await;
+                this.originals.lock().end_shedding(node);
+                this.shed();
+                this.shedding.notify_waiters();
+            });
+        }
+    }
+
+    fn turns(&self, node: NodeId) -> Arc<RwLock<()>> {
+        let mut turns = self.turns.lock();
+        // Before the table grows, it sheds the files that nobody is writing any more.
+        if turns.len() == turns.capacity() {
+            turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        }
+        turns.entry(node).or_default().clone()
+    }
+
+    /// Makes a change of which the kernel's pages know nothing, and drops those that it concerns.
+    /// The change returns the bytes that it has replaced.
+    pub async fn bypass(
+        &self,
+        node: NodeId,
+        change: impl Future<Output = Result<Range<u64>>>,
+    ) -> Result<Range<u64>> {
+        let began = self.originals.lock().now();
+        let turn = self.turns(node).write_owned().await;
+        let changed = change.await?;
+        let has_pages = self.caches.pages(node, |pages| {
+            pages.wrote(pages.may_be_mapped());
+            pages.may_be_mapped()
+        });
+        self.originals.lock().overwritten(node, changed.clone(), began);
+        drop(turn);
+        if has_pages {
+            self.caches.drop_some_pages(node, vec![changed.clone()]).await;
+        }
+        Ok(changed)
+    }
+
+    /// Makes a write whose bytes the kernel has already put into its pages, as it does before Linux 6.6.
+    pub async fn write_through<T>(
+        self: &Arc<Self>,
+        (node, thread): (NodeId, u32),
+        (offset, data): (u64, &[u8]),
+        write: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let bytes = offset..offset + data.len() as u64;
+        let began = self.originals.lock().copied_in(node, offset, data);
+        self.shed();
+        self.until_there_is_room(node, &bytes).await;
+        let turn = self.turns(node).write_owned().await;
+        let outcome = write.await;
+        self.caches.pages(node, |pages| pages.wrote(outcome.is_ok()));
+        let may_have_missed = self.originals.lock().may_have_missed(node, &bytes, thread);
+        if may_have_missed && outcome.is_ok() {
+            self.originals.lock().overwritten(node, bytes.clone(), began);
+        }
+        drop(turn);
+        // After a failure the kernel would fetch the pages again, over the stores that they hold.
+        if may_have_missed || outcome.is_err() {
+            // If it has no copy of the last page, it keeps that locked until we answer.
+            let dropping = self.caches.drop_some_pages(node, vec![bytes.clone()]);
+            if timeout(LOCK_PATIENCE, dropping).await.is_err() {
+                self.originals.lock().not_dropped(node, &bytes);
             }
         }
-        join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
-    }
-
-    /// Mapping a handle that bypasses the page cache drops the file's pages, so each page that is
-    /// stored into has been filled while such a handle was open. Before Linux 6.6 that is not so.
-    pub(super) fn keeps_originals(&self, node: NodeId) -> bool {
-        self.maps_direct_files && self.handles.any_of(node, OpenFile::may_be_stored_into)
+        outcome
     }
 
     /// Writes what was stored into these pages, and leaves their other bytes as the file has them.
-    async fn write_stores(
+    /// The stores have returned long ago, so a failure here is a lost write.
+    pub async fn write_back(
         &self,
-        open: &OpenFile,
+        node: NodeId,
+        file: &File,
         offset: u64,
-        pages: Bytes,
-    ) -> baton_client::Result<()> {
-        let Some(stores) = self.originals.compare(open.node, offset, &pages) else {
-            return open.file.write_back(offset, pages).await;
-        };
-        let is_alone = || open.file.size_while_sole_writer().is_some();
-        let was_alone = is_alone();
-        let merged = stores.merge(&pages, &open.file.read(offset, pages.len()).await?);
-        if was_alone && is_alone() {
-            // No other mount can be writing, and whole pages make fewer extents.
-            open.file.write_back(offset, merged).await?;
-        } else {
-            let write = |span: std::ops::Range<usize>| {
-                open.file.write_back(offset + span.start as u64, merged.slice(span))
-            };
-            join_all(stores.spans().into_iter().map(write))
-                .await
-                .into_iter()
-                .try_for_each(|it| it)?;
+        pages: &Bytes,
+    ) -> Result<()> {
+        let mut stores = self.originals.lock().written_back(node, offset, pages);
+        let _turn = self.turns(node).read_owned().await;
+        self.originals.lock().revise(node, &mut stores);
+        let mut outcome = file.write_back_runs(offset, pages, &stores.runs).await;
+        if outcome.is_ok() && !stores.unknown.is_empty() {
+            tracing::error!(?file, pages = ?stores.unknown, "a write-back came after its pages' copies were gone");
+            (outcome, stores.runs) = (Err(Error::Lost), Vec::new());
         }
-        self.originals.remember(open.node, offset, &pages, pages.len());
-        Ok(())
-    }
-
-    /// The stores into these pages have returned long ago, so a failure here is a lost write.
-    pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
-        let bytes = offset..offset + data.len() as u64;
-        // No writers of different generations share a node, so the handle is as old as the mapping.
-        let written = self.write_stores(open, offset, data);
-        Ok(written.await.inspect_err(|why| {
-            open.file.lost(bytes, why);
-            // The kernel keeps the pages as if they were clean, with the lost stores in them.
-            self.caches.pages(open.node, |pages| pages.wrote(false));
-        })?)
+        if let Err(why) = &outcome {
+            stores.runs.into_iter().chain(stores.unknown).for_each(|bytes| file.lost(bytes, why));
+        }
+        // After a failure the kernel keeps the pages as if they were clean, with the lost stores in them.
+        self.caches.pages(node, |pages| pages.wrote(outcome.is_ok()));
+        Ok(outcome?)
     }
 }

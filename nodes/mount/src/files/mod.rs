@@ -1,40 +1,47 @@
 //! Requests about open files.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
+//! | `writes`, `truncate` | the calls that change a file's bytes or its size |
+//! | `twins` | the other nodes of a file that was open through an expiry |
+//! | `publish` | the stores that must be in a file before it gets another name |
+//! | `open_file` | one handle |
+//! | `mappings` | the originals of pages, and the order of writes and write-backs |
 
 mod mappings;
 mod open_file;
-mod originals;
+mod publish;
+mod reads;
 mod truncate;
 mod twins;
-mod write_back;
+mod writes;
 
 use std::sync::Arc;
 
-use baton_client::{Access, Client, File, Generation};
-use baton_fuse::{ALL_PAGES, Caller, Errno, HandleId, NodeId, Opened};
+use baton_client::{Client, File, Generation};
+use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
 use baton_kernel_cache::{Ledger, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
-use bytes::Bytes;
 
+use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
-use self::originals::Originals;
-use self::write_back::{Bypass, BypassTable, Bypasses};
+pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::caller;
 use crate::convert::Result;
 use crate::handles::Handles;
-use crate::kernel::{Caches, Transfer};
+use crate::kernel::Caches;
 
-/// The most that one `copy_file_range` copies. Callers loop.
-const COPY_MAX: u64 = 4 << 20;
+const MAPPED_BYTES: u64 = 256 << 20;
 
 pub struct Files {
     client: Client,
     caches: Arc<Caches>,
     attrs: Attrs,
     handles: Handles<OpenFile>,
-    bypasses: BypassTable,
-    originals: Originals,
+    mappings: Arc<Mappings>,
     /// `close` waits as `fsync` does.
     sync_close: bool,
     /// The kernel can map a handle that bypasses the page cache.
@@ -48,14 +55,14 @@ impl Files {
         attrs: Attrs,
         sync_close: bool,
         maps_direct_files: bool,
+        mapped_bytes: Option<u64>,
     ) -> Files {
         Files {
+            mappings: Mappings::new(caches.clone(), mapped_bytes.unwrap_or(MAPPED_BYTES)),
             client,
             caches,
             attrs,
             handles: Handles::new(),
-            bypasses: BypassTable::default(),
-            originals: Originals::default(),
             sync_close,
             maps_direct_files,
         }
@@ -100,16 +107,8 @@ impl Files {
     /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
-        let was_locked = self.caches.pages(node, |pages| pages.was_locked());
-        let reports_close = was_locked || access(flags) == Access::Write;
-        let mut open = OpenFile {
-            file,
-            node,
-            flags,
-            reports_close,
-            is_direct: false,
-            last_write_failed: false.into(),
-        };
+        let mut open = OpenFile::new(file, node, flags);
+        open.reports_close |= self.caches.pages(node, |pages| pages.was_locked());
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
                 || self.caches.inode_probe().is_none()
@@ -117,6 +116,7 @@ impl Files {
         } else {
             !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)
         };
+        open.mappable = open.may_be_stored_into().then(|| self.mappings.open(node));
         open
     }
 
@@ -132,6 +132,10 @@ impl Files {
             }
             self.caches.show_new_bytes(node, &attr.value).await;
         }
+        // The kernel drops them itself when a handle that bypasses the page cache is mapped.
+        if let Some(mappable) = open.mappable.as_ref().filter(|_| !open.is_direct) {
+            mappable.drop_older_pages().await;
+        }
         Ok(open)
     }
 
@@ -142,186 +146,23 @@ impl Files {
         }
     }
 
-    pub async fn read(
-        &self,
-        open: &OpenFile,
-        offset: u64,
-        size: u32,
-        fills_pages: bool,
-        thread: u32,
-    ) -> Result<Vec<Bytes>> {
-        let _transfer = fills_pages.then(|| Transfer::start(&self.caches, open.node));
-        loop {
-            let began_at = self.caches.pages(open.node, |pages| pages.size().newest_version());
-            let pieces = open.file.read_pieces(offset, size as usize).await?;
-            let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-            // A short read would take back a greater size that some reader has since been told.
-            let is_overtaken = |pages: &mut Pages| {
-                pages.size().read_to_the_end(thread, end, now());
-                pages.size().newer_than(began_at).is_some_and(|newer| newer > end)
-            };
-            let is_short = fills_pages && end < offset + size as u64;
-            if !(is_short && self.caches.pages(open.node, is_overtaken)) {
-                if fills_pages && self.keeps_originals(open.node) {
-                    self.originals.remember(open.node, offset, &pieces.concat(), size as usize);
-                }
-                return Ok(pieces);
+    /// Takes a request as proof, where it is one, that the kernel has taken in an earlier answer.
+    pub fn hear(&self, node: NodeId, caller: Caller, operation: &Operation) {
+        use Operation::*;
+        let with_the_lock =
+            |node, at| self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
+        match *operation {
+            Write { source: WriteSource::Mapping, .. } => {}
+            Write { offset, .. } => with_the_lock(node, Some(offset)),
+            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => with_the_lock(node, None),
+            Fallocate { .. } | Fsync { .. } | Seek { .. } => with_the_lock(node, None),
+            CopyRange { to, .. } => self.get(to).iter().for_each(|to| with_the_lock(to.node, None)),
+            Link { target, .. } => with_the_lock(target, None),
+            GetAttr { .. } | Open { .. } | Flush { .. } => {
+                self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
             }
+            _ => {}
         }
-    }
-
-    pub async fn write(
-        &self,
-        open: &OpenFile,
-        caller: Caller,
-        (offset, data): (u64, Bytes),
-        flags: i32,
-        drop_setid: bool,
-    ) -> Result<usize> {
-        let (len, end) = (data.len(), offset + data.len() as u64);
-        let is_write_back = access(flags) == Access::Read;
-        let holds_pages = is_write_back || !open.is_direct;
-        let _transfer = holds_pages.then(|| Transfer::start(&self.caches, open.node));
-        let appends = !is_write_back && self.appends(open, caller, offset, flags).await;
-        self.caches.pages(open.node, |pages| pages.size().may_grow_to(end));
-        if drop_setid {
-            open.file.check_generation()?;
-            self.attrs.drop_setid(open.file.id(), caller, true).await?;
-        }
-        let changing = self.caches.changing(open.node).await;
-        let write = async |data: Bytes| {
-            let mut landed = offset;
-            if appends {
-                landed = open.file.append(data.clone()).await?;
-            } else if is_write_back {
-                self.write_back(open, offset, data.clone()).await?;
-            } else {
-                open.file.write(offset, data.clone()).await?;
-            }
-            self.caches.pages(open.node, |pages| {
-                pages.wrote(!appends && (holds_pages || pages.may_be_mapped()));
-                pages.size().may_grow_to(end);
-                if pages.is_open() {
-                    pages.size().will_be_set_by(caller.thread, now());
-                }
-            });
-            Ok(Bypass::write(landed, data))
-        };
-        if holds_pages {
-            self.bypasses(open).write_back(offset, data, write).await?;
-        } else {
-            let landed = self.bypass_pages(open, appends, write(data)).await?;
-            // The kernel will believe that the file ends where it meant the append to end.
-            if landed.end > end && self.caches.pages(open.node, |pages| pages.is_open()) {
-                self.catch_up(open.node, open.file.id()).await;
-            }
-        }
-        drop(changing);
-        // The kernel follows up with an `fsync` only when it has used its pages.
-        if flags & libc::O_DSYNC != 0 && !holds_pages {
-            open.file.sync().await?;
-        } else if !holds_pages {
-            open.file.announce_if_written_through().await?;
-        }
-        Ok(len)
-    }
-
-    /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
-    /// puts an append at the size that it remembers. So we ask the caller when the offset and
-    /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
-    async fn appends(&self, open: &OpenFile, caller: Caller, offset: u64, flags: i32) -> bool {
-        let by_descriptor = flags & libc::O_APPEND != 0;
-        let by_offset = self.caches.pages(open.node, |pages| pages.size().may_be_believed(offset));
-        if by_offset == by_descriptor || open.file.size_while_sole_writer() == Some(offset) {
-            return by_descriptor;
-        }
-        caller::appends(caller.thread).await.unwrap_or(by_descriptor)
-    }
-
-    fn bypasses(&self, open: &OpenFile) -> Arc<Bypasses> {
-        self.bypasses.of(open.node)
-    }
-
-    /// Makes a change that the kernel's pages know nothing of, and drops those that it concerns.
-    /// After an append that is all of them, since the kernel has the wrong idea of where it went.
-    async fn bypass_pages(
-        &self,
-        open: &OpenFile,
-        appends: bool,
-        change: impl Future<Output = Result<Bypass>>,
-    ) -> Result<std::ops::Range<u64>> {
-        let drop_pages = async |changed| {
-            let in_use =
-                |pages: &mut Pages| pages.may_be_mapped() || pages.size().end_is_being_read();
-            if self.caches.pages(open.node, in_use) {
-                let range = if appends { ALL_PAGES } else { changed };
-                self.caches.drop_some_pages(open.node, range).await;
-            }
-        };
-        self.bypasses(open).make(change, drop_pages).await
-    }
-
-    pub async fn fallocate(
-        &self,
-        open: &OpenFile,
-        caller: Caller,
-        offset: u64,
-        length: u64,
-        mode: i32,
-    ) -> Result<()> {
-        const ZEROING: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
-        if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
-            return Err(Errno::OPNOTSUPP.into());
-        }
-        open.file.check_generation()?;
-        self.attrs.drop_setid(open.file.id(), caller, false).await?;
-        let _changing = self.caches.changing(open.node).await;
-        self.caches.pages(open.node, |pages| pages.wrote(true));
-        if mode & ZEROING != 0 {
-            let punch = async {
-                open.file.punch_hole(offset, length).await?;
-                Ok(Bypass { range: offset..offset + length, data: None })
-            };
-            self.bypass_pages(open, false, punch).await?;
-        }
-        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.caches.pages(open.node, |pages| pages.size().may_grow_to(offset + length));
-            open.file.allocate(offset + length).await?;
-        }
-        open.file.announce_if_written_through().await?;
-        Ok(())
-    }
-
-    /// Saves the trip through the kernel's pages and back.
-    pub async fn copy_range(
-        &self,
-        (from, from_offset): (&OpenFile, u64),
-        (to, to_offset): (&OpenFile, u64),
-        length: u64,
-        caller: Caller,
-    ) -> Result<usize> {
-        let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
-        let len = data.len();
-        if len == 0 {
-            return Ok(0);
-        }
-        to.file.check_generation()?;
-        self.attrs.drop_setid(to.file.id(), caller, false).await?;
-        let _changing = self.caches.changing(to.node).await;
-        self.caches.pages(to.node, |pages| {
-            pages.wrote(true);
-            pages.size().may_grow_to(to_offset + len as u64)
-        });
-        let write = async {
-            to.file.write(to_offset, data.clone()).await?;
-            Ok(Bypass::write(to_offset, data))
-        };
-        self.bypass_pages(to, false, write).await?;
-        if to.flags & libc::O_DSYNC != 0 {
-            to.file.sync().await?;
-        }
-        to.file.announce_if_written_through().await?;
-        Ok(len)
     }
 
     pub async fn close(&self, open: &OpenFile) -> Result<()> {
@@ -337,9 +178,6 @@ impl Files {
         self.caches.ledger().dismiss(open.node);
         if open.uses_pages() {
             self.caches.pages(open.node, Pages::closed);
-        }
-        if open.may_be_stored_into() && !self.keeps_originals(open.node) {
-            self.originals.forget(open.node);
         }
         Ok(open)
     }

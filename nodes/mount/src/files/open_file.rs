@@ -1,10 +1,11 @@
 //! One file that the kernel has open.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use baton_client::{Access, File};
 use baton_fuse::{Errno, NodeId};
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 
+use super::mappings::Mappable;
 use crate::convert::Result;
 
 pub struct OpenFile {
@@ -13,8 +14,18 @@ pub struct OpenFile {
     pub is_direct: bool,
     /// The kernel tells us of each `close`, and not only of the last.
     pub reports_close: bool,
-    pub(super) flags: i32,
-    pub(super) last_write_failed: AtomicBool,
+    pub(super) mappable: Option<Mappable>,
+    flags: i32,
+    appended: Mutex<Option<Appended>>,
+}
+
+/// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.
+struct Appended {
+    thread: u32,
+    /// Where the kernel will put the next piece, and where it is.
+    offset: u64,
+    landed: u64,
+    rest: Bytes,
 }
 
 pub fn access(flags: i32) -> Access {
@@ -22,6 +33,26 @@ pub fn access(flags: i32) -> Access {
 }
 
 impl OpenFile {
+    /// It uses the page cache, and reports the `close` of a descriptor that can write.
+    pub(super) fn new(file: File, node: NodeId, flags: i32) -> OpenFile {
+        OpenFile {
+            file,
+            node,
+            is_direct: false,
+            reports_close: access(flags) == Access::Write,
+            mappable: None,
+            flags,
+            appended: Mutex::default(),
+        }
+    }
+
+    /// The file was opened under a name that has since come to lead to this node.
+    pub fn move_to(&mut self, node: NodeId) {
+        if std::mem::replace(&mut self.node, node) != node {
+            self.mappable = self.mappable.take().map(|old| old.for_twin(node));
+        }
+    }
+
     pub fn is_writable(&self) -> bool {
         access(self.flags) == Access::Write
     }
@@ -35,12 +66,28 @@ impl OpenFile {
         self.is_writable() && self.uses_pages()
     }
 
-    pub fn note_write(&self, has_failed: bool) {
-        self.last_write_failed.store(has_failed, Relaxed);
+    pub(super) fn is_synchronous(&self) -> bool {
+        self.flags & libc::O_DSYNC != 0
     }
 
-    pub fn take_failed_write(&self) -> bool {
-        self.last_write_failed.swap(false, Relaxed)
+    pub(super) fn note_appended(&self, thread: u32, (offset, landed): (u64, u64), rest: Bytes) {
+        *self.appended.lock() =
+            (!rest.is_empty()).then_some(Appended { thread, offset, landed, rest });
+    }
+
+    /// Where this piece is, if it has been appended already.
+    pub(super) fn take_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> Option<u64> {
+        let is_next = |it: &Appended| {
+            (it.thread, it.offset) == (thread, offset) && it.rest.starts_with(piece)
+        };
+        let Appended { landed, mut rest, .. } = self.appended.lock().take().filter(is_next)?;
+        rest.advance(piece.len());
+        self.note_appended(
+            thread,
+            (offset + piece.len() as u64, landed + piece.len() as u64),
+            rest,
+        );
+        Some(landed)
     }
 
     pub async fn seek(&self, offset: u64, whence: i32) -> Result<u64> {

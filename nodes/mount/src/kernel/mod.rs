@@ -5,6 +5,7 @@
 //! notices go out on blocking threads, and nobody waits for one beyond the point where it matters.
 
 mod pages;
+mod size;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::caller::threads;
 use crate::convert::Result;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
-const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// With long names the kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
@@ -40,6 +41,8 @@ pub struct Caches {
     promising: RwLock<()>,
     /// Notified whenever doubtful long names have been dropped.
     dropped: Notify,
+    /// Notified whenever the kernel is known to have taken in an answer that set a size.
+    settled: Notify,
     /// The nodes for which [`Caches::try_to_drop_pages`] is waiting for the kernel.
     being_dropped: Mutex<FxHashSet<NodeId>>,
 }
@@ -61,6 +64,7 @@ impl Caches {
             ledger: Mutex::new(Ledger::new()),
             promising: RwLock::new(()),
             dropped: Notify::new(),
+            settled: Notify::new(),
             being_dropped: Mutex::default(),
         })
     }
@@ -224,6 +228,7 @@ impl Caches {
             for (node, id) in self.ledger().sweep(woken_at) {
                 tokio::spawn(self.clone().check_pages(client.clone(), node, id));
             }
+            self.settle_sizes();
         }
     }
 }

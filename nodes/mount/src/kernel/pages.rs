@@ -1,4 +1,4 @@
-//! Keeps the pages that the kernel has of a file, and the size that it believes, from going stale.
+//! Keeps the pages that the kernel has of a file from going stale.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,10 +13,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Caches;
-use crate::caller::threads;
+use crate::convert::Result;
 
-/// Each fails only if something else touches the inode at that very time.
-const SHORTENING_ATTEMPTS: usize = 1000;
+/// How long a request waits for other mounts while it may be keeping this one from serving them.
+const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
 
 /// A request during which the kernel cannot drop pages that it will then keep.
 pub struct Transfer<'a>(&'a Caches, NodeId);
@@ -25,6 +25,28 @@ impl<'a> Transfer<'a> {
     pub fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.pages(node, Pages::start_transfer);
         Transfer(caches, node)
+    }
+
+    pub fn truncate(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+        caches.pages(node, Pages::start_truncate);
+        Transfer(caches, node)
+    }
+
+    /// Waits for other mounts to catch up, for which they drop their pages. One of them may have a
+    /// request like this in hand, and be waiting for us to drop ours. So we give up if a notice of
+    /// our own is waiting too.
+    pub async fn wait_for_others(
+        &self,
+        others: impl Future<Output = baton_client::Result<()>>,
+    ) -> Result<()> {
+        let mut others = std::pin::pin!(others);
+        loop {
+            match timeout(MUTUAL_PATIENCE, &mut others).await {
+                Ok(outcome) => return Ok(outcome?),
+                Err(_) if self.0.pages(self.1, |pages| pages.has_notices()) => return Ok(()),
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -45,15 +67,29 @@ impl Caches {
         self.ledger().pages(node).map(act).unwrap_or_default()
     }
 
-    /// `version`, if given, is a data version that was current before this call.
-    pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
+    /// Sends notices that may wait for one of the node's pages. They go on if the future is dropped.
+    pub(super) async fn notify_of_pages(
+        self: &Arc<Self>,
+        node: NodeId,
+        send: impl FnOnce(&Caches) + Send + 'static,
+    ) {
         let caches = self.clone();
         let _ = spawn_blocking(move || {
+            caches.pages(node, Pages::start_notice);
+            send(&caches);
+            caches.pages(node, Pages::end_notice);
+        })
+        .await;
+    }
+
+    /// `version`, if given, is a data version that was current before this call.
+    pub async fn drop_pages(self: &Arc<Self>, node: NodeId, version: Option<u64>) {
+        let drop = move |caches: &Caches| {
             let dropping = caches.pages(node, |pages| pages.start_drop());
             caches.kernel.notify(Notice::Pages(node, ALL_PAGES));
             caches.pages(node, |pages| pages.end_drop(dropping, version));
-        })
-        .await;
+        };
+        self.notify_of_pages(node, drop).await;
     }
 
     /// Returns whether the node's pages were dropped within `patience`. A drop that takes longer goes
@@ -70,14 +106,13 @@ impl Caches {
         timeout(patience, dropping).await.is_ok()
     }
 
-    /// For a write of our own, which may lengthen the file once it is answered.
-    pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, range: Range<u64>) {
-        let caches = self.clone();
-        let _ = spawn_blocking(move || {
-            caches.kernel.notify(Notice::Pages(node, range));
-            caches.wait_for_users_of_the_size(node);
-        })
-        .await;
+    pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, ranges: Vec<Range<u64>>) {
+        let drop = move |caches: &Caches| {
+            for range in ranges {
+                caches.kernel.notify(Notice::Pages(node, range));
+            }
+        };
+        self.notify_of_pages(node, drop).await;
     }
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
@@ -85,91 +120,14 @@ impl Caches {
     pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         if self.pages(node, |pages| pages.would_show_padding(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
-            let caches = self.clone();
-            let _ = spawn_blocking(move || caches.wait_for_users_of_the_size(node)).await;
         }
-    }
-
-    /// The kernel is about to read or seek, as far as it believes the file to go.
-    ///
-    /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
-    /// first, and carries on with its old size and pages. So we set both right by other means.
-    pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        let has_shrunk = self.pages(node, |pages| {
-            pages.size().rely_on(inode);
-            pages.size().may_seem_longer_than(inode.size)
-        });
-        if has_shrunk {
-            let caches = self.clone();
-            let _ = spawn_blocking(move || caches.shorten(node)).await;
-        }
-        self.show_new_bytes(node, inode).await;
-    }
-
-    /// Drops the pages that are older than this inode, and makes the file at least as long.
-    pub async fn show_new_bytes(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        self.pages(node, |pages| pages.size().rely_on(inode));
-        if self.pages(node, |pages| pages.is_stale(inode)) {
-            self.drop_pages(node, Some(inode.data_version)).await;
-        }
-        if self.pages(node, |pages| pages.size().may_seem_shorter_than(inode.size)) {
-            let (caches, wanted) = (self.clone(), (inode.data_version, inode.size));
-            let _ = spawn_blocking(move || caches.lengthen(node, wanted)).await;
-        }
-    }
-
-    fn lengthen(&self, node: NodeId, (data_version, size): (u64, u64)) {
-        let began = self.pages(node, |pages| pages.size().mark());
-        self.wait_for_users_of_the_size(node);
-        let size = self.pages(node, |pages| {
-            // Buffered writes lengthen a file without changing its version.
-            let newest = pages.size().newer_than(data_version).unwrap_or(size);
-            pages.size().may_grow_to(newest);
-            newest
-        });
-        if size > 0 {
-            self.kernel.notify(Notice::AtLeast(node, size));
-            self.pages(node, |pages| pages.size().grown(began, size));
-        }
-    }
-
-    /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
-    fn shorten(&self, node: NodeId) {
-        let Some(inode_probe) = &self.inode_probe else { return };
-        self.pages(node, |pages| pages.size().start_look());
-        self.wait_for_users_of_the_size(node);
-        let seen = inode_probe.visit(node).and_then(|file| {
-            let mut size = file.true_size()?;
-            for _ in 0..SHORTENING_ATTEMPTS {
-                let believed = file.believed_size()?;
-                if believed > size {
-                    size = file.true_size()?;
-                }
-                if believed <= size {
-                    return Ok(believed);
-                }
-            }
-            Err(baton_fuse::Errno::AGAIN)
-        });
-        if let Err(error) = seen {
-            tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
-        }
-        self.pages(node, |pages| pages.size().end_look(seen.ok()));
-    }
-
-    fn wait_for_users_of_the_size(&self, node: NodeId) {
-        let users = self.pages(node, |pages| pages.size().threads());
-        if !users.is_empty() {
-            drop(self.promising.write());
-        }
-        threads::wait_until_they_have_run(users, |_| false);
     }
 
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless a
     /// lease covers them.
     pub(super) async fn check_pages(self: Arc<Self>, client: Client, node: NodeId, id: Id) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(MARGIN, client.getattr(id)).await.ok().and_then(Result::ok);
+        let attr = timeout(MARGIN, client.getattr(id)).await.ok().and_then(|attr| attr.ok());
         let covered = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();
             let until = ledger.until(&context, &Stale::Inode(id), attr.valid_for);

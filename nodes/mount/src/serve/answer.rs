@@ -21,6 +21,12 @@ pub enum Answer {
     Data(Bytes),
     Pieces(Vec<Bytes>),
     Count(usize),
+    /// The kernel will make the node at least this long. `fallocate` takes no count.
+    Wrote {
+        node: NodeId,
+        end: u64,
+        count: Option<usize>,
+    },
     Offset(u64),
     Lock(fuse::Lock),
     Space(fuse::Space),
@@ -91,6 +97,13 @@ impl FileSystem {
             Answer::Data(data) => reply.data(&data),
             Answer::Pieces(pieces) => reply.pieces(&pieces),
             Answer::Count(count) => reply.count(count as u32),
+            Answer::Wrote { node, end, count } => {
+                caches.size(node, |size| size.will_reach(end, context.thread));
+                match count {
+                    Some(count) => reply.count(count as u32),
+                    None => reply.done(),
+                }
+            }
             Answer::Offset(offset) => reply.offset(offset),
             Answer::Lock(lock) => reply.lock(&lock),
             Answer::Space(space) => reply.space(&space),
@@ -100,7 +113,7 @@ impl FileSystem {
             ),
             Answer::Changed(mut attr) => caches.promise(
                 |ledger, now| {
-                    ledger.with_newest_size(context, &mut attr, now);
+                    ledger.with_newest_size(context, &mut attr);
                     describe(ledger, context, &attr, false, now)
                 },
                 |(attr, timeout)| reply.attr(&attr, timeout),
@@ -146,7 +159,7 @@ impl FileSystem {
                 let is_new_directory = kind == Kind::Directory && !self.client.has_delegation(id);
                 caches.promise(
                     |ledger, now| {
-                        ledger.with_newest_size(context, &mut found.attr, now);
+                        ledger.with_newest_size(context, &mut found.attr);
                         let entry = found.enter(ledger, context, now);
                         if is_new_directory {
                             ledger.is_about_to_be_filled(entry.node, now);
@@ -158,9 +171,9 @@ impl FileSystem {
             }
             Answer::Created(mut found, mut file) => caches.promise(
                 |ledger, now| {
-                    ledger.with_newest_size(context, &mut found.attr, now);
+                    ledger.with_newest_size(context, &mut found.attr);
                     let mut entry = found.enter(ledger, context, now);
-                    file.node = entry.node;
+                    file.move_to(entry.node);
                     let opened = self.files.hand_out(ledger, file, opener);
                     if opened.is_err() {
                         ledger.forget(entry.node, 1);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_client::{Client, Generation, Host};
-use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, Session};
+use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, Session, WriteSource};
 use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
@@ -28,7 +28,7 @@ use crate::caller::{Listener, Signals};
 use crate::convert::{self, Failure, Result, name};
 use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
-use crate::files::Files;
+use crate::files::{Files, Piece};
 use crate::kernel::Caches;
 use crate::locks::Locks;
 use crate::names::Names;
@@ -84,6 +84,7 @@ impl FileSystem {
             attrs.clone(),
             sync_close,
             session.maps_direct_files(),
+            options.mapped_bytes,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone(), long_names));
         let file_system = Arc::new(FileSystem {
@@ -257,6 +258,7 @@ impl FileSystem {
             ..NewInode::default()
         };
         let FileSystem { client, attrs, files, locks, names, .. } = self;
+        files.hear(node, caller, &operation);
         if matches!(operation, Lookup { .. } | GetAttr { .. }) {
             names.begin_step(&context).await;
         }
@@ -296,7 +298,7 @@ impl FileSystem {
                 let attr = client.getattr(id).await?;
                 names.before_attributes(&context, !attr.valid_for.is_zero()).await?;
                 match handle {
-                    Some(_) => self.caches.prepare_to_read(node, &attr.value).await,
+                    Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
                     None => self.caches.before_telling(node, &attr.value).await,
                 }
                 Ok(Answer::Attr(attr))
@@ -315,19 +317,29 @@ impl FileSystem {
             Open { flags } => files.open(node, id, flags).await.map(Answer::File),
             Read { handle, offset, size, fills_pages } => {
                 let open = files.get(handle)?;
-                files
-                    .read(&open, offset, size, fills_pages, caller.thread)
-                    .await
-                    .map(Answer::Pieces)
+                Ok(Answer::Pieces(match fills_pages {
+                    true => files.fetch(&open, offset, size as usize, caller).await?,
+                    false => open.file.read_pieces(offset, size as usize).await?,
+                }))
             }
-            Write { handle, offset, data, flags, drop_setid } => {
-                let open = files.get(handle)?;
-                let written = files.write(&open, caller, (offset, data), flags, drop_setid).await;
-                open.note_write(written.is_err());
-                written.map(Answer::Count)
+            Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
+                files.write_back(&*files.get(handle)?, offset, &data).await?;
+                Ok(Answer::Count(data.len()))
+            }
+            Write { handle, offset, data, flags, source, drop_setid } => {
+                let (open, count) = (files.get(handle)?, data.len());
+                let is_cached = source == WriteSource::Pages;
+                files
+                    .write(&open, Piece { caller, offset, data, flags, is_cached, drop_setid })
+                    .await?;
+                Ok(Answer::Wrote { node, end: offset + count as u64, count: Some(count) })
             }
             Fallocate { handle, offset, length, mode } => {
-                done(files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await)
+                files.fallocate(&*files.get(handle)?, caller, offset, length, mode).await?;
+                Ok(match mode & libc::FALLOC_FL_KEEP_SIZE {
+                    0 => Answer::Wrote { node, end: offset + length, count: None },
+                    _ => Answer::Done,
+                })
             }
             Seek { handle, offset, whence } => {
                 files.get(handle)?.seek(offset, whence).await.map(Answer::Offset)
@@ -335,7 +347,12 @@ impl FileSystem {
             CopyRange { from, from_offset, to, to_offset, length } => {
                 let (from, to) = (files.get(from)?, files.get(to)?);
                 let copy = files.copy_range((&from, from_offset), (&to, to_offset), length, caller);
-                copy.await.map(Answer::Count)
+                Ok(match copy.await? {
+                    0 => Answer::Count(0),
+                    it => {
+                        Answer::Wrote { node: to.node, end: to_offset + it as u64, count: Some(it) }
+                    }
+                })
             }
             Fsync { handle } => done(files.get(handle)?.file.sync().await),
             Flush { handle, lock_owner } => {

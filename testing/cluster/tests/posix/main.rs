@@ -7,6 +7,7 @@ mod io_paths;
 mod large;
 mod locks;
 mod long_names;
+mod mappings;
 mod model;
 mod mounting;
 mod names;

@@ -47,7 +47,8 @@ pub struct Args {
     /// The most that the cache directory holds
     #[arg(long, value_name = "SIZE", default_value = "20GiB", requires = "cache_dir")]
     cache_size: ByteSize,
-    /// The most file data that is kept in memory, besides the kernel's page cache
+    /// The most file data that is kept in memory, besides the kernel's page cache. As much again
+    /// can go to copies of pages that may be mapped for writing
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     memory_cache: ByteSize,
     /// Keep a table in this file, on a local disk, so that file handles outlive a remount: for
@@ -216,6 +217,7 @@ impl Args {
                 dirsync: self.dirsync,
                 ..Default::default()
             },
+            mapped_bytes: Some(self.memory_cache.as_u64()),
             sync_close: self.sync_close,
             long_names: self.long_names,
             squash_root: !rights.root,

@@ -1,0 +1,107 @@
+#![allow(clippy::single_range_in_vec_init)]
+
+use super::*;
+
+const NODE: NodeId = NodeId(2);
+const OTHER: NodeId = NodeId(3);
+const THREAD: u32 = 7;
+
+fn opened(pages: u64) -> Originals {
+    let mut originals = Originals::new(pages * PAGE);
+    originals.opened(NODE);
+    originals
+}
+
+fn page(index: u64) -> Range<u64> {
+    index * PAGE..(index + 1) * PAGE
+}
+
+fn fetch(originals: &mut Originals, node: NodeId, index: u64, content: &[u8]) {
+    let began = originals.begin_fetch(node, page(index), THREAD);
+    originals.end_fetch((node, began), page(index), content, THREAD);
+    originals.check_invariants();
+}
+
+fn runs(originals: &mut Originals, page: &[u8]) -> Vec<Range<u64>> {
+    originals.written_back(NODE, 0, page).runs
+}
+
+#[test]
+fn exactly_the_stored_bytes_are_found_and_each_only_once() {
+    let mut originals = opened(16);
+    fetch(&mut originals, NODE, 0, b"oooooo");
+    assert_eq!(runs(&mut originals, b"oAoAAo\0B"), [1..2, 3..5, 7..8]);
+    assert_eq!(runs(&mut originals, b"oooAAo\0B"), [1..2]);
+}
+
+#[test]
+fn a_write_replaces_older_stores_into_its_bytes_and_not_newer_ones() {
+    let mut originals = opened(16);
+    fetch(&mut originals, NODE, 0, b"oooo");
+    let began = originals.now();
+    let mut waiting = originals.written_back(NODE, 0, b"AAoo");
+    originals.overwritten(NODE, 1..3, began);
+    originals.revise(NODE, &mut waiting);
+    assert_eq!(waiting.runs, [0..1]);
+    assert_eq!(runs(&mut originals, b"AAAA"), [3..4]);
+
+    fetch(&mut originals, NODE, 0, b"AwwA");
+    assert_eq!(runs(&mut originals, b"ABwA"), [1..2]);
+}
+
+#[test]
+fn a_fetch_whose_caller_has_died_does_not_replace_a_later_one() {
+    let mut originals = opened(16);
+    let abandoned = originals.begin_fetch(NODE, page(0), THREAD);
+    fetch(&mut originals, NODE, 0, b"new");
+    originals.end_fetch((NODE, abandoned), page(0), b"old", THREAD);
+    assert_eq!(runs(&mut originals, b"new"), []);
+}
+
+#[test]
+fn a_write_through_the_pages_is_no_store_and_can_be_missed_only_by_another_threads_fetch() {
+    for (writer, may_have_missed) in [(THREAD, false), (THREAD + 1, true), (0, true)] {
+        let mut originals = opened(16);
+        fetch(&mut originals, NODE, 0, b"oooo");
+        originals.copied_in(NODE, 1, b"ww");
+        assert_eq!(originals.may_have_missed(NODE, &(1..3), writer), may_have_missed);
+        assert!(!originals.may_have_missed(NODE, &(1..3), writer));
+        assert_eq!(runs(&mut originals, b"owoo"), [2..3]);
+    }
+}
+
+#[test]
+fn an_original_outlasts_its_page_and_a_write_back_without_one_is_not_written() {
+    let mut originals = opened(16);
+    let mut dropped = Vec::new();
+    for index in 0..100 {
+        fetch(&mut originals, NODE, index, &[]);
+        while let Some((node, ranges)) = originals.begin_shedding() {
+            dropped.extend(ranges);
+            originals.end_shedding(node);
+        }
+        assert!(originals.files[&NODE].originals.len() <= 16);
+    }
+    assert_eq!(dropped, (0..88).map(page).collect::<Vec<_>>());
+    assert_eq!(originals.written_back(NODE, 87 * PAGE, b"\0A").runs.len(), 1);
+    let too_late = originals.written_back(NODE, 0, b"\0A");
+    assert_eq!((too_late.runs, too_late.unknown), (vec![], vec![0..2]));
+}
+
+#[test]
+fn a_file_whose_pages_cannot_be_dropped_holds_up_only_its_own_other_pages() {
+    let mut originals = opened(16);
+    originals.opened(OTHER);
+    (0..14).for_each(|index| fetch(&mut originals, NODE, index, &[]));
+    assert_eq!(originals.begin_shedding(), Some((NODE, vec![page(0)])));
+    assert!(!originals.has_room(NODE, &page(20)) && originals.has_room(NODE, &page(0)));
+    for index in 0..12 {
+        assert!(originals.has_room(OTHER, &page(index)));
+        fetch(&mut originals, OTHER, index, &[]);
+        assert_eq!(originals.begin_shedding(), None);
+    }
+    originals.closed(NODE);
+    originals.end_shedding(NODE);
+    originals.check_invariants();
+    assert_eq!(originals.nodes(), [OTHER]);
+}

@@ -1,0 +1,38 @@
+//! The stores that must be in a file before it gets another name.
+
+use std::time::Duration;
+
+use baton_fuse::NodeId;
+use baton_protocol::{Entry, Id};
+use futures::future::join_all;
+
+use super::Files;
+
+/// How long the rename of a directory waits for the mapped files that may be elsewhere.
+const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
+
+impl Files {
+    /// The files that may have stores in a shared mapping which the kernel has not written back.
+    pub fn mapped_for_writing(&self) -> Vec<NodeId> {
+        self.mappings.with_stores()
+    }
+
+    /// Has the kernel write back what was stored into a file that is about to get another name, so
+    /// that those stores are committed first as writes are. A directory may hold any file.
+    ///
+    /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
+    /// which files are really below the directory, which is in `parent`, and wait only for those.
+    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
+        mapped.retain(|node| published.id.is_directory() || node.ino() == published.ino);
+        if published.id.is_directory() {
+            let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
+            let mut were_dropped = join_all(tries).await.into_iter();
+            mapped.retain(|_| were_dropped.next() == Some(false));
+            let slow = mapped.iter().filter_map(|node| self.caches.id(*node).ok()).collect();
+            if let Ok(below) = self.client.published_with(published.id, parent, slow).await {
+                mapped.retain(|node| self.caches.id(*node).is_ok_and(|id| below.contains(&id)));
+            }
+        }
+        join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
+    }
+}

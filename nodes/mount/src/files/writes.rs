@@ -1,0 +1,211 @@
+//! The calls that change a file's bytes, and the write-back of its mappings.
+
+use std::ops::Range;
+
+use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
+use bytes::Bytes;
+
+use super::{Files, OpenFile};
+use crate::caller;
+use crate::convert::Result;
+use crate::kernel::Transfer;
+
+/// The most that one `copy_file_range` copies. Callers loop.
+const COPY_MAX: u64 = 4 << 20;
+/// An append of up to this much lands whole.
+const WHOLE_APPEND_MAX: u64 = 512 << 10;
+
+/// A `write`, or as much of one as the kernel sends at a time.
+pub struct Piece {
+    pub caller: Caller,
+    pub offset: u64,
+    pub data: Bytes,
+    /// The descriptor's flags now.
+    pub flags: i32,
+    /// The kernel has put the bytes into its pages.
+    pub is_cached: bool,
+    pub drop_setid: bool,
+}
+
+impl Piece {
+    fn bytes(&self) -> Range<u64> {
+        self.offset..self.offset + self.data.len() as u64
+    }
+
+    /// The kernel cuts a write at the end of its first page if it has no copy of that page.
+    fn may_be_cut_short(&self) -> bool {
+        self.data.len() < page_size() && self.bytes().end.is_multiple_of(page_size() as u64)
+    }
+}
+
+impl Files {
+    pub async fn write(&self, open: &OpenFile, piece: Piece) -> Result<()> {
+        let (node, thread) = (open.node, piece.caller.thread);
+        let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
+        let appends = self.appends(open, &piece).await;
+        let changing = self.caches.changing(node).await;
+        let write = self.write_piece(open, &piece, appends);
+        let landed = match piece.is_cached {
+            true => {
+                self.mappings
+                    .write_through((node, thread), (piece.offset, &piece.data), write)
+                    .await?
+            }
+            false => self.mappings.bypass(node, write).await?,
+        };
+        if landed.start != piece.offset {
+            self.misplaced(open, piece.is_cached).await;
+        }
+        drop(changing);
+        // The kernel follows up with an `fsync` only if the handle uses its pages.
+        match (piece.flags & libc::O_DSYNC != 0, transfer) {
+            (true, _) if open.is_direct => Ok(open.file.sync().await?),
+            (true, _) => Ok(()),
+            (false, Some(it)) => it.wait_for_others(open.file.announce_if_written_through()).await,
+            (false, None) => Ok(open.file.announce_if_written_through().await?),
+        }
+    }
+
+    /// Returns where the piece has landed.
+    async fn write_piece(
+        &self,
+        open: &OpenFile,
+        piece: &Piece,
+        appends: bool,
+    ) -> Result<Range<u64>> {
+        let Piece { caller, offset, ref data, .. } = *piece;
+        if piece.drop_setid {
+            open.file.check_generation()?;
+            self.attrs.drop_setid(open.file.id(), caller, true).await?;
+        }
+        let at = |start: u64| start..start + data.len() as u64;
+        if appends && let Some(landed) = open.take_appended(caller.thread, offset, data) {
+            return Ok(at(landed));
+        }
+        // Other mounts could write or read between the pieces, so we make the whole write now.
+        let mut whole = None;
+        if piece.is_cached && piece.may_be_cut_short() {
+            let at_most = if appends { WHOLE_APPEND_MAX } else { page_size() as u64 };
+            whole = caller::whole_write(caller.thread, data, at_most).await;
+        }
+        let whole = whole.unwrap_or_else(|| data.clone());
+        if !appends {
+            open.file.write(offset, whole).await?;
+            return Ok(at(offset));
+        }
+        let landed = at(open.file.append(whole.clone()).await?);
+        open.note_appended(
+            caller.thread,
+            (piece.bytes().end, landed.end),
+            whole.slice(data.len()..),
+        );
+        Ok(landed)
+    }
+
+    /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
+    /// puts an append at the size that it remembers. So we ask the caller when the offset and
+    /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
+    async fn appends(&self, open: &OpenFile, piece: &Piece) -> bool {
+        let by_descriptor = piece.flags & libc::O_APPEND != 0;
+        let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset));
+        if by_offset == by_descriptor || open.file.size_while_sole_writer() == Some(piece.offset) {
+            return by_descriptor;
+        }
+        caller::appends(piece.caller.thread).await.unwrap_or(by_descriptor)
+    }
+
+    /// An append has not landed where the kernel meant it to, so its size and pages are wrong.
+    async fn misplaced(&self, open: &OpenFile, is_cached: bool) {
+        let (caches, node) = (self.caches.clone(), open.node);
+        let (is_open, has_pages) = caches.pages(node, |pages| {
+            pages.wrote(false);
+            (pages.is_open(), pages.may_be_mapped())
+        });
+        if !is_open {
+            return;
+        }
+        let (client, id) = (self.client.clone(), open.file.id());
+        let correcting = tokio::spawn(async move {
+            if has_pages {
+                caches.drop_some_pages(node, vec![ALL_PAGES]).await;
+            }
+            if let Ok(attr) = client.getattr(id).await {
+                caches.show_new_bytes(node, &attr.value).await;
+            }
+        });
+        // Otherwise the kernel may keep a page locked until we answer.
+        if !is_cached {
+            let _ = correcting.await;
+        }
+    }
+
+    pub async fn write_back(&self, open: &OpenFile, offset: u64, pages: &Bytes) -> Result<()> {
+        let _transfer = Transfer::start(&self.caches, open.node);
+        let _changing = self.caches.changing(open.node).await;
+        // No writers of different generations share a node, so the handle is as old as the mapping.
+        self.mappings.write_back(open.node, &open.file, offset, pages).await
+    }
+
+    pub async fn fallocate(
+        &self,
+        open: &OpenFile,
+        caller: Caller,
+        offset: u64,
+        length: u64,
+        mode: i32,
+    ) -> Result<()> {
+        const ZEROING: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
+        if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        open.file.check_generation()?;
+        self.attrs.drop_setid(open.file.id(), caller, false).await?;
+        let _changing = self.caches.changing(open.node).await;
+        self.caches.pages(open.node, |pages| pages.wrote(true));
+        if mode & ZEROING != 0 {
+            let punch = async {
+                open.file.punch_hole(offset, length).await?;
+                Ok(offset..offset + length)
+            };
+            self.mappings.bypass(open.node, punch).await?;
+        }
+        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            open.file.allocate(offset + length).await?;
+        }
+        Ok(open.file.announce_if_written_through().await?)
+    }
+
+    /// Saves the trip through the kernel's pages and back.
+    pub async fn copy_range(
+        &self,
+        (from, from_offset): (&OpenFile, u64),
+        (to, to_offset): (&OpenFile, u64),
+        length: u64,
+        caller: Caller,
+    ) -> Result<usize> {
+        let data = from.file.read(from_offset, length.min(COPY_MAX) as usize).await?;
+        let (len, end) = (data.len(), to_offset + data.len() as u64);
+        if len == 0 {
+            return Ok(0);
+        }
+        // Afterwards the kernel throws away every page that the copy has touched, with the stores
+        // in the rest of it. If we decline, it reads and writes instead.
+        let is_whole_pages = (to_offset | end).is_multiple_of(page_size() as u64);
+        if !is_whole_pages && self.mappings.may_be_stored_into(to.node) {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        to.file.check_generation()?;
+        self.attrs.drop_setid(to.file.id(), caller, false).await?;
+        let _changing = self.caches.changing(to.node).await;
+        let write = async {
+            to.file.write(to_offset, data).await?;
+            Ok(to_offset..end)
+        };
+        self.mappings.bypass(to.node, write).await?;
+        if to.is_synchronous() {
+            to.file.sync().await?;
+        }
+        to.file.announce_if_written_through().await?;
+        Ok(len)
+    }
+}

@@ -1,0 +1,136 @@
+//! Sets right the size that the kernel believes a file to have, by means that it cannot ignore.
+
+use std::sync::Arc;
+
+use baton_fuse::{Errno, NodeId, Notice};
+use baton_kernel_cache::Size;
+use baton_protocol::Inode;
+use tokio::task::spawn_blocking;
+
+use super::Caches;
+
+/// Each fails only if something else touches the inode at that very time.
+const SHORTENING_ATTEMPTS: usize = 1000;
+
+impl Caches {
+    pub fn size<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Size) -> T) -> T {
+        self.pages(node, |pages| act(pages.size()))
+    }
+
+    /// Passes on news of a late answer, and wakes those for whom `hear` says that it is meant.
+    pub fn hear_of_size(&self, node: NodeId, hear: impl FnOnce(&mut Size) -> bool) {
+        if self.size(node, hear) {
+            self.settled.notify_waiters();
+        }
+    }
+
+    /// Returns once no answer that we have sent can make the kernel believe another size than this
+    /// inode's. That may take the inode's lock, so its holder must not be waiting for the caller.
+    pub async fn until_settled(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        let late = self.size(node, |size| {
+            size.rely_on(inode);
+            size.late_against(inode.size)
+        });
+        while late.is_some() {
+            let settled = self.settled.notified();
+            if self.size(node, |size| size.late_against(inode.size)) != late {
+                return;
+            }
+            self.pass_lock(node);
+            settled.await;
+        }
+    }
+
+    /// Finds out early that answers have been taken in, so that a reader seldom has to.
+    pub(super) fn settle_sizes(self: &Arc<Self>) {
+        let unsettled = self.ledger().unsettled_sizes();
+        unsettled.into_iter().for_each(|node| self.pass_lock(node));
+    }
+
+    fn pass_lock(self: &Arc<Self>, node: NodeId) {
+        let Some(late) = self.size(node, Size::start_to_await) else { return };
+        let caches = self.clone();
+        spawn_blocking(move || {
+            let probe = caches.inode_probe.as_ref().ok_or(Errno::PERM);
+            match probe.and_then(|probe| probe.visit(node)?.pass_lock()) {
+                Ok(()) => caches.size(node, |size| size.passed_the_lock(late)),
+                Err(_) => caches.size(node, |size| size.give_up_on(late)),
+            }
+            caches.settled.notify_waiters();
+        });
+    }
+
+    /// The kernel is about to read or seek, as far as it believes the file to go.
+    ///
+    /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
+    /// first, and carries on with its old size and pages. So we set both right by other means.
+    pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        let has_shrunk = self.size(node, |size| {
+            size.rely_on(inode);
+            size.may_seem_longer_than(inode.size)
+        });
+        if has_shrunk {
+            let caches = self.clone();
+            let _ = spawn_blocking(move || caches.shorten(node)).await;
+        }
+        self.drop_and_lengthen(node, inode).await;
+    }
+
+    /// Drops the pages that are older than this inode, and makes the file at least as long, for the
+    /// calls that use them without asking us.
+    pub async fn show_new_bytes(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        self.until_settled(node, inode).await;
+        self.drop_and_lengthen(node, inode).await;
+    }
+
+    async fn drop_and_lengthen(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        if self.pages(node, |pages| pages.is_stale(inode)) {
+            self.drop_pages(node, Some(inode.data_version)).await;
+        }
+        if self.size(node, |size| size.may_seem_shorter_than(inode.size)) {
+            let wanted = (inode.data_version, inode.size);
+            self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)).await;
+        }
+    }
+
+    fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
+        let (began, wanted) = self.size(node, |size| {
+            // Buffered writes lengthen a file without changing its version.
+            let newest = size.newer_than(data_version).unwrap_or(wanted);
+            (size.start_lengthening(newest), newest)
+        });
+        // The second notice makes the kernel ignore older attributes only if it changes the size.
+        let has_grown = wanted > 0
+            && self.kernel.notify(Notice::Attributes(node))
+            && self.kernel.notify(Notice::AtLeast(node, wanted));
+        self.size(node, |size| size.end_lengthening(began, if has_grown { wanted } else { 0 }));
+        if has_grown {
+            // It has left an empty page. A reader would fetch that itself and hold on to it while
+            // it waits, and could then meet a still greater size with the zeros that pad it.
+            self.kernel.notify(Notice::Pages(node, wanted - 1..wanted));
+        }
+    }
+
+    /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
+    fn shorten(&self, node: NodeId) {
+        let Some(inode_probe) = &self.inode_probe else { return };
+        self.size(node, Size::start_look);
+        let seen = inode_probe.visit(node).and_then(|file| {
+            let mut size = file.true_size()?;
+            for _ in 0..SHORTENING_ATTEMPTS {
+                let believed = file.believed_size()?;
+                if believed > size {
+                    size = file.true_size()?;
+                }
+                if believed <= size {
+                    return Ok(believed);
+                }
+            }
+            Err(Errno::AGAIN)
+        });
+        if let Err(error) = seen {
+            tracing::debug!(%error, node = node.0, "the kernel may believe a file too long");
+        }
+        self.size(node, |size| size.end_look(seen.ok()));
+    }
+}

@@ -1,0 +1,195 @@
+//! A mapping keeps its stores, and their write-back undoes no other write.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use baton_testing::Cluster;
+use rustix::fs::{FallocateFlags, OFlags, copy_file_range, fallocate, fcntl_setfl};
+use rustix::mm::{MapFlags, ProtFlags};
+
+use crate::{Farm, in_parallel, read_write, size};
+
+const PAGE: usize = 4096;
+
+/// A shared mapping of the start of a file.
+struct Mapping(&'static [AtomicU8]);
+
+#[expect(unsafe_code, reason = "there is no safe way to map a file")]
+impl Mapping {
+    fn of(file: &File, len: usize) -> Mapping {
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: a new mapping overlaps nothing, and lasts as long as the slice is within reach.
+        unsafe {
+            let start = rustix::mm::mmap(anywhere, len, access, MapFlags::SHARED, file, 0).unwrap();
+            Mapping(std::slice::from_raw_parts(start.cast(), len))
+        }
+    }
+
+    fn load(&self, at: usize) -> u8 {
+        self.0[at].load(Relaxed)
+    }
+
+    fn store(&self, at: usize, byte: u8) {
+        self.0[at].store(byte, Relaxed);
+    }
+}
+
+#[expect(unsafe_code, reason = "there is no safe way to unmap a file")]
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing uses it afterwards.
+        unsafe { rustix::mm::munmap(self.0.as_ptr().cast_mut().cast(), self.0.len()) }.unwrap();
+    }
+}
+
+/// A file of zeros, open on both mounts.
+fn shared(farm: &Farm, len: usize) -> [File; 2] {
+    let files = farm.both("f").map(|path| read_write(&path));
+    files[0].set_len(len as u64).unwrap();
+    files
+}
+
+#[test]
+fn two_mounts_that_store_into_alternate_bytes_keep_each_others_stores() {
+    let farm = Farm::start();
+    let files = shared(&farm, PAGE);
+    let together = std::sync::Barrier::new(2);
+    let rounds = in_parallel(2, |mount| {
+        let mapping = Mapping::of(&files[mount], PAGE);
+        let is_whole = |round: &u8| {
+            (mount..600).step_by(2).for_each(|at| mapping.store(at, *round));
+            together.wait();
+            let synced = files[mount].sync_all();
+            together.wait();
+            let is_whole = synced.is_ok() && (0..600).all(|at| mapping.load(at) == *round);
+            together.wait();
+            is_whole
+        };
+        (1..=20).filter(is_whole).count()
+    });
+    assert_eq!(rounds, [20, 20]);
+}
+
+#[test]
+fn a_dirty_page_undoes_no_write_however_many_pages_are_mapped_after_it() {
+    const LEN: usize = 300 << 20;
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, LEN);
+    let mapping = Mapping::of(&ours, LEN);
+    mapping.store(0, b'A');
+    assert!((PAGE..LEN).step_by(PAGE).all(|at| mapping.load(at) == 0));
+    mapping.store(1, b'A');
+    theirs.write_all_at(b"BB", 2).unwrap();
+    theirs.sync_all().unwrap();
+    ours.sync_all().unwrap();
+    let mut found = [0; 4];
+    theirs.read_exact_at(&mut found, 0).unwrap();
+    assert_eq!(found, *b"AABB");
+}
+
+#[test]
+fn a_mapping_that_is_larger_than_the_room_for_its_copies_keeps_every_store() {
+    const LEN: usize = 24 << 20;
+    let farm = Farm::with_mount_options("memory_cache=8MiB");
+    let [ours, _] = shared(&farm, LEN);
+    let mapping = Mapping::of(&ours, LEN);
+    in_parallel(3, |thread| {
+        for page in (0..LEN).step_by(PAGE).cycle().take(2 * LEN / PAGE) {
+            mapping.store(page + thread, mapping.load(page + thread) + 1);
+        }
+    });
+    ours.sync_all().unwrap();
+    let found = fs::read(farm.there.join("f")).unwrap();
+    assert!(found.chunks(PAGE).all(|page| page[..4] == [2, 2, 2, 0]));
+}
+
+#[test]
+fn a_write_replaces_an_earlier_store_and_a_store_an_earlier_write() {
+    let farm = Farm::start();
+    let [file, _] = shared(&farm, PAGE);
+    let write_only = File::options().write(true).open(farm.here.join("f")).unwrap();
+    let mapping = Mapping::of(&file, PAGE);
+    for (at, writer) in [(0, &file), (4, &write_only)] {
+        (at..at + 2).for_each(|at| mapping.store(at, b's'));
+        writer.write_all_at(b"www", at as u64 + 1).unwrap();
+        mapping.store(at + 3, 0);
+    }
+    file.sync_all().unwrap();
+    assert_eq!(fs::read(farm.there.join("f")).unwrap()[..8], *b"sww\0sww\0");
+}
+
+#[test]
+fn a_counter_in_a_mapping_never_goes_back_while_the_rest_of_its_page_is_changed() {
+    let farm = Farm::start();
+    let [file, _] = shared(&farm, PAGE);
+    let source = read_write(&farm.here.join("source"));
+    source.write_all_at(b"c", 0).unwrap();
+    let mapping = Mapping::of(&file, PAGE);
+    let change = |at: u64| match at % 3 {
+        0 => file.write_all_at(b"w", at).unwrap(),
+        1 => {
+            fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, at, 1).unwrap()
+        }
+        _ => _ = copy_file_range(&source, Some(&mut 0), &file, Some(&mut { at }), 1).unwrap(),
+    };
+    std::thread::scope(|scope| {
+        let changes = scope.spawn(|| (0..900).for_each(change));
+        // Each `stat` makes the kernel drop the page, since its file has just changed.
+        let counting = scope.spawn(|| {
+            for count in (0..=u8::MAX).cycle().take_while(|_| mapping.load(PAGE - 2) == 0) {
+                assert_eq!(mapping.load(PAGE - 1), count);
+                mapping.store(PAGE - 1, count.wrapping_add(1));
+            }
+        });
+        while !changes.is_finished() && !counting.is_finished() {
+            file.metadata().unwrap();
+        }
+        mapping.store(PAGE - 2, 1);
+    });
+    file.sync_all().unwrap();
+    assert_eq!(fs::read(farm.there.join("f")).unwrap()[..900], *b"w\0c".repeat(300));
+}
+
+#[test]
+fn two_mounts_that_store_while_they_truncate_do_not_wait_out_each_others_leases() {
+    let lease = Duration::from_secs(20);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
+    let files = shared(&farm, PAGE);
+    let together = std::sync::Barrier::new(4);
+    let mappings = files.each_ref().map(|file| Mapping::of(file, PAGE));
+    // Each truncate leaves no pages, so the next begins without any, and one is dirtied during it.
+    let slowest = in_parallel(4, |thread| {
+        let round = |round: u64| {
+            together.wait();
+            let began = Instant::now();
+            if thread < 2 {
+                files[thread].set_len(PAGE as u64 + round * 2 + thread as u64).unwrap();
+            } else {
+                std::thread::sleep(Duration::from_micros(round * 50));
+                mappings[thread - 2].store(thread, round as u8);
+            }
+            began.elapsed()
+        };
+        (1..=size(40) as u64).map(round).max().unwrap()
+    });
+    assert!(slowest.iter().all(|took| *took < lease / 2), "{slowest:?}");
+}
+
+#[test]
+fn appends_through_descriptors_that_could_be_mapped_land_whole() {
+    let farm = Farm::start();
+    let files = shared(&farm, 0);
+    in_parallel(2, |mount| {
+        fcntl_setfl(&files[mount], OFlags::APPEND).unwrap();
+        let record = [[b'a' + mount as u8; 999].as_slice(), b"\n"].concat();
+        (0..100).for_each(|_| (&files[mount]).write_all(&record).unwrap());
+    });
+    let log = fs::read(farm.there.join("f")).unwrap();
+    assert_eq!(log.len(), 200_000);
+    assert!(
+        log.chunks(1000).all(|it| it[..999].iter().all(|byte| *byte == it[0]) && it[999] == b'\n')
+    );
+}
