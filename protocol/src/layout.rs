@@ -22,6 +22,9 @@ pub struct BlockId {
 }
 
 impl BlockId {
+    /// No block sorts before this.
+    pub const FIRST: BlockId = BlockId { session: SessionId(0), token: Token(0), number: 0 };
+
     pub fn key(&self, file: Id) -> String {
         format!("data/{file}.{}.{:x}.{:x}", self.session, self.token.0, self.number)
     }

@@ -32,8 +32,8 @@ pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
-    ANCESTRY_MAX, AsyncCreate, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX, Flush,
-    GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
+    ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX,
+    Flush, GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
 };
 pub use properties::{Needs, Properties, RootCheck};
 pub use region::Region;

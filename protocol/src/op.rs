@@ -12,6 +12,8 @@ use crate::{
 
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
 pub const FLUSH_INLINE_MAX: u64 = 1 << 20;
+/// The stored blocks that a client commits together, all or none, are never longer than this in all.
+pub const BATCH_BYTES_MAX: u64 = 8 * crate::WINDOW;
 /// The most steps in [`Rename::ancestry`].
 pub const ANCESTRY_MAX: usize = 4096;
 /// The most blocks in one [`Op::FindGarbage`].

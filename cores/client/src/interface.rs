@@ -37,6 +37,18 @@ pub struct LinkId {
     pub number: u32,
 }
 
+/// How a block that is being uploaded stands towards its file's next commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// No flush will name it.
+    Unwanted,
+    /// An earlier batch of its file has blocks to upload too.
+    Later,
+    /// Its batch can commit as soon as its own blocks are stored. A batch is numbered as its first
+    /// block is.
+    Next { batch: u64 },
+}
+
 /// Chosen by the driver to pair a call with its [`Effect::Done`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);

@@ -37,7 +37,8 @@ pub use error::Error;
 pub use extents::View;
 pub use files::{Tenure, Write};
 pub use interface::{
-    Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
+    Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats,
+    Ticket, Urgency,
 };
 pub use session::Core;
 pub use unsettled::SyncStart;

@@ -89,10 +89,6 @@ impl Links {
         current.filter(|current| current.id == link).map_or(Tick(0), |link| link.lease_until)
     }
 
-    pub fn has_lease(&self, now: Tick) -> bool {
-        self.peers.values().flat_map(|peer| &peer.link).any(|link| now < link.lease_until)
-    }
-
     /// Keeps the shard linked and its lease renewed for a while.
     pub fn use_shard(&mut self, turn: &mut Turn, shard: ShardId) {
         let peer = self.peers.entry(shard).or_default();

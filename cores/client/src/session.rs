@@ -130,11 +130,6 @@ impl Core {
         self.session.turn.write_lease.lapsed_for(self.session.turn.now)
     }
 
-    /// Whether any shard is serving us.
-    pub fn has_lease(&self, now: Tick) -> bool {
-        self.session.links.has_lease(now)
-    }
-
     pub fn cached_name(&mut self, dir: Id, name: &Name) -> Option<Leased<Option<Entry>>> {
         let Session { turn, links, cache, .. } = &mut self.session;
         cache.name(turn, links, dir, name).inspect(|_| turn.stats.cache_hits += 1)

@@ -32,6 +32,7 @@ const ALTERNATIVES_MAX: usize = 3;
 const ATTEMPTS_MAX: usize = 3;
 /// When this many routes have said that the store failed, the fault is the store's.
 const FAILURES_MAX: usize = 2;
+const SMALL_UPLOAD: usize = 1 << 20;
 /// Each request earns one credit, and a hedge costs this many.
 const HEDGE_COST: u32 = 10;
 const CREDITS_MAX: u32 = 128 * HEDGE_COST;
@@ -52,6 +53,22 @@ pub enum Tier {
     Store,
     Gateway,
     Server,
+}
+
+/// How much work a request is for the store. A busy store answers light requests before heavy ones,
+/// so a request that is overtaken by a lighter one has no reason to blame its route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weight {
+    /// Anything but an upload.
+    Light,
+    SmallUpload,
+    LargeUpload,
+}
+
+impl Weight {
+    pub fn of_upload(bytes: usize) -> Weight {
+        if bytes <= SMALL_UPLOAD { Weight::SmallUpload } else { Weight::LargeUpload }
+    }
 }
 
 /// What to do next for a [`Trip`]. After the first two, ask again at once.
@@ -87,6 +104,7 @@ pub struct Stats {
 /// One request, and the attempts that have been made for it.
 pub struct Trip {
     block: u64,
+    weight: Weight,
     /// Those that have not ended, oldest first, each with the time that it was sent.
     attempts: Vec<(RouteId, Tick)>,
     ended: Vec<RouteId>,
@@ -97,8 +115,9 @@ struct Route {
     tier: Tier,
     /// When it last showed that it works, and reaches the store.
     heard: Tick,
-    /// When the youngest request that it has answered was sent.
-    answered_up_to: Tick,
+    /// For each [`Weight`], when the youngest request that it has answered, of those that are at
+    /// least so heavy, was sent.
+    answered_up_to: [Tick; 3],
     /// If it is being avoided, when it may next be probed.
     avoided: Option<Tick>,
     probing_since: Option<Tick>,
@@ -135,11 +154,11 @@ impl Router {
     }
 
     /// Begins a request for the block that has this key.
-    pub fn begin(&mut self, key: &str) -> Trip {
+    pub fn begin(&mut self, key: &str, weight: Weight) -> Trip {
         self.stats.requests += 1;
         self.credits = CREDITS_MAX.min(self.credits + 1);
         let block = xxh3_64(key.as_bytes());
-        Trip { block, attempts: Vec::new(), ended: Vec::new(), store_failures: 0 }
+        Trip { block, weight, attempts: Vec::new(), ended: Vec::new(), store_failures: 0 }
     }
 
     pub fn next(&mut self, now: Tick, trip: &mut Trip) -> Step {
@@ -169,7 +188,10 @@ impl Router {
         trip.store_failures += usize::from(ending == Ending::StoreFailed);
         let Some(route) = self.routes.get_mut(&id) else { return };
         match ending {
-            Ending::Answered => route.answered_up_to = route.answered_up_to.max(sent),
+            Ending::Answered => {
+                let no_heavier = &mut route.answered_up_to[..=trip.weight as usize];
+                no_heavier.iter_mut().for_each(|up_to| *up_to = sent.max(*up_to));
+            }
             Ending::StoreFailed => {}
             Ending::Unreachable => route.avoided = Some(now + RECOVERY_GAP),
         }
@@ -221,7 +243,8 @@ impl Router {
             _ => GATEWAY_PATIENCE,
         };
         // A route that has lost one of the store's daemons answers some requests and not others.
-        let is_overtaken = route.is_some_and(|it| it.answered_up_to > sent + store_patience);
+        let is_overtaken =
+            route.is_some_and(|it| it.answered_up_to[trip.weight as usize] > sent + store_patience);
         let heard = route.map_or(sent, |route| route.heard.max(sent));
         let since = if is_overtaken { sent } else { heard };
         if now - since < patience / 2 {
@@ -308,7 +331,8 @@ mod tests {
         let (store, mut router) = (RouteId::of("store"), Router::new(Leases::default()));
         let servers = (0..24).map(|number| (RouteId::of(&number.to_string()), Tier::Server));
         router.set_routes(servers.chain([(store, Tier::Store)]));
-        let (mut now, mut trip, mut probes) = (Tick(1), router.begin("data/a"), Vec::new());
+        let (mut now, mut trip, mut probes) =
+            (Tick(1), router.begin("data/a", Weight::Light), Vec::new());
         assert_eq!(router.next(now, &mut trip), Step::Send(store));
         while now < Tick(0) + Duration::from_secs(3) {
             match router.next(now, &mut trip) {
@@ -320,7 +344,7 @@ mod tests {
         assert_eq!(probes.len(), 1 + ALTERNATIVES_MAX);
         probes.into_iter().for_each(|route| router.probed(now, route, false));
 
-        let mut trip = router.begin("data/b");
+        let mut trip = router.begin("data/b", Weight::Light);
         assert_eq!(router.next(now, &mut trip), Step::Send(store));
     }
 }

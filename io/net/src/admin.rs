@@ -25,8 +25,10 @@ const EVICTION_GAP: Duration = Duration::from_millis(100);
 
 /// The most uploads in one [`Request::Settle`].
 pub const SETTLE_MAX: usize = 2048;
-/// What a server has not settled in this time is left for the gateway's next question.
+/// The files that a server has not begun on in this time are left for the gateway's next question.
 pub const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
+/// A server sees the search of a file through, and a file can have millions of extents.
+const SETTLEMENT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -278,7 +280,7 @@ impl Dialer {
     async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
         let patience = match request {
             Request::Order(_) => ORDER,
-            Request::Settle(_) => SETTLE_PATIENCE + REPORT,
+            Request::Settle(_) => SETTLEMENT,
             _ => REPORT,
         };
         let exchange = async {

@@ -5,6 +5,8 @@ use crate::StoreError;
 const LONGEST: usize = 200;
 pub const BLOCKS: &str = "data/";
 
+pub const PROBES: &str = "data/probe.";
+
 pub fn is_block(key: &str) -> bool {
     key.starts_with(BLOCKS)
 }

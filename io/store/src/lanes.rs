@@ -10,18 +10,22 @@ use crate::{StoreError, StoreOp, key};
 const TRIMS: usize = 16;
 
 /// One bound for each kind of traffic, so that a log append, for which every change waits, never
-/// queues behind uploads or a checkpoint.
+/// queues behind uploads or a checkpoint. Nor does a read, or a probe, whose delay would make a busy
+/// gateway pass for a dead one.
 pub struct Lanes {
     log: Arc<Semaphore>,
     trims: Arc<Semaphore>,
     pages: Arc<Semaphore>,
+    probes: Arc<Semaphore>,
+    uploads: Arc<Semaphore>,
     blocks: Arc<Semaphore>,
 }
 
 impl Lanes {
     pub fn new(width: usize) -> Self {
         let lane = || Arc::new(Semaphore::new(width));
-        Self { log: lane(), trims: Arc::new(Semaphore::new(TRIMS)), pages: lane(), blocks: lane() }
+        let trims = Arc::new(Semaphore::new(TRIMS));
+        Self { log: lane(), trims, pages: lane(), probes: lane(), uploads: lane(), blocks: lane() }
     }
 
     /// Waits for a place. An operation with a bad key gets none.
@@ -29,7 +33,10 @@ impl Lanes {
         let key = op.key();
         key::check(key)?;
         let trims = matches!(op, StoreOp::Delete { .. });
+        let is_upload = matches!(op, StoreOp::Put { .. }) && !key::may_use_reserve(key);
         let lane = match key {
+            _ if is_upload => &self.uploads,
+            _ if key.starts_with(key::PROBES) => &self.probes,
             _ if key::is_block(key) => &self.blocks,
             _ if key::is_log(key) && trims => &self.trims,
             _ if key::is_log(key) => &self.log,

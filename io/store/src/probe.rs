@@ -3,7 +3,7 @@
 
 use futures::future::join_all;
 
-use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply, Version};
+use crate::{Condition, OpenError, Store, StoreError, StoreOp, StoreReply, Version, key};
 
 const ROUNDS: usize = 10;
 const RACERS: usize = 8;
@@ -83,7 +83,7 @@ fn not_writable(error: StoreError) -> OpenError {
 /// Whether the store that holds the blocks answers a tiny read. The key is chosen at random, and
 /// need not exist, so that one frozen daemon holds up few of these reads.
 pub async fn answers(store: &dyn Store) -> bool {
-    let key = format!("data/probe.{}", fastrand::u8(..));
+    let key = format!("{}{}", key::PROBES, fastrand::u8(..));
     let read = store.execute(StoreOp::GetRange { key, offset: 0, len: 1 }).await;
     !matches!(read, Err(StoreError::Unavailable(_)))
 }

@@ -6,14 +6,11 @@
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
 use baton_net::problems::{self, Report};
 use baton_protocol::message::ToShard;
-use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, Op, SessionId, Tick, block};
-use bytes::Bytes;
+use baton_protocol::{Id, Op, SessionId, Tick};
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable, select};
 use futures::{FutureExt, StreamExt};
@@ -22,13 +19,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::catch_up::Watched;
+use crate::transfers::UploadQueue;
 use crate::{BlockCache, Error, Host, Options, Result, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
-/// A store that fails us alone for this many write leases on end fails the call that needs it.
-const STORE_PATIENCE_LEASES: u32 = 3;
-const STORE_PAUSE_FIRST: Duration = Duration::from_millis(10);
-const STORE_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
     pub host: Arc<dyn Host>,
@@ -37,6 +31,7 @@ pub(crate) struct Driver {
     pub blocks: BlockCache,
     pub blocks_fetched: AtomicU64,
     pub watched: Watched,
+    pub uploads: UploadQueue,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
     earlier: Notify,
@@ -96,6 +91,7 @@ impl Driver {
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
             blocks_fetched: AtomicU64::new(0),
             watched: Watched::default(),
+            uploads: UploadQueue::default(),
             state: Mutex::new(state),
             earlier: Notify::new(),
             host,
@@ -108,6 +104,12 @@ impl Driver {
 
     pub fn with<T>(self: &Arc<Self>, act: impl FnOnce(&mut Core) -> T) -> T {
         self.with_state(|state| act(&mut state.core))
+    }
+
+    /// Looks at the core without stepping it. Fails once the client has stopped.
+    pub fn look<T>(&self, look: impl FnOnce(&Core) -> T) -> Result<T> {
+        let state = self.state.lock();
+        if state.stopped { Err(Error::ShutDown) } else { Ok(look(&state.core)) }
     }
 
     /// Starts a call at once. The future only waits for its answer, and may be dropped.
@@ -235,10 +237,7 @@ impl Driver {
                 self.host.spawn(self.clone().upload(file, block, pieces).boxed());
             }
             Effect::Discard { file, block } => {
-                let (driver, key) = (self.clone(), block.key(file));
-                self.host.spawn(Box::pin(async move {
-                    drop(driver.host.store(StoreOp::Delete { key }).await);
-                }));
+                self.host.spawn(self.clone().discard(file, block).boxed());
             }
             Effect::Watched(id) => self.flushed_while_watched(id),
             Effect::CatchUp(id, asked) => {
@@ -337,60 +336,9 @@ impl Driver {
         self.with(|core| core.unlinked(id));
     }
 
-    async fn upload(self: Arc<Self>, file: Id, block: BlockId, pieces: Vec<Bytes>) {
-        let key = block.key(file);
-        let (body, hash) = block::encode(&pieces);
-        drop(pieces);
-        let result = self.store(StoreOp::Put { key, body, when: Condition::Always }).await;
-        if let Err(error) = &result {
-            let (subject, detail) =
-                (self.options.name.clone(), format!("an upload failed: {error}"));
-            self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
-        }
-        self.with(|core| core.uploaded(file, block, result.map(|_| hash)));
-    }
-
     /// Tells the operators of a block that the store has lost or corrupted.
     pub fn report_damage(&self, key: &str, why: impl ToString) {
         let (subject, detail) = (key.into(), why.to_string());
         self.host.report(Report { kind: problems::Kind::Damaged, subject, detail });
-    }
-
-    /// Blocks are immutable and their names are ours alone, so trying again is always safe.
-    pub async fn store(&self, op: StoreOp) -> Result<StoreReply> {
-        let mut patience = self.host.leases().write * STORE_PATIENCE_LEASES;
-        let (mut pause, mut refused_since) = (STORE_PAUSE_FIRST, None);
-        loop {
-            let began = self.host.now();
-            let error = match self.host.store(op.clone()).await {
-                Ok(reply) => return Ok(reply),
-                Err(error) => error,
-            };
-            // One failure to answer is common, and is not worth an operator's attention.
-            if !matches!(error, StoreError::Unavailable(_)) || pause == STORE_PAUSE_MAX {
-                self.host.report(Report::of_store(op.key(), &error));
-            }
-            match error {
-                StoreError::Full => return Err(Error::StoreFull),
-                // A refusal may pass, as when keys are being replaced. One that lasts needs a person.
-                StoreError::Refused(_) => {
-                    if began - *refused_since.get_or_insert(began) >= self.host.leases().read {
-                        return Err(Error::Store(error.to_string()));
-                    }
-                }
-                _ => refused_since = None,
-            }
-            // One long attempt may only mean that this process was frozen.
-            let spent = (self.host.now() - began).min(self.host.leases().write / 2) + pause;
-            // Shards that give no lease have no store either, and an outage must lose nothing.
-            if self.state.lock().core.has_lease(self.host.now()) {
-                patience = patience.saturating_sub(spent);
-            }
-            if patience.is_zero() || self.state.lock().stopped {
-                return Err(Error::Store(error.to_string()));
-            }
-            self.host.sleep(pause).await;
-            pause = STORE_PAUSE_MAX.min(pause * 2);
-        }
     }
 }

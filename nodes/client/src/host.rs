@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use baton_net::problems::Report;
 use baton_protocol::message::{ToClient, ToShard};
-use baton_protocol::store::{StoreError, StoreOp, StoreResult};
-use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
+use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
+use baton_protocol::{BlockId, Id, Leases, SessionId, ShardId, Tick, Timestamp};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
@@ -44,8 +45,11 @@ pub trait Host: Send + Sync + 'static {
         name: &str,
     ) -> BoxFuture<'static, Result<Link, String>>;
 
-    /// Only ever for file blocks.
+    /// One attempt to read or to discard a file's block.
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
+
+    /// One attempt to create a file's block.
+    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>>;
 
     /// Like [`Host::store`], for a read that no cache on the way may answer.
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
@@ -56,6 +60,36 @@ pub trait Host: Send + Sync + 'static {
 
     /// Tells the operators of a failure that no server can see. It may be called at every failure.
     fn report(&self, _: Report) {}
+}
+
+/// A block on its way to the store.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub file: Id,
+    pub block: BlockId,
+    pub body: Bytes,
+    /// The number of its batch, if that asks to go beyond a gateway's limit on uncommitted blocks.
+    pub overdraft: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Uploaded {
+    Stored,
+    /// A gateway has too many blocks of this session or credential that are not committed.
+    OverLimit,
+}
+
+impl Upload {
+    /// For a client that has keys to the store.
+    pub fn into_put(self) -> StoreOp {
+        StoreOp::Put { key: self.block.key(self.file), body: self.body, when: Condition::Always }
+    }
+
+    /// What its route is chosen by. All overdrafts go by the same gateway, or two batches could each
+    /// hold the overdraft of one gateway and wait for that of the other.
+    pub fn routing_key(&self) -> String {
+        self.overdraft.map_or_else(|| self.block.key(self.file), |_| "overdraft".into())
+    }
 }
 
 /// One connection to one shard. The client closes it by dropping both halves.
@@ -90,7 +124,7 @@ pub trait UpperCache: Send + Sync + 'static {
 
     /// Another client has changed an open file that no capability covers, or was refused a lock on
     /// it. That client's call waits for the future, but for no longer than a read lease.
-    fn catch_up(&self, _file: baton_protocol::Id) -> BoxFuture<'static, ()> {
+    fn catch_up(&self, _file: Id) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
 }

@@ -45,12 +45,13 @@ mod real;
 mod real_routes;
 mod reporter;
 pub mod routing;
+mod transfers;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
 pub use blocks::BlockCache;
 pub use client::{Client, Options};
 pub use file::File;
-pub use host::{Host, Link, Space, UpperCache};
+pub use host::{Host, Link, Space, Upload, Uploaded, UpperCache};
 pub use names::{Created, RenameMode};
 pub use paths::Paths;
 pub use real::{ConnectError, RealHost};

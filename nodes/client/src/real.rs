@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use crate::real_routes::RealRoutes;
 use crate::reporter::Reporter;
 use crate::routing::Routes;
-use crate::{Host, Link, Space};
+use crate::{Host, Link, Space, Upload, Uploaded};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
@@ -149,6 +149,10 @@ impl Host for RealHost {
 
     fn report(&self, report: Report) {
         self.reporter.report(report);
+    }
+
+    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
+        self.routes.clone().upload(upload).boxed()
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_net::blocks::{BlockLink, Reply, Request};
+use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
 use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{BlockId, Tick};
-use baton_router::{RouteId, Router, Tier};
+use baton_router::{RouteId, Router, Tier, Weight};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,8 +17,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::Space;
 use crate::routing::{Failure, Routes, route};
+use crate::{Space, Upload, Uploaded};
 
 /// While blocks travel by gateways, a process asks this often whether there are new ones.
 const SURVEY_GAP: Duration = Duration::from_secs(20);
@@ -66,10 +67,15 @@ impl RealRoutes {
         })
     }
 
-    /// A `fresh` read passes by the gateways' caches.
+    /// Reads or discards a block. A `fresh` read passes by the gateways' caches.
     pub async fn execute(self: Arc<Self>, op: StoreOp, fresh: bool) -> StoreResult {
-        self.follow_roster();
-        route(&self, op.key(), |route| self.attempt(route, &op, fresh)).await
+        self.travel(op.key(), Weight::Light, |route| self.attempt(route, &op, fresh)).await
+    }
+
+    pub async fn upload(self: Arc<Self>, upload: Upload) -> Result<Uploaded, StoreError> {
+        let weight = Weight::of_upload(upload.body.len());
+        self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
+            .await
     }
 
     pub async fn space(self: Arc<Self>) -> Result<Space, StoreError> {
@@ -77,12 +83,27 @@ impl RealRoutes {
             let usage = store.usage().await?;
             return Ok(Space { total: usage.total, available: usage.available });
         }
-        self.follow_roster();
         let ask = async |route| match self.call(route, Request::Space, Bytes::new()).await? {
             (Reply::Space { total, available }, _) => Ok(Space { total, available }),
             _ => Err(unfitting()),
         };
-        route(&self, "space", ask).await
+        self.travel("space", Weight::Light, ask).await
+    }
+
+    async fn travel<T, F: Future<Output = Result<T, Failure>>>(
+        self: &Arc<Self>,
+        key: &str,
+        weight: Weight,
+        attempt: impl Fn(RouteId) -> F,
+    ) -> Result<T, StoreError> {
+        self.follow_roster();
+        // Gateways hang up on a revoked credential, which would look like an outage without end.
+        route(self, key, weight, attempt).await.map_err(|error| {
+            match self.dialer.revoked().now_or_never() {
+                Some(()) => StoreError::Refused(baton_net::Error::Revoked.to_string()),
+                None => error,
+            }
+        })
     }
 
     async fn attempt(
@@ -92,30 +113,50 @@ impl RealRoutes {
         fresh: bool,
     ) -> Result<StoreReply, Failure> {
         if let Some(store) = self.store_at(route) {
-            let reply = store.execute(op.clone()).await.map_err(Failure::Store)?;
-            self.router.lock().heard(clock::tick(), route);
-            return Ok(reply);
+            return self.ask_the_store(route, store, op.clone()).await;
         }
-        let (request, body) = self.request_for(op, fresh).ok_or_else(|| {
-            Failure::Store(StoreError::Unavailable(format!(
-                "the session of {} has ended",
-                op.key()
-            )))
-        })?;
-        let version = Version(String::new());
-        let reply = match (self.call(route, request, body).await?, request) {
-            ((Reply::Found, body), Request::Read { .. }) => StoreReply::Found { body, version },
-            ((Reply::Missing, _), Request::Read { .. }) => StoreReply::Missing,
-            ((Reply::Done, _), Request::Write { .. }) => StoreReply::Written(version),
-            ((Reply::Done, _), Request::Discard { .. }) => StoreReply::Deleted,
-            _ => return Err(unfitting()),
+        let (file, block) = BlockId::from_key(op.key()).expect("clients ask only for blocks");
+        let request = match *op {
+            StoreOp::GetRange { offset, len, .. } => {
+                Request::Read { file, block, offset: offset as u32, len: len as u32, fresh }
+            }
+            StoreOp::Delete { .. } => Request::Discard { file, block, secret: self.secret(block)? },
+            _ => unreachable!("a client reads a range of a block, or discards it"),
         };
-        if self.store.is_some() {
-            self.warn(
-                Warning::Detour,
-                "the store answers servers and not this machine, so blocks go by them",
-            );
+        let version = Version(String::new());
+        match (self.carry(route, request, Bytes::new()).await?, request) {
+            ((Reply::Found, body), Request::Read { .. }) => Ok(StoreReply::Found { body, version }),
+            ((Reply::Missing, _), Request::Read { .. }) => Ok(StoreReply::Missing),
+            ((Reply::Done, _), Request::Discard { .. }) => Ok(StoreReply::Deleted),
+            _ => Err(unfitting()),
         }
+    }
+
+    async fn attempt_upload(&self, route: RouteId, upload: &Upload) -> Result<Uploaded, Failure> {
+        if let Some(store) = self.store_at(route) {
+            self.ask_the_store(route, store, upload.clone().into_put()).await?;
+            return Ok(Uploaded::Stored);
+        }
+        let (file, block, secret) = (upload.file, upload.block, self.secret(upload.block)?);
+        let request = match upload.overdraft {
+            None => Request::Write { file, block, secret },
+            Some(batch) => Request::Overdraw { file, block, secret, batch },
+        };
+        match self.carry(route, request, upload.body.clone()).await?.0 {
+            Reply::Done => Ok(Uploaded::Stored),
+            Reply::OverLimit => Ok(Uploaded::OverLimit),
+            _ => Err(unfitting()),
+        }
+    }
+
+    async fn ask_the_store(
+        &self,
+        route: RouteId,
+        store: &Arc<dyn Store>,
+        op: StoreOp,
+    ) -> Result<StoreReply, Failure> {
+        let reply = store.execute(op).await.map_err(Failure::Store)?;
+        self.router.lock().heard(clock::tick(), route);
         Ok(reply)
     }
 
@@ -123,22 +164,26 @@ impl RealRoutes {
         self.store.as_ref().filter(|(id, _)| *id == route).map(|(_, store)| store)
     }
 
-    fn request_for(&self, op: &StoreOp, fresh: bool) -> Option<(Request, Bytes)> {
-        let (file, block) = BlockId::from_key(op.key())?;
-        let secret = || self.dialer.secret_of(block.session);
-        Some(match op {
-            StoreOp::GetRange { offset, len, .. } => {
-                let (offset, len) = ((*offset).try_into().ok()?, (*len).try_into().ok()?);
-                (Request::Read { file, block, offset, len, fresh }, Bytes::new())
-            }
-            StoreOp::Put { body, .. } => {
-                (Request::Write { file, block, secret: secret()? }, body.clone())
-            }
-            StoreOp::Delete { .. } => {
-                (Request::Discard { file, block, secret: secret()? }, Bytes::new())
-            }
-            StoreOp::Get { .. } => return None,
-        })
+    fn secret(&self, block: BlockId) -> Result<SessionSecret, Failure> {
+        let ended = || Failure::Store(StoreError::Unavailable("the session has ended".into()));
+        self.dialer.secret_of(block.session).ok_or_else(ended)
+    }
+
+    /// A call that concerns a block.
+    async fn carry(
+        &self,
+        route: RouteId,
+        request: Request,
+        body: Bytes,
+    ) -> Result<(Reply, Bytes), Failure> {
+        let answer = self.call(route, request, body).await?;
+        if self.store.is_some() {
+            self.warn(
+                Warning::Detour,
+                "the store answers servers and not this machine, so blocks go by them",
+            );
+        }
+        Ok(answer)
     }
 
     async fn call(

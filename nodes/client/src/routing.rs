@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_protocol::Tick;
 use baton_protocol::store::StoreError;
-use baton_router::{Ending, RouteId, Router, Step};
+use baton_router::{Ending, RouteId, Router, Step, Weight};
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -40,9 +40,10 @@ pub enum Failure {
 pub async fn route<T, F: Future<Output = Result<T, Failure>>>(
     routes: &Arc<impl Routes>,
     key: &str,
+    weight: Weight,
     attempt: impl Fn(RouteId) -> F,
 ) -> Result<T, StoreError> {
-    let mut trip = routes.router().lock().begin(key);
+    let mut trip = routes.router().lock().begin(key, weight);
     let mut attempts = FuturesUnordered::new();
     let mut error = StoreError::Unavailable("there is no gateway or server to ask".into());
     loop {

@@ -13,8 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-/// Longer than a store takes to route round a frozen daemon of its own.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// However many clients are waiting, the store is probed no more often than this.
 const PROBE_GAP: Duration = Duration::from_millis(5);
 /// A probe may have met a frozen daemon, so another follows after this long.
@@ -90,18 +88,15 @@ impl Backend {
     }
 
     pub async fn usage(&self) -> Result<Usage, StoreError> {
-        let ask = async {
-            let mut latest = self.usage.lock().await;
-            if let Some((at, usage)) = &*latest
-                && clock::tick() - *at < USAGE_LASTS
-            {
-                return usage.clone();
-            }
-            let usage = self.store.usage().await;
-            *latest = Some((clock::tick(), usage.clone()));
-            usage
-        };
-        timeout(PATIENCE, ask).await.unwrap_or_else(|_| Err(timed_out()))
+        let mut latest = self.usage.lock().await;
+        if let Some((at, usage)) = &*latest
+            && clock::tick() - *at < USAGE_LASTS
+        {
+            return usage.clone();
+        }
+        let usage = self.store.usage().await;
+        *latest = Some((clock::tick(), usage.clone()));
+        usage
     }
 
     /// Whether the store owes an answer, and has given none for a while.
@@ -117,10 +112,11 @@ impl Backend {
         answered.await;
     }
 
+    /// It waits for as long as the store does. To give up on an operation that is only queued would
+    /// have the client send it again, to the end of the same queue.
     async fn execute(&self, op: StoreOp) -> StoreResult {
         let _under_way = UnderWay::begin(&self.activity);
-        let result = timeout(PATIENCE, self.store.execute(op)).await;
-        let result = result.unwrap_or_else(|_| Err(timed_out()));
+        let result = self.store.execute(op).await;
         if !matches!(result, Err(StoreError::Unavailable(_))) {
             self.note_answer();
         }
@@ -150,8 +146,4 @@ impl Backend {
             sleep(PROBE_GAP).await;
         }
     }
-}
-
-fn timed_out() -> StoreError {
-    StoreError::Unavailable(format!("nothing for {PATIENCE:?}"))
 }

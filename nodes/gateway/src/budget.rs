@@ -1,13 +1,13 @@
 //! The memory that calls may hold while they are under way: by link, by credential, and in all.
+//!
+//! Uploads get half of it at most, so that reads do not wait behind a store that is slow to write.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use baton_net::blocks::{CALL_COST_MIN, LINK_WINDOW};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
 
 /// Both of a polite client's windows, and a few probes.
 const LINK_BYTES: usize = 2 * LINK_WINDOW as usize + 16 * CALL_COST_MIN as usize;
@@ -15,33 +15,44 @@ const LINK_BYTES: usize = 2 * LINK_WINDOW as usize + 16 * CALL_COST_MIN as usize
 const LINKS_PER_CREDENTIAL: usize = 16_384;
 /// With less than this in all, the largest call might never fit.
 const BUFFERS_MIN: u64 = 16 << 20;
-/// A client breaks its connection when we have read nothing from it for twice as long.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Budgets {
     bytes: usize,
-    total: Semaphore,
+    total: Share,
     /// By serial. Each link has a strong reference, so the count of those is the number of links.
-    credentials: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
+    credentials: Mutex<BTreeMap<u64, Weak<Share>>>,
+}
+
+struct Share {
+    calls: Semaphore,
+    uploads: Semaphore,
+}
+
+impl Share {
+    fn of(bytes: usize) -> Share {
+        Share { calls: Semaphore::new(bytes), uploads: Semaphore::new(bytes / 2) }
+    }
 }
 
 /// What one link draws on.
 pub struct Budget<'a> {
     link: Semaphore,
-    credential: Arc<Semaphore>,
-    total: &'a Semaphore,
+    credential: Arc<Share>,
+    total: &'a Share,
 }
 
-/// The room is given back when this is dropped.
+/// What one call holds. It is given back when this is dropped.
 pub struct Room<'a> {
-    _link: SemaphorePermit<'a>,
-    shared: Option<[SemaphorePermit<'a>; 2]>,
+    budget: &'a Budget<'a>,
+    is_upload: bool,
+    link: SemaphorePermit<'a>,
+    shared: Vec<SemaphorePermit<'a>>,
 }
 
 impl Budgets {
     pub fn new(bytes: u64) -> Budgets {
         let bytes = bytes.max(BUFFERS_MIN) as usize;
-        Budgets { bytes, total: Semaphore::new(bytes), credentials: Mutex::default() }
+        Budgets { bytes, total: Share::of(bytes), credentials: Mutex::default() }
     }
 
     /// `None` if the credential has too many links already.
@@ -49,7 +60,7 @@ impl Budgets {
         let mut credentials = self.credentials.lock();
         let credential = credentials.get(&serial).and_then(Weak::upgrade).unwrap_or_else(|| {
             credentials.retain(|_, credential| credential.strong_count() > 0);
-            let credential = Arc::new(Semaphore::new(self.bytes / 4 * 3));
+            let credential = Arc::new(Share::of(self.bytes / 4 * 3));
             credentials.insert(serial, Arc::downgrade(&credential));
             credential
         });
@@ -64,26 +75,47 @@ impl Budgets {
     /// The number of links, and the bytes that their calls hold.
     pub fn figures(&self) -> (u64, u64) {
         let links: usize = self.credentials.lock().values().map(Weak::strong_count).sum();
-        (links as u64, (self.bytes - self.total.available_permits()) as u64)
+        (links as u64, (self.bytes - self.total.calls.available_permits()) as u64)
     }
 }
 
 impl Budget<'_> {
-    /// Waits for as long as the link's own calls are in the way, but only briefly for other links'.
-    /// Callers are served in order, and each link has one place in the queue.
-    pub async fn reserve(&self, bytes: u32) -> Room<'_> {
+    /// Waits while the link's own calls are in the way, which a polite client's never are. The room
+    /// has no memory yet.
+    pub async fn enter(&self, bytes: u32, is_upload: bool) -> Room<'_> {
         let link = self.link.acquire_many(bytes).await.expect("budgets are never closed");
-        let shared = async {
-            let credential = self.credential.acquire_many(bytes).await.ok()?;
-            Some([credential, self.total.acquire_many(bytes).await.ok()?])
-        };
-        Room { _link: link, shared: timeout(PATIENCE, shared).await.ok().flatten() }
+        Room { budget: self, is_upload, link, shared: Vec::new() }
     }
 }
 
-impl Room<'_> {
-    /// If not, there is room only to turn the call away.
-    pub fn is_granted(&self) -> bool {
-        self.shared.is_some()
+impl<'a> Room<'a> {
+    /// Takes the memory if it is free and nobody waits for it.
+    pub fn try_to_fill(&mut self) -> bool {
+        let taken = self.pools().map(|pool| pool.try_acquire_many(self.bytes()).ok());
+        self.shared = taken.collect::<Option<_>>().unwrap_or_default();
+        !self.shared.is_empty()
+    }
+
+    /// Callers are served in order.
+    pub async fn fill(&mut self) {
+        for pool in self.pools() {
+            let taken = pool.acquire_many(self.bytes()).await;
+            self.shared.push(taken.expect("budgets are never closed"));
+        }
+    }
+
+    pub fn is_for(&self, bytes: u32, is_upload: bool) -> bool {
+        (self.bytes(), self.is_upload) == (bytes, is_upload)
+    }
+
+    fn bytes(&self) -> u32 {
+        self.link.num_permits() as u32
+    }
+
+    /// Every call takes from them in this order, so that no two wait for each other.
+    fn pools(&self) -> impl Iterator<Item = &'a Semaphore> + use<'a> {
+        let shares = [&*self.budget.credential, self.budget.total];
+        let uploads = self.is_upload.then(|| shares.map(|share| &share.uploads));
+        uploads.into_iter().flatten().chain(shares.map(|share| &share.calls))
     }
 }

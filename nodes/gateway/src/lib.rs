@@ -16,30 +16,30 @@ mod backend;
 mod budget;
 mod cache;
 mod link;
-mod uploads;
+pub mod uploads;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_net::admin::{self, BlockTraffic};
+use baton_net::admin::{self, BlockTraffic, SETTLE_PATIENCE};
 use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
-use baton_protocol::BlockId;
 use baton_protocol::message::Rights;
+use baton_protocol::{BlockId, Id};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::backend::Backend;
 use crate::budget::Budgets;
 use crate::cache::Cache;
-use crate::uploads::Uploads;
+use crate::uploads::{AUDIT_GAP, Uploads};
 
-/// The pause between two questions to the servers about uploads.
-const AUDIT_GAP: Duration = Duration::from_millis(250);
 /// Less than a client waits for a probe, so that probes do not pile up while the store is away.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -158,20 +158,19 @@ impl Gateway {
             }
             Request::Write { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
-                let bytes = body.len() as u64;
-                let begun = self.uploads.lock().begin(clock::tick(), caller, (file, block), bytes);
-                begun.map_err(|why| self.throttle(why))?;
-                let created = self.backend.create(block.key(file), body).await;
-                self.uploads.lock().end(clock::tick(), (file, block));
-                created?;
-                self.counts.writes.fetch_add(1, Relaxed);
-                self.counts.written_bytes.fetch_add(bytes, Relaxed);
-                Reply::Done
+                self.create(caller, file, block, None, body).await?
             }
+            Request::Overdraw { file, block, secret, batch } => {
+                self.check_owner(caller, block, secret)?;
+                self.create(caller, file, block, Some(batch), body).await?
+            }
+            Request::Announce { .. } => unreachable!("the link answers it"),
             Request::Discard { file, block, secret } => {
                 self.check_owner(caller, block, secret)?;
-                let noted = self.uploads.lock().discard(clock::tick(), caller, (file, block));
-                noted.map_err(|why| self.throttle(why))?;
+                if !self.uploads.lock().discard(clock::tick(), caller.credential, (file, block)) {
+                    self.count_throttled();
+                    return Err(StoreError::Unavailable("too many blocks await deletion".into()));
+                }
                 Reply::Done
             }
             Request::Space => {
@@ -182,6 +181,30 @@ impl Gateway {
             Request::Probe => return Err(StoreError::Unavailable("it is silent".into())),
         };
         Ok((reply, Vec::new()))
+    }
+
+    async fn create(
+        &self,
+        caller: Caller,
+        file: Id,
+        block: BlockId,
+        overdraft: Option<u64>,
+        body: Bytes,
+    ) -> Result<Reply, StoreError> {
+        let (key, bytes) = ((file, block), body.len() as u64);
+        if !self.uploads.lock().begin(clock::tick(), caller.credential, key, bytes, overdraft) {
+            self.count_throttled();
+            // The blocks that are in its way may be waiting for room, which could take any time.
+            let is_full = overdraft.is_some()
+                && self.backend.usage().await.is_ok_and(|usage| usage.available < bytes);
+            return if is_full { Err(StoreError::Full) } else { Ok(Reply::OverLimit) };
+        }
+        let created = self.backend.create(block.key(file), body).await;
+        self.uploads.lock().end(clock::tick(), key);
+        created?;
+        self.counts.writes.fetch_add(1, Relaxed);
+        self.counts.written_bytes.fetch_add(bytes, Relaxed);
+        Ok(Reply::Done)
     }
 
     fn check_owner(
@@ -199,27 +222,38 @@ impl Gateway {
         Err(StoreError::Refused(why))
     }
 
-    /// A client that meets a limit is told what it is told of a silent store, so it tries again.
-    fn throttle(&self, why: &str) -> StoreError {
+    fn count_throttled(&self) {
         self.counts.throttled.fetch_add(1, Relaxed);
-        StoreError::Unavailable(why.into())
     }
 
     /// Asks the servers what has become of the uploads. They delete those that are garbage.
+    ///
+    /// A server that is slow to answer is left to it, and another gets the next question.
     async fn audit_uploads(self: Arc<Self>, dialer: Dialer) {
+        let mut questions = BTreeMap::<String, JoinHandle<()>>::new();
         loop {
             sleep(AUDIT_GAP).await;
+            questions.retain(|_, question| !question.is_finished());
             let (asked_at, cluster) = (clock::tick(), dialer.cluster());
+            // A server that runs no shard is probably away.
+            let hosts = cluster.servers.iter().filter_map(|server| cluster.host_of(server.shard));
+            let idle = hosts.filter(|server| !questions.contains_key(&server.address));
+            let Some(server) = fastrand::choice(idle.collect::<Vec<_>>()) else { continue };
             let due = self.uploads.lock().take_due(asked_at);
             if due.is_empty() {
                 continue;
             }
-            // A server that runs no shard is probably away.
-            let hosts = cluster.servers.iter().filter_map(|server| cluster.host_of(server.shard));
-            let Some(server) = fastrand::choice(hosts.collect::<Vec<_>>()) else { continue };
-            match dialer.ask(server, &admin::Request::Settle(due)).await {
-                Ok(admin::Reply::Settled(blocks)) => self.uploads.lock().settle(asked_at, &blocks),
-                _ => dialer.refresh().await,
+            let (gateway, dialer, asked) = (self.clone(), dialer.clone(), server.clone());
+            let mut question = tokio::spawn(async move {
+                match dialer.ask(&asked, &admin::Request::Settle(due)).await {
+                    Ok(admin::Reply::Settled(blocks)) => {
+                        gateway.uploads.lock().settle(asked_at, &blocks);
+                    }
+                    _ => dialer.refresh().await,
+                }
+            });
+            if timeout(SETTLE_PATIENCE, &mut question).await.is_err() {
+                questions.insert(server.address.clone(), question);
             }
         }
     }

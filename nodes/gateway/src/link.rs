@@ -1,42 +1,53 @@
-//! A gateway's end of one link. Three loops share one task: one reads calls, one runs them, and one
-//! sends their answers. A call holds its room in the budget from its header to its answer.
+//! A gateway's end of one link. Its loops share one task: one reads calls, two find memory for those
+//! that must wait, one runs them, and one sends their answers.
+//!
+//! The link is read however busy the gateway is, so that no read or probe waits behind an upload.
+//! A write that finds no memory loses its body and keeps its place, and the client is invited to send
+//! it again when its turn comes. Each link has one read and one write in the gateway's queues for
+//! memory, so links take turns. No call is turned away for having waited.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::blocks::{Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Reply};
+use baton_net::blocks::{Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Reply, Request};
 use baton_net::greeting::Welcome;
 use baton_net::{Connection, Error};
 use baton_protocol::block::OBJECT_MAX;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, Room};
 use crate::{Caller, Gateway};
 
-/// A client that takes longer than this to send or to take one frame loses its link.
+/// A client that takes longer than this to send or to take one frame, or to accept an invitation,
+/// loses its link.
 const TRANSFER: Duration = Duration::from_secs(10);
 
 struct Link<'a> {
     gateway: &'a Gateway,
     caller: Caller,
-    budget: Budget<'a>,
+    budget: &'a Budget<'a>,
     /// How many calls have begun to arrive, and have not been answered.
     under_way: watch::Sender<usize>,
+    /// The memory that is kept for the call with this number.
+    invitation: watch::Sender<Option<(u64, Room<'a>)>>,
 }
 
-/// The budget bounds the queues of these.
-struct Admitted<'a, T> {
-    room: Room<'a>,
-    content: T,
+/// The calls of one kind that wait for memory, in order.
+struct Waiting<'a> {
+    queue: mpsc::UnboundedSender<(Call, Room<'a>, Arc<()>)>,
+    /// Each call that waits has a clone of this.
+    places: Arc<()>,
 }
 
-type Arrived<'a> = Admitted<'a, (Call, Bytes)>;
-type Answered<'a> = Admitted<'a, (u64, Reply, Vec<Bytes>)>;
+// A call holds its room from its header to its answer, which bounds the queues of these.
+type Arrived<'a> = (Call, Bytes, Room<'a>);
+type Answered<'a> = (u64, Reply, Vec<Bytes>, Option<Room<'a>>);
 
 pub async fn serve(
     gateway: &Gateway,
@@ -50,25 +61,60 @@ pub async fn serve(
     };
     timeout(TRANSFER, connection.send(&Welcome::Accepted { term: 0 })).await??;
     let (reader, writer) = connection.into_frames()?;
-    let link = Link { gateway, caller, budget, under_way: watch::Sender::new(0) };
+    let (under_way, invitation) = (watch::Sender::new(0), watch::Sender::new(None));
+    let link = Link { gateway, caller, budget: &budget, under_way, invitation };
     let ((arrive, arrived), (answer, answered)) = (mpsc::unbounded(), mpsc::unbounded());
+    let ((reads, waiting_reads), (writes, waiting_writes)) = (Waiting::new(), Waiting::new());
 
+    let invite = answer.clone();
     let talk = async {
         let Err(error) = tokio::select! {
             biased;
-            ended = link.receive(reader, arrive) => ended,
+            ended = link.receive(reader, reads, writes, arrive.clone()) => ended,
+            ended = admit(waiting_reads, arrive) => ended,
+            ended = link.invite(waiting_writes, invite) => ended,
             ended = link.send(writer, answered) => ended,
         };
+        link.invitation.send_replace(None);
         error
     };
     Err(tokio::join!(talk, link.work(arrived, answer)).0)
 }
 
-impl Link<'_> {
+type Queue<'a> = mpsc::UnboundedReceiver<(Call, Room<'a>, Arc<()>)>;
+
+impl<'a> Waiting<'a> {
+    fn new() -> (Waiting<'a>, Queue<'a>) {
+        let (queue, queued) = mpsc::unbounded();
+        (Waiting { queue, places: Arc::new(()) }, queued)
+    }
+
+    fn is_empty(&self) -> bool {
+        Arc::strong_count(&self.places) == 1
+    }
+
+    fn push(&self, call: Call, room: Room<'a>) {
+        let _ = self.queue.unbounded_send((call, room, self.places.clone()));
+    }
+}
+
+/// Lets the calls that have no body run, as memory is found for them.
+async fn admit<'a>(
+    mut waiting: Queue<'a>,
+    arrive: mpsc::UnboundedSender<Arrived<'a>>,
+) -> Result<Infallible, Error> {
+    loop {
+        let (call, mut room, _place) = waiting.next().await.ok_or(Error::Closed)?;
+        room.fill().await;
+        let _ = arrive.unbounded_send((call, Bytes::new(), room));
+    }
+}
+
+impl<'a> Link<'a> {
     /// Calls are seen through after the connection has ended, and keep their room meanwhile. So a
     /// client that hangs up cannot leave work behind that nothing counts.
-    async fn work<'a>(
-        &'a self,
+    async fn work(
+        &self,
         mut arrived: mpsc::UnboundedReceiver<Arrived<'a>>,
         answer: mpsc::UnboundedSender<Answered<'a>>,
     ) {
@@ -82,39 +128,78 @@ impl Link<'_> {
         }
     }
 
-    async fn run<'a>(
-        &'a self,
-        Admitted { room, content: (call, body) }: Arrived<'a>,
-    ) -> Answered<'a> {
-        let result = match room.is_granted() {
-            true => self.gateway.answer(self.caller, call.request, body).await,
-            false => {
-                Err(self.gateway.throttle("the gateway has no memory to spare for this credential"))
-            }
-        };
+    async fn run(&self, (call, body, room): Arrived<'a>) -> Answered<'a> {
+        let result = self.gateway.answer(self.caller, call.request, body).await;
         let (reply, body) = result.unwrap_or_else(|error| (Reply::Failed(error), Vec::new()));
-        Admitted { room, content: (call.number, reply, body) }
+        (call.number, reply, body, Some(room))
     }
 
-    async fn receive<'a>(
-        &'a self,
+    async fn receive(
+        &self,
         mut reader: FrameReader,
+        reads: Waiting<'a>,
+        writes: Waiting<'a>,
         arrive: mpsc::UnboundedSender<Arrived<'a>>,
     ) -> Result<Infallible, Error> {
         loop {
             let (call, len): (Call, _) = reader.header().await?;
-            let cost = call.request.cost(len);
+            let (cost, is_upload) = (call.request.cost(len), call.request.is_upload());
             if u64::from(cost) > OBJECT_MAX {
                 return Err(Error::TooLong(cost as usize));
+            } else if len > 0 && !is_upload {
+                return Err(Error::Junk);
             }
             self.under_way.send_modify(|calls| *calls += 1);
-            let room = self.budget.reserve(cost).await;
-            let body = match room.is_granted() {
-                true => timeout(TRANSFER, reader.body(len, || ())).await??,
-                false => timeout(TRANSFER, reader.skip_body(len)).await?.map(|()| Bytes::new())?,
+            let waiting = if is_upload { &writes } else { &reads };
+            let kept = self.take_invitation(call.number).filter(|it| it.is_for(cost, is_upload));
+            let (room, may_run) = match (call.request, kept) {
+                (Request::Announce { .. }, kept) => {
+                    drop(kept);
+                    (self.budget.enter(cost, is_upload).await, false)
+                }
+                (_, Some(room)) => (room, true),
+                // A probe holds next to no memory.
+                (Request::Probe, None) => (self.budget.enter(cost, is_upload).await, true),
+                (_, None) => {
+                    let mut room = self.budget.enter(cost, is_upload).await;
+                    let may_run = waiting.is_empty() && room.try_to_fill();
+                    (room, may_run)
+                }
             };
-            let _ = arrive.unbounded_send(Admitted { room, content: (call, body) });
+            if may_run {
+                let body = timeout(TRANSFER, reader.body(len, || ())).await??;
+                let _ = arrive.unbounded_send((call, body, room));
+            } else {
+                self.gateway.count_throttled();
+                timeout(TRANSFER, reader.skip_body(len)).await??;
+                waiting.push(call, room);
+            }
         }
+    }
+
+    /// Asks for the writes that wait, one at a time, as memory is found for them.
+    async fn invite(
+        &self,
+        mut waiting: Queue<'a>,
+        answer: mpsc::UnboundedSender<Answered<'a>>,
+    ) -> Result<Infallible, Error> {
+        loop {
+            let (call, mut room, _place) = waiting.next().await.ok_or(Error::Closed)?;
+            room.fill().await;
+            self.invitation.send_replace(Some((call.number, room)));
+            let _ = answer.unbounded_send((call.number, Reply::Invited, Vec::new(), None));
+            let mut invitation = self.invitation.subscribe();
+            timeout(TRANSFER, invitation.wait_for(Option::is_none).map(drop)).await?;
+        }
+    }
+
+    fn take_invitation(&self, number: u64) -> Option<Room<'a>> {
+        let mut taken = None;
+        self.invitation.send_if_modified(|invitation| {
+            taken = invitation.take_if(|(invited, _)| *invited == number);
+            taken.is_some()
+        });
+        taken.map(|(_, room)| room)
     }
 
     async fn send(
@@ -126,9 +211,9 @@ impl Link<'_> {
             let (reply, body, _room) = tokio::select! {
                 biased;
                 next = answered.next() => {
-                    let Admitted { room, content: (number, reply, body) } = next.ok_or(Error::Closed)?;
+                    let (number, reply, body, room) = next.ok_or(Error::Closed)?;
                     self.under_way.send_modify(|calls| *calls -= 1);
-                    (Some((number, reply)), body, Some(room))
+                    (Some((number, reply)), body, room)
                 }
                 () = self.heartbeat_is_due() => (None, Vec::new(), None),
             };

@@ -9,13 +9,14 @@ use baton_net::{AdminClient, Dialer};
 use baton_protocol::{BlockId, Id};
 use baton_store::{Store, StoreOp, StoreReply};
 use futures::future::join_all;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::objects;
 use crate::sweep::{Holds, find_garbage};
 
-/// So that a shard that is away does not use up the time of the files on other shards.
-const FILE_PATIENCE: Duration = Duration::from_secs(1);
+/// For each answer of a shard, so that one that is away does not use up the time of the others' files.
+const SHARD_PATIENCE: Duration = Duration::from_secs(1);
+const STORE_OPS_AT_ONCE: usize = 32;
 const ADMIN_CLIENTS_MAX: usize = 8;
 /// Each admin client dials shards for itself, which is not worth while for fewer files than this.
 const FILES_PER_CLIENT_MIN: usize = 64;
@@ -48,41 +49,64 @@ async fn settle_files(
         if Instant::now() >= deadline {
             break;
         }
-        let work = settle_file(&mut admin_client, store, *file, uploads, &mut settled);
-        let _ = timeout_at(deadline.min(Instant::now() + FILE_PATIENCE), work).await;
+        let _ = settle_file(&mut admin_client, store, *file, uploads, deadline, &mut settled).await;
     }
     settled
 }
 
+/// It does some of the work however late it is. Otherwise a large file, or a slow store, would have
+/// every question run out of time before it had settled anything.
 async fn settle_file(
     admin_client: &mut AdminClient,
     store: &dyn Store,
     file: Id,
     uploads: &[Unsettled],
+    deadline: Instant,
     settled: &mut Vec<(Id, BlockId)>,
 ) -> anyhow::Result<()> {
     // Only a modified client uploads for a directory, and no extent can use such a block.
     let mut unused: Vec<_> = uploads.iter().map(|upload| upload.block).collect();
     let mut garbage = unused.clone();
     if !file.is_directory() {
-        unused = find_garbage(admin_client, file, unused, Holds::Ignore).await?;
+        unused = find_garbage(admin_client, file, unused, Holds::Ignore, SHARD_PATIENCE).await?;
         settled.extend(garbage.drain(..).filter(|it| !unused.contains(it)).map(|it| (file, it)));
         if !unused.is_empty() {
-            garbage = find_garbage(admin_client, file, unused.clone(), Holds::Respect).await?;
+            garbage =
+                find_garbage(admin_client, file, unused.clone(), Holds::Respect, SHARD_PATIENCE)
+                    .await?;
         }
     }
-    for &Unsettled { block, is_discarded, .. } in uploads {
-        let key = block.key(file);
-        // A client that commits a block after discarding it spoils only what it has just written.
-        let op = match unused.contains(&block) {
-            false => continue,
-            true if is_discarded || garbage.contains(&block) => StoreOp::Delete { key },
-            // It may have been committed, overwritten and collected since it was uploaded.
-            true => StoreOp::GetRange { key, offset: 0, len: 1 },
-        };
-        if let StoreReply::Deleted | StoreReply::Missing = objects::execute(store, op).await? {
-            settled.push((file, block));
+    let mut unused =
+        Vec::from_iter(uploads.iter().filter(|it| unused.contains(&it.block)).copied());
+    fastrand::shuffle(&mut unused);
+    for some in unused.chunks(STORE_OPS_AT_ONCE) {
+        let mut looks = Vec::new();
+        for upload in some {
+            // A client that commits a block after discarding it spoils only what it has just written.
+            let is_garbage = upload.is_discarded || garbage.contains(&upload.block);
+            looks.push(settle_unused(store, file, upload.block, is_garbage));
+        }
+        settled.extend(join_all(looks).await.into_iter().flatten());
+        if Instant::now() >= deadline {
+            break;
         }
     }
     Ok(())
+}
+
+/// Returns the block if it is no longer in the store.
+async fn settle_unused(
+    store: &dyn Store,
+    file: Id,
+    block: BlockId,
+    is_garbage: bool,
+) -> Option<(Id, BlockId)> {
+    let key = block.key(file);
+    let op = match is_garbage {
+        true => StoreOp::Delete { key },
+        // It may have been committed, overwritten and collected since it was uploaded.
+        false => StoreOp::GetRange { key, offset: 0, len: 1 },
+    };
+    let reply = objects::execute(store, op).await;
+    matches!(reply, Ok(StoreReply::Deleted | StoreReply::Missing)).then_some((file, block))
 }

@@ -121,15 +121,17 @@ async fn sweep_files(
     for (id, sizes) in files {
         for blocks in Vec::from_iter(sizes.keys().copied()).chunks(BLOCKS_PER_QUESTION) {
             swept.blocks_seen += blocks.len() as u64;
-            let garbage = match find_garbage(admin_client, *id, blocks.into(), Holds::Respect).await
-            {
-                Ok(garbage) => garbage,
-                Err(AdminError::Refused(Error::Corrupt)) => {
-                    swept.blocks_in_doubt += blocks.len() as u64;
-                    continue;
-                }
-                Err(error) => bail!("cannot ask about the blocks of {id}: {error}"),
-            };
+            let garbage =
+                match find_garbage(admin_client, *id, blocks.into(), Holds::Respect, Duration::MAX)
+                    .await
+                {
+                    Ok(garbage) => garbage,
+                    Err(AdminError::Refused(Error::Corrupt)) => {
+                        swept.blocks_in_doubt += blocks.len() as u64;
+                        continue;
+                    }
+                    Err(error) => bail!("cannot ask about the blocks of {id}: {error}"),
+                };
             swept.blocks_deleted += garbage.len() as u64;
             swept.bytes_freed += garbage.iter().filter_map(|block| sizes.get(block)).sum::<u64>();
             let delete =
@@ -148,16 +150,18 @@ pub(crate) enum Holds {
     Ignore,
 }
 
-/// A shard searches a large file a part at a time.
+/// A shard searches a large file a part at a time. The patience is for each part.
 pub(crate) async fn find_garbage(
     admin_client: &mut AdminClient,
     id: Id,
     mut blocks: Vec<BlockId>,
     holds: Holds,
+    patience: Duration,
 ) -> Result<Vec<BlockId>, AdminError> {
     let (mut offset, ignore_holds) = (0, holds == Holds::Ignore);
     loop {
-        match admin_client.ask(Op::FindGarbage { id, blocks, offset, ignore_holds }).await?.0 {
+        let part = admin_client.ask(Op::FindGarbage { id, blocks, offset, ignore_holds });
+        match tokio::time::timeout(patience, part).await.map_err(baton_net::Error::from)??.0 {
             Outcome::Garbage { blocks, resume_at: None } => return Ok(blocks),
             Outcome::Garbage { blocks: left, resume_at: Some(at) } => (blocks, offset) = (left, at),
             _ => return Err(baton_net::Error::Junk.into()),

@@ -2,7 +2,8 @@
 //! blocks are uploaded while the writer goes on. Batches commit in order, each whole or not at all.
 
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick, Timestamp, WINDOW,
+    AttrChange, BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick,
+    Timestamp, WINDOW,
 };
 use bytes::Bytes;
 
@@ -57,6 +58,7 @@ pub(super) struct Batch {
     pub append: bool,
     pub size_at_least: u64,
     pub marks: Marks,
+    /// In ascending order.
     pub uploading: Vec<BlockId>,
     pub waiters: Vec<Waiter>,
     pub cost: usize,
@@ -115,6 +117,8 @@ impl Buffer {
     /// `upload` starts the upload of a block's pieces, and names it.
     pub fn seal(self, inline_bytes: usize, mut upload: impl FnMut(Vec<Bytes>) -> BlockId) -> Batch {
         let mut batch = Batch::marked(self.marks);
+        // The other half is ample for the blocks' proofs.
+        debug_assert!(self.cost as u64 <= BATCH_BYTES_MAX / 2, "no gateway need take so much");
         batch.cost += self.cost;
         let pieces: Vec<Extent> = self.data.iter().flat_map(split_at_windows).collect();
         let mut inline_left = INLINE_PER_BATCH;

@@ -14,7 +14,7 @@ use crate::extents::Extents;
 use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Answer, Effect, Error, Stale};
+use crate::{Answer, Effect, Error, Stale, Urgency};
 
 /// The most writes that go through in one flush.
 const GROUP_MAX: usize = 256;
@@ -214,6 +214,19 @@ impl File {
 
     pub fn is_uploading(&self, block: BlockId) -> bool {
         self.batches.iter().any(|batch| batch.uploading.contains(&block))
+    }
+
+    pub fn urgency(&self, block: BlockId) -> Urgency {
+        let mut unfinished = self.batches.iter().filter(|batch| !batch.uploading.is_empty());
+        let has_it = |batch: &Batch| batch.uploading.binary_search(&block).is_ok();
+        match unfinished.next().filter(|next| has_it(next)) {
+            Some(next) => {
+                let first = next.extents.iter().find_map(Extent::block).unwrap_or(block);
+                Urgency::Next { batch: first.number }
+            }
+            None if unfinished.any(has_it) => Urgency::Later,
+            None => Urgency::Unwanted,
+        }
     }
 
     pub fn uploaded(

@@ -189,6 +189,10 @@ impl Core {
     }
 
     /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). Retrying is the driver's job.
+    pub fn urgency(&self, id: Id, block: BlockId) -> crate::Urgency {
+        self.files.files.get(&id).map_or(crate::Urgency::Unwanted, |file| file.urgency(block))
+    }
+
     pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {
         // Its batch was given up before any flush could name it.
         if result.is_ok() && !self.files.files.get(&id).is_some_and(|it| it.is_uploading(block)) {

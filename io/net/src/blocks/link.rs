@@ -27,21 +27,29 @@ pub struct BlockLink {
 struct Lane {
     window: Arc<Semaphore>,
     /// The window bounds it.
-    queue: mpsc::UnboundedSender<(Call, Bytes)>,
+    queue: mpsc::UnboundedSender<u64>,
 }
 
-type Queue = mpsc::UnboundedReceiver<(Call, Bytes)>;
+/// The numbers of the calls that are to be sent.
+type Queue = mpsc::UnboundedReceiver<u64>;
 
 #[derive(Default)]
 struct Calls {
     last_number: u64,
     unanswered: BTreeMap<u64, Unanswered>,
+    /// The gateway has been short of memory since the link last had no write under way. Writes are
+    /// then announced, so that their bodies are not sent in vain.
+    is_crowded: bool,
+    writes: usize,
     /// Why the link has broken, once it has.
     failure: Option<String>,
 }
 
 /// It keeps its place in the window until the gateway answers, even if the caller has gone.
 struct Unanswered {
+    request: Request,
+    body: Bytes,
+    is_invited: bool,
     caller: oneshot::Sender<(Reply, Bytes)>,
     _place: Option<OwnedSemaphorePermit>,
 }
@@ -60,7 +68,7 @@ impl BlockLink {
         };
         let ((writes, queued_writes), (others, queued_others)) = (lane(), lane());
         let link = BlockLink { calls: Arc::default(), writes, others };
-        let calls = link.calls.clone();
+        let (calls, invited) = (link.calls.clone(), link.others.queue.downgrade());
         tokio::spawn(async move {
             let run = async {
                 let connection = timeout(GREETING, dialer.call_at(&address, Purpose::Blocks));
@@ -68,7 +76,7 @@ impl BlockLink {
                 tokio::select! {
                     biased;
                     ended = send(writer, &calls, queued_others, queued_writes) => ended,
-                    ended = receive(reader, &calls, heard) => ended,
+                    ended = receive(reader, &calls, invited, heard) => ended,
                 }
             };
             let Err(error) = run.await;
@@ -86,7 +94,7 @@ impl BlockLink {
     /// Fails only if the link breaks, and then says why. If the future is dropped before the request
     /// has left, the request is not sent.
     pub async fn call(&self, request: Request, body: Bytes) -> Result<(Reply, Bytes), String> {
-        let lane = if let Request::Write { .. } = request { &self.writes } else { &self.others };
+        let lane = if request.is_upload() { &self.writes } else { &self.others };
         let cost = request.cost(body.len()).min(LINK_WINDOW);
         let place = match request {
             Request::Probe => None,
@@ -98,11 +106,36 @@ impl BlockLink {
             calls.failure.clone().map_or(Ok(()), Err)?;
             calls.last_number += 1;
             let number = calls.last_number;
-            calls.unanswered.insert(number, Unanswered { caller, _place: place });
+            let call = Unanswered { request, body, is_invited: false, caller, _place: place };
+            calls.unanswered.insert(number, call);
+            calls.writes += usize::from(request.is_upload());
             // If nobody takes from the queue any more, the link is about to fail all of its calls.
-            let _ = lane.queue.send((Call { number, request }, body));
+            let _ = lane.queue.send(number);
         }
         answer.await.map_err(|_| self.calls.lock().failure.clone().unwrap_or_default())
+    }
+}
+
+impl Calls {
+    /// What to send for this call now, if anything.
+    fn frame(&mut self, number: u64) -> Option<(Request, Bytes)> {
+        let call = self.unanswered.get_mut(&number)?;
+        match (call.caller.is_closed(), std::mem::take(&mut call.is_invited)) {
+            // Any call with this number lets the gateway give the memory to another.
+            (true, true) => Some((Request::Probe, Bytes::new())),
+            (true, false) => self.remove(number).and(None),
+            (false, false) if self.is_crowded && call.request.is_upload() => {
+                Some((Request::Announce { len: call.body.len() as u32 }, Bytes::new()))
+            }
+            (false, _) => Some((call.request, call.body.clone())),
+        }
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Unanswered> {
+        let call = self.unanswered.remove(&number)?;
+        self.writes -= usize::from(call.request.is_upload());
+        self.is_crowded &= self.writes > 0;
+        Some(call)
     }
 }
 
@@ -118,11 +151,10 @@ async fn send(
             next = others.recv() => next,
             next = writes.recv() => next,
         };
-        let (call, body) = next.ok_or(Error::Closed)?;
-        if calls.lock().unanswered.get(&call.number).is_some_and(|it| !it.caller.is_closed()) {
-            writer.send(&call, &[body]).await?;
-        } else {
-            calls.lock().unanswered.remove(&call.number);
+        let number = next.ok_or(Error::Closed)?;
+        let frame = calls.lock().frame(number);
+        if let Some((request, body)) = frame {
+            writer.send(&Call { number, request }, &[body]).await?;
         }
     }
 }
@@ -130,6 +162,7 @@ async fn send(
 async fn receive(
     mut reader: FrameReader,
     calls: &Mutex<Calls>,
+    invited: mpsc::WeakUnboundedSender<u64>,
     heard: impl Fn(),
 ) -> Result<Infallible, Error> {
     loop {
@@ -141,9 +174,17 @@ async fn receive(
         };
         progress();
         let body = reader.body(len, &progress).await?;
-        if let Some((number, reply)) = reply {
-            let unanswered = calls.lock().unanswered.remove(&number).ok_or(Error::Junk)?;
-            let _ = unanswered.caller.send((reply, body));
+        let mut calls = calls.lock();
+        match reply {
+            None => {}
+            Some((number, Reply::Invited)) => {
+                calls.unanswered.get_mut(&number).ok_or(Error::Junk)?.is_invited = true;
+                calls.is_crowded = true;
+                let _ = invited.upgrade().ok_or(Error::Closed)?.send(number);
+            }
+            Some((number, reply)) => {
+                let _ = calls.remove(number).ok_or(Error::Junk)?.caller.send((reply, body));
+            }
         }
     }
 }

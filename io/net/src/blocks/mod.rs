@@ -40,6 +40,11 @@ pub enum Request {
     Read { file: Id, block: BlockId, offset: u32, len: u32, fresh: bool },
     /// The frame's body is the object. The secret shows that the block's session is the caller's.
     Write { file: Id, block: BlockId, secret: SessionSecret },
+    /// A write that may go beyond the limits on uncommitted blocks. The block belongs to the batch
+    /// that its file commits next, which has this number.
+    Overdraw { file: Id, block: BlockId, secret: SessionSecret, batch: u64 },
+    /// Asks for the memory that a write of this length needs. The reply is [`Reply::Invited`].
+    Announce { len: u32 },
     /// The caller will never commit this block of its own. A server deletes it if no extent uses it.
     Discard { file: Id, block: BlockId, secret: SessionSecret },
     /// How full the store is.
@@ -62,6 +67,11 @@ pub enum Reply {
     Found,
     Missing,
     Done,
+    /// The session or its credential has too many blocks here that are not committed.
+    OverLimit,
+    /// A write's turn for memory has come, and any body that it came with was dropped. The gateway
+    /// keeps the memory for the next call that has the same number.
+    Invited,
     Space {
         total: u64,
         available: u64,
@@ -72,7 +82,14 @@ pub enum Reply {
 impl Request {
     /// What the call counts for in windows and limits, given the length of its frame's body.
     pub fn cost(&self, body: usize) -> u32 {
-        let read = if let Request::Read { len, .. } = self { *len } else { 0 };
-        CALL_COST_MIN.max(read).max(body as u32)
+        let to_come = match *self {
+            Request::Read { len, .. } | Request::Announce { len } => len,
+            _ => 0,
+        };
+        CALL_COST_MIN.max(to_come).max(body as u32)
+    }
+
+    pub fn is_upload(&self) -> bool {
+        matches!(self, Request::Write { .. } | Request::Overdraw { .. } | Request::Announce { .. })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use baton_client::{Client, Host, Link, Space};
+use baton_client::{Client, Host, Link, Space, Upload, Uploaded};
 use baton_protocol::message::{Deadline, Request, ToClient, ToShard};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{
@@ -79,6 +79,10 @@ impl Host for Replaying {
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.real.store(op)
+    }
+
+    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
+        self.real.upload(upload)
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -214,26 +214,28 @@ impl Halves {
 }
 
 #[test]
-fn a_data_store_that_stays_away_gives_eio_and_loses_nothing_that_was_synced() {
+fn a_data_store_that_is_away_for_many_leases_costs_only_time() {
     let (cluster, store) = Halves::start();
     let (old, new) = (noise(1, MIB), noise(2, MIB));
+    publish(&cluster.mount(0).join("texture"), &old).unwrap();
     let mut file = File::create(cluster.mount(0).join("plate")).unwrap();
     file.write_all(&old).unwrap();
     file.sync_all().unwrap();
 
-    store.without("data", || {
-        let plate = cluster.mount(1).join("plate");
-        let reader = thread::spawn(move || fs::read(plate));
-        assert_eq!(errno(file.write_all_at(&new, 0).and_then(|()| file.sync_all())), libc::EIO);
-        assert_eq!(errno(reader.join().unwrap()), libc::EIO);
+    let (reader, writer) = store.without("data", || {
+        let (texture, new) = (cluster.mount(1).join("texture"), new.clone());
+        let reader = thread::spawn(move || fs::read(texture));
+        let writer = thread::spawn(move || file.write_all_at(&new, 0).and(file.sync_all()));
         publish(&cluster.mount(0).join("note"), b"names and small files still work").unwrap();
+        thread::sleep(WRITE_LEASE * 4);
+        assert!(!reader.is_finished() && !writer.is_finished(), "a call ended without a store");
+        (reader, writer)
     });
-    drop(file);
+    assert!(reader.join().unwrap().unwrap() == old);
+    writer.join().unwrap().unwrap();
     for mount in [0, 1] {
-        assert_holds(&cluster.mount(mount).join("plate"), &old);
+        assert_holds(&cluster.mount(mount).join("plate"), &new);
     }
-    publish(&cluster.mount(0).join("plate"), &new).unwrap();
-    assert_holds(&cluster.mount(1).join("plate"), &new);
 }
 
 #[test]

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Host, Link, Space};
+use baton_client::{Host, Link, Space, Upload, Uploaded};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
 use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::{Cluster, Settings};
 use crate::world::{Pid, Store, moment, world};
@@ -87,14 +87,18 @@ impl Host for SimulatedHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
+        Store::execute(self.pid, op).boxed()
+    }
+
+    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
         let client = self.number;
-        let is_upload = matches!(op, StoreOp::Put { .. });
-        let note = move |result: &StoreResult| {
-            if is_upload && matches!(result, Err(StoreError::Full | StoreError::Refused(_))) {
+        let note = move |error: &StoreError| {
+            if matches!(error, StoreError::Full | StoreError::Refused(_)) {
                 world().store.refusals.borrow_mut().push((client, moment()));
             }
         };
-        Store::execute(self.pid, op).inspect(note).boxed()
+        let put = Store::execute(self.pid, upload.into_put());
+        put.map_ok(|_| Uploaded::Stored).inspect_err(note).boxed()
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

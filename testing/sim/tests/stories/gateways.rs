@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_client::routing::{Failure, Routes, route};
 use baton_protocol::{Leases, Tick};
-use baton_router::{RouteId, Router, Tier};
+use baton_router::{RouteId, Router, Tier, Weight};
 use baton_sim::world::{Machine, Pid, ms, now, secs, simulate, sleep, world};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, join_all, select};
@@ -120,7 +120,9 @@ impl Farm {
         let read = async |number: u32| {
             sleep(gap * number).await;
             let (began, key) = (now(), format!("data/{number}"));
-            let by = route(self, &key, |route| self.attempt(route)).await.expect("a route works");
+            let by = route(self, &key, Weight::Light, |route| self.attempt(route))
+                .await
+                .expect("a route works");
             Outcome {
                 by: self.routes.iter().position(|it| *it == by).unwrap(),
                 took: now() - began,

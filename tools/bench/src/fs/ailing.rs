@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use baton_client::{Host, Link, RealHost, Space};
+use baton_client::{Host, Link, RealHost, Space, Upload, Uploaded};
 use baton_protocol::message::{Request, ToClient, ToShard};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, Op, SessionId, ShardId, Tick, Timestamp};
@@ -123,6 +123,10 @@ impl Host for AilingHost {
 
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
         self.real.read_afresh(op)
+    }
+
+    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
+        self.real.upload(upload)
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -1,0 +1,174 @@
+//! Sees each read, upload and discard of a block through.
+//!
+//! Blocks are immutable and their names are ours alone, so trying again is always safe. A store or
+//! gateway that is slow, busy or away is tried for as long as the client lives. Only a store that is
+//! full, or that goes on refusing, is an error.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client_core::Urgency;
+use baton_net::problems::{self, Report};
+use baton_protocol::store::{StoreError, StoreOp, StoreReply};
+use baton_protocol::{BlockId, Id, Tick, block};
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::select;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::driver::Driver;
+use crate::{Error, Result, Upload, Uploaded};
+
+const PAUSE_FIRST: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Scattered small writes can make a hundred thousand blocks at once. The rest wait in order.
+const UPLOADS_UNDER_WAY: usize = 256;
+
+/// The uploads that are not being sent at present. The client's limit on dirty bytes bounds them.
+pub(crate) struct UploadQueue {
+    under_way: Semaphore,
+    /// Those that have met a gateway's limit, and wait until their batch is their file's next.
+    parked: Mutex<BTreeMap<(Id, BlockId), oneshot::Sender<()>>>,
+}
+
+impl Default for UploadQueue {
+    fn default() -> UploadQueue {
+        UploadQueue { under_way: Semaphore::new(UPLOADS_UNDER_WAY), parked: Mutex::default() }
+    }
+}
+
+/// What has befallen the attempts for one block.
+struct Attempts {
+    pause: Duration,
+    refused_since: Option<Tick>,
+}
+
+impl Attempts {
+    const NONE: Attempts = Attempts { pause: PAUSE_FIRST, refused_since: None };
+}
+
+impl Driver {
+    /// For a read or a discard.
+    pub async fn store(&self, op: StoreOp) -> Result<StoreReply> {
+        let mut attempts = Attempts::NONE;
+        loop {
+            match self.host.store(op.clone()).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => self.bear_with(&mut attempts, op.key(), error)?,
+            }
+            self.back_off(&mut attempts).await?;
+        }
+    }
+
+    /// A block that is not discarded counts against a gateway's limits for as long as its hold lasts.
+    pub async fn discard(self: Arc<Self>, file: Id, block: BlockId) {
+        drop(self.store(StoreOp::Delete { key: block.key(file) }).await);
+    }
+
+    pub async fn upload(self: Arc<Self>, file: Id, block: BlockId, pieces: Vec<Bytes>) {
+        let (body, hash) = block::encode(&pieces);
+        drop(pieces);
+        match self.put(Upload { file, block, body, overdraft: None }).await.transpose() {
+            Some(result) => {
+                if let Err(error) = &result {
+                    let (subject, detail) =
+                        (self.options.name.clone(), format!("an upload failed: {error}"));
+                    self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
+                }
+                self.with(|core| core.uploaded(file, block, result.map(|()| hash)));
+                self.unpark(file);
+            }
+            // An attempt that was not answered may have stored it.
+            None => self.discard(file, block).await,
+        }
+    }
+
+    /// Returns `None` if the core has given the block up meanwhile.
+    ///
+    /// Batches commit whole and in order, so later blocks can use up a gateway's allowance while an
+    /// earlier one is missing. The file's next batch therefore asks for an overdraft.
+    async fn put(&self, mut upload: Upload) -> Result<Option<()>> {
+        let (file, block, mut attempts) = (upload.file, upload.block, Attempts::NONE);
+        loop {
+            let place = self.uploads.under_way.acquire().await;
+            let result = self.host.upload(upload.clone()).await;
+            drop(place);
+            match result {
+                Ok(Uploaded::Stored) => return Ok(Some(())),
+                Ok(Uploaded::OverLimit) if upload.overdraft.is_none() => {
+                    upload.overdraft = self.park(file, block).await?;
+                    match upload.overdraft {
+                        Some(_) => continue,
+                        None => return Ok(None),
+                    }
+                }
+                Ok(Uploaded::OverLimit) => attempts.refused_since = None,
+                Err(error) => self.bear_with(&mut attempts, &block.key(file), error)?,
+            }
+            self.back_off(&mut attempts).await?;
+            if self.urgency(file, block)? == Urgency::Unwanted {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Waits until the block's batch is its file's next, and returns the batch's number. Returns
+    /// `None` if the core gives the block up instead.
+    async fn park(&self, file: Id, block: BlockId) -> Result<Option<u64>> {
+        let batch = loop {
+            let (wake, woken) = oneshot::channel();
+            self.uploads.parked.lock().insert((file, block), wake);
+            match self.urgency(file, block) {
+                // Nothing tells us when the core gives a batch up, so we look now and then.
+                Ok(Urgency::Later) => drop(select(woken, self.host.sleep(PAUSE_MAX)).await),
+                Ok(Urgency::Next { batch }) => break Ok(Some(batch)),
+                ended => break ended.map(|_| None),
+            }
+        };
+        self.uploads.parked.lock().remove(&(file, block));
+        batch
+    }
+
+    /// Wakes the file's parked uploads, as far as their turn has come.
+    fn unpark(&self, file: Id) {
+        let parked = &mut *self.uploads.parked.lock();
+        while let Some((&(of, block), _)) = parked.range((file, BlockId::FIRST)..).next()
+            && of == file
+            && self.urgency(file, block) != Ok(Urgency::Later)
+        {
+            parked.remove(&(file, block));
+        }
+    }
+
+    /// Fails unless the error is one to wait out.
+    fn bear_with(&self, attempts: &mut Attempts, key: &str, error: StoreError) -> Result<()> {
+        // One failure to answer is common, and is not worth an operator's attention.
+        if !matches!(error, StoreError::Unavailable(_)) || attempts.pause == PAUSE_MAX {
+            self.host.report(Report::of_store(key, &error));
+        }
+        match error {
+            StoreError::Full => return Err(Error::StoreFull),
+            // A refusal may pass, as when keys are being replaced. One that lasts needs a person.
+            StoreError::Refused(_) => {
+                let now = self.host.now();
+                if now - *attempts.refused_since.get_or_insert(now) >= self.host.leases().read {
+                    return Err(Error::Store(error.to_string()));
+                }
+            }
+            StoreError::Lost | StoreError::Unavailable(_) => attempts.refused_since = None,
+        }
+        Ok(())
+    }
+
+    async fn back_off(&self, attempts: &mut Attempts) -> Result<()> {
+        self.host.sleep(attempts.pause).await;
+        attempts.pause = PAUSE_MAX.min(attempts.pause * 2);
+        self.look(|_| ())
+    }
+
+    fn urgency(&self, file: Id, block: BlockId) -> Result<Urgency> {
+        self.look(|core| core.urgency(file, block))
+    }
+}
