@@ -26,7 +26,21 @@ impl Client {
     }
 
     /// Those of a file's `blocks` that no extent uses or ever can.
-    pub async fn find_garbage(&self, id: Id, mut blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+    pub async fn find_garbage(&self, id: Id, blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+        self.strike_used(id, blocks, false).await
+    }
+
+    /// Those of a file's `blocks` that no extent uses at present.
+    pub async fn find_unused(&self, id: Id, blocks: Vec<BlockId>) -> Result<Vec<BlockId>> {
+        self.strike_used(id, blocks, true).await
+    }
+
+    async fn strike_used(
+        &self,
+        id: Id,
+        mut blocks: Vec<BlockId>,
+        ignore_holds: bool,
+    ) -> Result<Vec<BlockId>> {
         if blocks.len() > baton_protocol::GARBAGE_BLOCKS_MAX {
             return Err(baton_protocol::Error::TooLarge.into());
         }
@@ -34,7 +48,7 @@ impl Client {
         loop {
             match self
                 .driver()
-                .ask(Op::FindGarbage { id, blocks, offset, ignore_holds: false })
+                .ask(Op::FindGarbage { id, blocks, offset, ignore_holds })
                 .await?
                 .outcome
             {

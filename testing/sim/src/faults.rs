@@ -22,6 +22,10 @@ const GIVE_UP: Duration = secs(2);
 pub struct Fault(Box<dyn FnOnce()>);
 
 impl Fault {
+    pub fn new(heal: impl FnOnce() + 'static) -> Fault {
+        Fault(Box::new(heal))
+    }
+
     pub fn all(faults: impl IntoIterator<Item = Fault>) -> Fault {
         let faults: Vec<Fault> = faults.into_iter().collect();
         Fault(Box::new(|| faults.into_iter().for_each(Fault::heal)))
@@ -42,7 +46,12 @@ impl Fault {
 }
 
 impl Cluster {
-    fn fault(&self, what: &'static str, victim: Victim, heal: impl FnOnce() + 'static) -> Fault {
+    pub(crate) fn fault(
+        &self,
+        what: &'static str,
+        victim: Victim,
+        heal: impl FnOnce() + 'static,
+    ) -> Fault {
         trace!(Machine::Director, "FAULT {what} ({victim:?})");
         world().trace.count(what);
         let over = self.trouble(victim);

@@ -92,7 +92,7 @@ pub enum Victim {
     AllClients,
     /// Servers or their network: calls may wait, but nobody may lose anything.
     Service,
-    /// As with `Service`, but reads and uploads of blocks may also fail.
+    /// As with `Service`, but it is the store that is slow, unsure or refusing.
     Store,
     /// The store is full, so what was buffered may be refused. The writer must be told.
     Room,

@@ -8,7 +8,7 @@ use baton_sim::world::simulate;
 use clap::Parser;
 
 /// Runs batonfs under simulated faults, and checks every answer.
-#[derive(Parser)]
+#[derive(Clone, Copy, Parser)]
 struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
@@ -31,10 +31,17 @@ struct Arguments {
     /// Let the store lose and corrupt objects, under a workload and a checker made for that.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest"])]
     damage: bool,
+    /// Let clients reach the store only through gateways, which have faults and small limits.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage"])]
+    gateways: bool,
 }
 
-async fn workload(buffer_names: bool, damage: bool) {
-    if damage { workload::damage::run().await } else { workload::run(buffer_names).await }
+async fn workload(Arguments { buffer_names, damage, gateways, .. }: Arguments) {
+    match (damage, gateways) {
+        (true, _) => workload::damage::run().await,
+        (_, true) => workload::run_through_gateways().await,
+        _ => workload::run(buffer_names).await,
+    }
 }
 
 fn main() -> ExitCode {
@@ -47,8 +54,8 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn trace(seed: u64, &Arguments { buffer_names, damage, .. }: &Arguments) -> bool {
-    let ending = simulate(seed, true, workload(buffer_names, damage));
+fn trace(seed: u64, arguments: &Arguments) -> bool {
+    let ending = simulate(seed, true, workload(*arguments));
     let verdict = ending.result.as_ref().err().map_or("passed", String::as_str);
     // Whoever closed the pipe has seen enough.
     drop(writeln!(std::io::stdout(), "{}\nseed {seed}: {verdict}", ending.trace.join("\n")));
@@ -65,14 +72,15 @@ fn digest(&Arguments { seeds, from, threads, buffer_names, .. }: &Arguments) -> 
     true
 }
 
-fn campaign(&Arguments { seeds, from, threads, buffer_names, damage, .. }: &Arguments) -> bool {
+fn campaign(arguments: &Arguments) -> bool {
+    let Arguments { seeds, from, threads, buffer_names, damage, gateways, .. } = *arguments;
     // Each failure is printed below, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
     let campaign = Campaign::of(
         from..from + seeds,
         threads.unwrap_or_else(cores),
-        || workload(buffer_names, damage),
+        || workload(*arguments),
         |seed, so_far| {
             if let Some(why) = so_far.failures.get(&seed) {
                 println!("seed {seed}: {why}");
@@ -93,6 +101,8 @@ fn campaign(&Arguments { seeds, from, threads, buffer_names, damage, .. }: &Argu
             " --buffer-names"
         } else if damage {
             " --damage"
+        } else if gateways {
+            " --gateways"
         } else {
             ""
         };

@@ -26,8 +26,8 @@ pub(super) fn check(history: &History) -> Verdict {
                 (troubled(Victim::Room), "a call blamed a store that had room")
             }
             Error::Store(_) => (
-                troubled(Victim::Store) || troubled(Victim::Client(call.client)),
-                "a call blamed a healthy store",
+                history.store_refused.iter().any(|during| during.start < call.end),
+                "a call blamed a store that had refused nothing",
             ),
             Error::Refused(Refusal::Locked) => (matches!(call.ask, Ask::Lock { .. }), UNEXPECTED),
             // Whether these were the right answers is for the check of names to say.

@@ -10,6 +10,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
+use super::gateway::KeylessRoutes;
 use super::{Cluster, Settings};
 use crate::world::{Pid, Store, moment, world};
 
@@ -18,6 +19,8 @@ pub struct SimulatedHost {
     pid: Pid,
     leases: Leases,
     has_witnesses: bool,
+    /// `None` if it has keys to the store.
+    routes: Option<Arc<KeylessRoutes>>,
     /// The cluster is not `Send`, so a task of the client's dials on its behalf.
     dials: mpsc::UnboundedSender<(ShardId, oneshot::Sender<Link>)>,
 }
@@ -31,7 +34,7 @@ impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
         let Settings { leases, witnesses: has_witnesses, .. } = cluster.settings;
-        let cluster = cluster.clone();
+        let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
             while let Some((shard, answer)) = wanted.next().await {
                 let cluster = cluster.clone();
@@ -42,7 +45,7 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, dials })
+        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, routes, dials })
     }
 }
 
@@ -87,7 +90,10 @@ impl Host for SimulatedHost {
     }
 
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
-        Store::execute(self.pid, op).boxed()
+        match &self.routes {
+            Some(routes) => routes.clone().store(op).boxed(),
+            None => Store::execute(self.pid, op).boxed(),
+        }
     }
 
     fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
@@ -97,8 +103,13 @@ impl Host for SimulatedHost {
                 world().store.refusals.borrow_mut().push((client, moment()));
             }
         };
-        let put = Store::execute(self.pid, upload.into_put());
-        put.map_ok(|_| Uploaded::Stored).inspect_err(note).boxed()
+        let put = match &self.routes {
+            Some(routes) => routes.clone().upload(upload).boxed(),
+            None => {
+                Store::execute(self.pid, upload.into_put()).map_ok(|_| Uploaded::Stored).boxed()
+            }
+        };
+        put.inspect_err(note).boxed()
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

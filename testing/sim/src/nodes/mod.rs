@@ -1,6 +1,7 @@
 //! batonfs itself, wired into the world: real shards, real failover monitors and real clients.
 
 mod actor;
+mod gateway;
 mod host;
 mod kernel;
 mod link;
@@ -8,7 +9,7 @@ mod rogue;
 mod server;
 mod shard;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use baton_client::{BlockCache, Options};
 use baton_protocol::message::ToShard;
 use baton_protocol::{Id, Leases, ShardId, Timestamp};
 use baton_shard::{Effect, Event, Input, Limits};
+pub use gateway::Gateways;
 pub use host::session_of;
 pub use rogue::Rogue;
 pub use server::Server;
@@ -88,6 +90,7 @@ pub struct Shared {
     pub events: RefCell<Vec<(Duration, ShardId, Event)>>,
     servers: RefCell<Vec<Option<Server>>>,
     running: RefCell<Vec<Rc<Running>>>,
+    gateways: OnceCell<Rc<Gateways>>,
     tripwires: RefCell<Vec<Tripwire>>,
     clients: Cell<usize>,
     serial: Cell<u32>,
@@ -119,6 +122,7 @@ impl Cluster {
             events: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),
+            gateways: OnceCell::new(),
             tripwires: RefCell::default(),
             clients: Cell::default(),
             serial: Cell::new(1),

@@ -3,6 +3,7 @@
 mod chase;
 pub mod damage;
 mod farm;
+mod gateways;
 
 use std::time::Duration;
 
@@ -67,6 +68,15 @@ fn fair_weather() -> Weather {
 
 /// With `buffer_names`, clients buffer creates and attributes, and unpack small trees.
 pub async fn run(buffer_names: bool) {
+    run_with(buffer_names, false).await;
+}
+
+/// Clients have no keys to the store. Every other pair of seeds buffers names.
+pub async fn run_through_gateways() {
+    run_with(world().seed % 4 >= 2, true).await;
+}
+
+async fn run_with(buffer_names: bool, has_gateways: bool) {
     let world = world();
     world.limit_steps(STEPS_MAX);
     let (dice, settings) = (&world.dice, settings(buffer_names));
@@ -74,14 +84,19 @@ pub async fn run(buffer_names: bool) {
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
 
-    let is_chase = dice.chance(0.3) && !buffer_names;
+    let is_chase = dice.chance(0.3) && !buffer_names && !has_gateways;
     let cluster = Cluster::start(if is_chase { chase::adapt(settings) } else { settings });
     let (net, store) = (world.net.weather.get(), world.store.weather.get());
     trace!(Machine::Director, "{:?}, network {net:?}, store {store:?}", cluster.settings);
     let step = net.longest() + store.longest() + cluster.settings.busy;
     cluster.history.borrow_mut().prompt = (net.lossy == 0.0).then_some(ms(200) + 60 * step);
-    let workload =
-        async { if is_chase { chase::run(&cluster).await } else { farm::run(&cluster).await } };
+    let workload = async {
+        match (is_chase, has_gateways) {
+            (true, _) => chase::run(&cluster).await,
+            (_, true) => gateways::run(&cluster).await,
+            _ => farm::run(&cluster).await,
+        }
+    };
     within(PATIENCE, workload).await.unwrap_or_else(|| audit::hung(&cluster));
     audit::conclude(&cluster, dice.chance(0.5)).await;
     if dice.chance(0.1) {

@@ -23,6 +23,7 @@ pub enum Machine {
     Store,
     Server(usize),
     Client(usize),
+    Gateway(usize),
 }
 
 impl Machine {
@@ -40,6 +41,7 @@ impl fmt::Debug for Machine {
             Machine::Store => f.write_str("store"),
             Machine::Server(number) => write!(f, "m{number}"),
             Machine::Client(number) => write!(f, "c{number}"),
+            Machine::Gateway(number) => write!(f, "g{number}"),
         }
     }
 }
