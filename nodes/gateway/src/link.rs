@@ -69,11 +69,12 @@ pub async fn serve(
     let invite = answer.clone();
     let talk = async {
         let Err(error) = tokio::select! {
+            // Receiving can use up the task's whole turn, and must not hold back a heartbeat.
             biased;
+            ended = link.send(writer, answered) => ended,
             ended = link.receive(reader, reads, writes, arrive.clone()) => ended,
             ended = admit(waiting_reads, arrive) => ended,
             ended = link.invite(waiting_writes, invite) => ended,
-            ended = link.send(writer, answered) => ended,
         };
         link.invitation.send_replace(None);
         error
@@ -217,7 +218,8 @@ impl<'a> Link<'a> {
                 }
                 () = self.heartbeat_is_due() => (None, Vec::new(), None),
             };
-            let answer = Answer { reply, is_stalled: self.gateway.backend.is_stalled() };
+            let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
+            let answer = Answer { reply, is_stalled };
             timeout(TRANSFER, writer.send(&answer, &body)).await??;
         }
     }
