@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Raise with any change to a message. Both ends of a connection must agree on it.
 pub const WIRE_VERSION: u16 = 7;
 /// Raise with any change to a stored record.
-pub const STORE_VERSION: u16 = 7;
+pub const STORE_VERSION: u16 = 8;
 
 const SEAL: usize = 10;
 

@@ -12,8 +12,9 @@ use crate::{BlockHash, Id, SessionId, Token};
 pub const WINDOW: u64 = 4 << 20;
 pub const FILE_SIZE_MAX: u64 = 1 << 60;
 
-/// A block can be committed only under the hold that it names, and by one flush. Once that hold is
-/// gone, a block that no extent uses is garbage for certain, whatever its age.
+/// A block can be committed only under the hold that it names, and by one flush, and not after a
+/// block with a higher number. Once that hold is gone or has committed such a block, a block that no
+/// extent uses is garbage for certain, whatever its age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     pub session: SessionId,

@@ -185,9 +185,10 @@ impl Handler<'_> {
                 draft.set_hold(id, session, draft.hold(id, session, token)?.released(release));
             }
             Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
-                let hold = draft.hold(id, session, token)?;
+                let mut hold = draft.hold(id, session, token)?;
                 let granted = hold.grant.ok_or(Error::PastGrant)?.size;
                 let (mut inode, offset, wear) = draft.flush(flush, session, granted)?;
+                draft.commit_blocks(flush, session, &mut hold)?;
                 if let Some(change) = &flush.attrs {
                     if hold.delegation().is_none() || !change.may_ride_in_a_flush() {
                         return Err(Error::Invalid.into());

@@ -176,7 +176,8 @@ impl Handler<'_> {
         }
         let view = self.draft();
         let is_past_committing = |block: &&BlockId| {
-            (ignore_holds || view.hold(id, block.session, block.token).is_err())
+            let hold = view.hold(id, block.session, block.token);
+            (ignore_holds || !hold.is_ok_and(|hold| block.number >= hold.next_block))
                 && !self.compaction.is_writing(block)
         };
         let mut unused = blocks.iter().filter(is_past_committing).copied().collect();

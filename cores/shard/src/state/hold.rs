@@ -16,6 +16,8 @@ pub struct Hold {
     pub token: Token,
     pub grant: Option<Grant>,
     pub locks: Vec<Lock>,
+    /// Blocks with lower numbers can no longer be committed.
+    pub next_block: u64,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
     /// The hold is honoured no more, and ends as soon as the shard may change things.
@@ -28,6 +30,7 @@ impl Hold {
             token,
             grant: None,
             locks: Vec::new(),
+            next_block: 0,
             heard: ServiceTime::default(),
             is_evicted: false,
         }

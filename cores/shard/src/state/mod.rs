@@ -114,6 +114,12 @@ pub enum Edit {
     Resign,
     /// For how long each hold had gone unrenewed when its shard resigned.
     Silences(Vec<((Id, SessionId), Duration)>),
+    /// The session's hold on `id` can no longer commit blocks with lower numbers.
+    NextBlock {
+        id: Id,
+        session: SessionId,
+        number: u64,
+    },
 }
 
 impl Edit {
@@ -123,6 +129,7 @@ impl Edit {
         match self {
             Edit::Put { .. }
             | Edit::Hold { .. }
+            | Edit::NextBlock { .. }
             | Edit::Completed { .. }
             | Edit::Orphan { .. }
             | Edit::Backlog { .. }
@@ -235,6 +242,9 @@ impl State {
             Edit::Hold { id, session, hold } => {
                 self.hold_counts.replace(session, own.holds.get(&(id, session)), hold.as_ref());
                 set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
+            }
+            Edit::NextBlock { id, session, number } => {
+                own.holds.entry((id, session)).and_modify(|hold| hold.next_block = number);
             }
             Edit::Evict(session, ordered) => {
                 let record = own.session(session);

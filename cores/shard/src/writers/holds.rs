@@ -1,7 +1,9 @@
 //! What requests do to holds, as functions over a [`Draft`].
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Error, FILE_SIZE_MAX, Grant, Id, Kind, Lock, SessionId, Token};
+use baton_protocol::{
+    Error, Extent, FILE_SIZE_MAX, Flush, Grant, Id, Kind, Lock, SessionId, Token,
+};
 
 use super::lock_queue::{are_in_conflict, locks_on};
 use crate::namespace::Draft;
@@ -17,6 +19,24 @@ impl Draft<'_> {
 
     pub fn set_hold(&mut self, id: Id, session: SessionId, hold: Option<Hold>) {
         self.change.edits.push(Edit::Hold { id, session, hold });
+    }
+
+    /// A hold's blocks commit in order. That tells a late copy of a block that has been overwritten
+    /// and collected from a block that is yet to be committed, so that the copy can be deleted.
+    pub fn commit_blocks(
+        &mut self,
+        flush: &Flush,
+        session: SessionId,
+        hold: &mut Hold,
+    ) -> Result<(), Error> {
+        let numbers = || flush.extents.iter().filter_map(Extent::block).map(|block| block.number);
+        let Some(last) = numbers().max() else { return Ok(()) };
+        if numbers().any(|number| number < hold.next_block) {
+            return Err(Error::Invalid);
+        }
+        hold.next_block = last.checked_add(1).ok_or(Error::Invalid)?;
+        self.change.edits.push(Edit::NextBlock { id: flush.id, session, number: hold.next_block });
+        Ok(())
     }
 
     /// Takes or widens a hold. Any other session's buffer must have been recalled by now.
