@@ -1,7 +1,7 @@
 //! Mounting and unmounting.
 //!
-//! The kernel sends `sync` and `syncfs` only to a FUSE file system that sits on a block device,
-//! so we mount on a loop device that nothing ever reads. Where that is not allowed we make a plain
+//! Only a FUSE file system that sits on a block device can hear of `sync` and `syncfs`,
+//! so we mount on a loop device that holds no data. Where that is not allowed we make a plain
 //! FUSE mount, through `fusermount3` if we are not root, and tell the caller what is missing.
 
 use std::ffi::CString;
@@ -35,14 +35,6 @@ pub struct MountOptions {
     pub plain: bool,
 }
 
-/// Whether `sync` and `syncfs` arrive as requests.
-#[derive(Clone, Debug, PartialEq)]
-pub enum SyncDelivery {
-    Arrives,
-    /// They return success without us hearing of them, for this reason.
-    Missing(String),
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum MountError {
     #[error(
@@ -53,37 +45,40 @@ pub enum MountError {
     Mountpoint(PathBuf, io::Error),
     #[error("mounting is not allowed ({0}): run as root, or install the fuse3 package")]
     Refused(String),
-    #[error("the kernel speaks FUSE {major}.{minor}, which is too old: use Linux 5.13 or later")]
-    OldKernel { major: u32, minor: u32 },
+    #[error(
+        "this kernel lacks FUSE features ({0:#x}) without which reads and writes could be wrong: \
+         use Linux 5.13 or later"
+    )]
+    LacksFeatures(u32),
     #[error("the kernel broke off the FUSE handshake ({0}): see `dmesg`")]
     Handshake(Errno),
 }
 
+/// Returns our end of the connection, and whether the mount sits on the loop device.
 pub(crate) fn attach(
     mountpoint: &Path,
+    loop_device: Option<&Path>,
     options: &MountOptions,
-) -> Result<(OwnedFd, SyncDelivery), MountError> {
+) -> Result<(OwnedFd, bool), MountError> {
     let device = match rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
     {
         Ok(device) => device,
         Err(Errno::NOENT | Errno::NODEV) => return Err(MountError::NoDevice),
         Err(error) => return Err(MountError::Refused(format!("/dev/fuse: {error}"))),
     };
-    let why_plain = if options.plain {
-        "a plain FUSE mount was asked for".into()
-    } else {
-        match mount_on_loop_device(&device, mountpoint, options) {
-            Ok(()) => return Ok((device, SyncDelivery::Arrives)),
-            Err(error) => format!("cannot mount on a loop device: {error}"),
+    if let Some(source) = loop_device {
+        match mount(&device, "fuseblk", source, mountpoint, options) {
+            Ok(()) => return Ok((device, true)),
+            Err(error) => tracing::info!("cannot mount on a loop device: {error}"),
         }
-    };
+    }
     let device = match mount(&device, "fuse", Path::new(options.name), mountpoint, options) {
         Ok(()) => device,
         Err(Errno::PERM) => mount_through_fusermount(mountpoint, options)
             .map_err(|error| MountError::Refused(format!("fusermount3: {error}")))?,
         Err(error) => return Err(MountError::Refused(error.to_string())),
     };
-    Ok((device, SyncDelivery::Missing(why_plain)))
+    Ok((device, false))
 }
 
 /// Clears away a mount whose daemon has died, so that starting again simply works.
@@ -93,12 +88,6 @@ pub(crate) fn prepare_mountpoint(mountpoint: &Path) -> io::Result<()> {
         unmount(mountpoint)?;
     }
     if mountpoint.metadata()?.is_dir() { Ok(()) } else { Err(Errno::NOTDIR.into()) }
-}
-
-fn mount_on_loop_device(device: &OwnedFd, at: &Path, options: &MountOptions) -> io::Result<()> {
-    // The loop device clears itself when its last user, by then the mount, lets go.
-    let (source, _held) = sys::loop_device()?;
-    Ok(mount(device, "fuseblk", &source, at, options)?)
 }
 
 fn mount(
@@ -161,11 +150,14 @@ pub fn unmount(mountpoint: &Path) -> io::Result<()> {
     }
 }
 
-/// Sets what the handshake cannot. The mount works without either setting.
-pub(crate) fn tune(mountpoint: &Path) {
+/// Sets what the handshake cannot. The mount works without either setting. Returns whether the
+/// connection will be aborted when we die.
+pub(crate) fn tune(mountpoint: &Path) -> bool {
     // Asking for no field keeps the kernel from sending a request that nobody reads yet.
     let flags = AtFlags::STATX_DONT_SYNC;
-    let Ok(stat) = rustix::fs::statx(CWD, mountpoint, flags, StatxFlags::empty()) else { return };
+    let Ok(stat) = rustix::fs::statx(CWD, mountpoint, flags, StatxFlags::empty()) else {
+        return false;
+    };
     let (major, minor) = (stat.stx_dev_major, stat.stx_dev_minor);
 
     let suffix = if major == 0 { "" } else { "-fuseblk" };
@@ -173,10 +165,7 @@ pub(crate) fn tune(mountpoint: &Path) {
     if let Err(error) = std::fs::write(read_ahead, READ_AHEAD_KIB) {
         tracing::debug!(%error, "read-ahead stays at the kernel's default");
     }
-    match open_abort_switch(major << 20 | minor) {
-        Ok(switch) => sys::abort_when_we_die(switch),
-        Err(error) => tracing::debug!(%error, "nothing aborts this mount if we are killed"),
-    }
+    open_abort_switch(major << 20 | minor).is_ok_and(|it| sys::abort_when_we_die(it).is_ok())
 }
 
 fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {

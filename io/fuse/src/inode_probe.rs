@@ -33,7 +33,7 @@ impl InodeProbe {
     /// `None` without the privilege. Sends no request.
     pub(crate) fn new(mountpoint: &Path, root: NodeId) -> Option<InodeProbe> {
         let anywhere = rustix::fs::open("/proc", OFlags::CLOEXEC, Mode::empty()).ok()?;
-        if matches!(sys::open_node(&anywhere, 0), Err(Errno::PERM | Errno::NOSYS)) {
+        if matches!(sys::open_node(&anywhere, 0, OFlags::PATH), Err(Errno::PERM | Errno::NOSYS)) {
             return None;
         }
         let stat = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
@@ -46,10 +46,11 @@ impl InodeProbe {
 
     /// Fails if the mount has left its mount point.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
-        sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root)).map(Visited)
+        sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root), OFlags::PATH)
+            .map(Visited)
     }
 
-    fn open_root(&self) -> Result<OwnedFd, Errno> {
+    pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
         let root =
             rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;

@@ -34,11 +34,11 @@ pub enum Notice<'a> {
     /// Look this name up again before using it. Blocks while any request holds the directory.
     ///
     /// The name is only marked as expired, so working directories and mount points below it
-    /// survive. Kernels before 6.2 drop it outright.
+    /// survive. A kernel without `Abilities::expires_names` drops it outright.
     Name(NodeId, &'a [u8]),
     /// As `Name`, but drop it outright.
     NameGone(NodeId, &'a [u8]),
-    /// Let go of those of these inodes that are not in use. Kernels before 6.18 refuse this.
+    /// Let go of those of these inodes that are not in use. It takes `Abilities::prunes`.
     Prune(&'a [NodeId]),
 }
 
@@ -74,7 +74,7 @@ impl Kernel {
         };
         match self.send(code, 0, &[&out.0]) {
             Ok(()) => true,
-            Err(Errno::NOENT | Errno::NODEV) => false,
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::NODEV) => false,
             Err(error) => {
                 tracing::debug!(%error, ?notice, "the kernel refused a notice");
                 false
@@ -87,6 +87,19 @@ impl Kernel {
         let mut device = [PollFd::new(&self.device, PollFlags::IN)];
         poll(&mut device, Some(&Default::default())).is_err()
             || device[0].revents().contains(PollFlags::IN)
+    }
+
+    /// Waits for whoever has this regular file locked. A notice about a name in it takes the lock
+    /// before the kernel sees that it is no directory.
+    pub(crate) fn pass_through_lock(&self, file: NodeId) {
+        self.notify(Notice::Name(file, b"any"));
+    }
+
+    /// Puts a `NOTIFY_REPLY` at the end of the kernel's queue, by asking for no bytes of a regular
+    /// file. Fails with `ENOENT` if the kernel does not have that file.
+    pub(crate) fn ask_for_echo(&self, file: NodeId) -> Result<(), Errno> {
+        const RETRIEVE: i32 = 5;
+        self.send(RETRIEVE, 0, &[&Record::new().zeros(8).u64(file.0).zeros(16).0])
     }
 
     /// The only notice that sets a size is one that stores bytes, and any byte of ours might land

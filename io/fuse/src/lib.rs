@@ -3,21 +3,28 @@
 //! It takes only [`NodeId`] from batonfs, and has no runtime.
 //! [`Session::mount`] attaches a file system,
 //! threads call [`Session::serve`] to receive typed [`Request`]s, and each [`Reply`] may be sent
-//! later from any thread. [`Kernel`] tells the kernel to forget what it has cached.
+//! later from any thread. [`Kernel`] tells the kernel to forget what it has cached, and
+//! [`Abilities`] says what this kernel can do.
 //!
 //! `journal/fuse.md` says why this is not a library off the shelf.
 
+mod abilities;
 mod attach;
+mod handshake;
 mod hidden_root;
 mod inode_probe;
 mod kernel;
+mod loop_device;
+mod own_file;
 mod reply;
 mod request;
+mod sentinel;
 mod session;
 mod sys;
 mod wire;
 
-pub use attach::{MountError, MountOptions, SyncDelivery, unmount};
+pub use abilities::Abilities;
+pub use attach::{MountError, MountOptions, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use hidden_root::ROOT_NAME;
 pub use inode_probe::{InodeProbe, Visited};

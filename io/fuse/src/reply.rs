@@ -70,11 +70,24 @@ pub struct Reply {
     kernel: Kernel,
     id: RequestId,
     owed: bool,
+    observer: Option<Box<dyn Observer>>,
+}
+
+/// Learns how a request is answered. It is dropped once the kernel has the answer.
+pub(crate) trait Observer: Send + Sync {
+    /// Comes before the kernel has the handle. `created` is the node of a new file.
+    fn opened(&self, _handle: HandleId, _created: Option<NodeId>) {}
+
+    fn answered(&self, _outcome: Result<(), Errno>) {}
 }
 
 impl Reply {
     pub(crate) fn new(kernel: Kernel, id: RequestId, owed: bool) -> Reply {
-        Reply { kernel, id, owed }
+        Reply { kernel, id, owed, observer: None }
+    }
+
+    pub(crate) fn observe(&mut self, observer: impl Observer + 'static) {
+        self.observer = Some(Box::new(observer));
     }
 
     pub fn id(&self) -> RequestId {
@@ -82,7 +95,16 @@ impl Reply {
     }
 
     fn send(&mut self, error: i32, body: &[impl AsRef<[u8]>]) {
-        self.owed = false;
+        if let Some(observer) = &self.observer {
+            observer.answered(if error == 0 {
+                Ok(())
+            } else {
+                Err(Errno::from_raw_os_error(-error))
+            });
+        }
+        if !std::mem::take(&mut self.owed) {
+            return;
+        }
         match self.kernel.send(error, self.id.0, body) {
             // The connection has ended, and every request with it.
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
@@ -128,10 +150,12 @@ impl Reply {
     }
 
     pub fn opened(self, opened: &Opened) {
+        self.observer.iter().for_each(|it| it.opened(opened.handle, None));
         self.record(|out| out.opened(opened));
     }
 
     pub fn created(self, entry: &Entry, opened: &Opened) {
+        self.observer.iter().for_each(|it| it.opened(opened.handle, Some(entry.node)));
         self.record(|out| out.entry(entry).opened(opened));
     }
 

@@ -6,6 +6,9 @@ use rustix::io::Errno;
 use crate::wire::Fields;
 use crate::{HandleId, NodeId, RequestId, Timespec, hidden_root};
 
+/// The number of a file that this crate serves itself. No file system may use it for an inode.
+pub(crate) const OWN_FILE: NodeId = NodeId(u64::MAX - 2);
+
 #[derive(Debug)]
 pub struct Request {
     /// The inode acted on or, for an operation on a name, its directory.
@@ -235,7 +238,8 @@ impl Header {
     }
 
     pub fn takes_a_reply(&self) -> bool {
-        !matches!(self.opcode, opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT)
+        use opcode::*;
+        !matches!(self.opcode, FORGET | BATCH_FORGET | INTERRUPT | NOTIFY_REPLY)
     }
 }
 
@@ -274,6 +278,7 @@ pub(crate) mod opcode {
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
     pub const DESTROY: u32 = 38;
+    pub const NOTIFY_REPLY: u32 = 41;
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const READDIRPLUS: u32 = 44;
@@ -298,13 +303,13 @@ impl Operation {
         // Fields are evaluated in the order in which they are written, which is the kernel's.
         Ok(match header.opcode {
             LOOKUP => Lookup { name: f.name()? },
-            FORGET => Forget(vec![(header.node, f.u64()?)]),
+            FORGET => forget(vec![(header.node, f.u64()?)]),
             BATCH_FORGET => {
                 let count = f.u32()?;
                 f.skip(4)?;
                 let forgotten =
                     (0..count).map(|_| Ok((hidden_root::from_kernel(f.u64()?), f.u64()?)));
-                Forget(forgotten.collect::<Result<_, Errno>>()?)
+                forget(forgotten.collect::<Result<_, Errno>>()?)
             }
             INTERRUPT => Interrupt(RequestId(f.u64()?)),
             GETATTR => {
@@ -410,6 +415,11 @@ impl Operation {
             _ => return Err(Errno::NOSYS),
         })
     }
+}
+
+fn forget(mut nodes: Vec<(NodeId, u64)>) -> Operation {
+    nodes.retain(|(node, _)| *node != OWN_FILE);
+    Operation::Forget(nodes)
 }
 
 fn handle(fields: &mut Fields) -> Result<HandleId, Errno> {

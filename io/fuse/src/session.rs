@@ -1,4 +1,4 @@
-//! One mount: the handshake, and the loop that reads requests.
+//! One mount: how it starts, and the loop that reads requests.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,19 +7,18 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::attach::{self, MountError, MountOptions, SyncDelivery};
+use crate::attach::{self, MountError, MountOptions};
+use crate::handshake::{BUFFER, shake_hands};
 use crate::inode_probe::LOCK_XATTR;
-use crate::request::{Header, opcode};
-use crate::wire::{Fields, Record};
-use crate::{InodeProbe, Kernel, NodeId, Operation, Reply, Request, hidden_root};
+use crate::loop_device::LoopDevice;
+use crate::request::{Header, OWN_FILE, opcode};
+use crate::sentinel::Sentinel;
+use crate::wire::Fields;
+use crate::{
+    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, abilities,
+    hidden_root,
+};
 
-/// The largest read or write in one request, which is also the kernel's default limit.
-const MAX_TRANSFER: u32 = 1 << 20;
-const BUFFER: usize = MAX_TRANSFER as usize + 4096;
-const PROTOCOL: (u32, u32) = (7, 38);
-/// Read-ahead, write-back and `Release` requests that the kernel may have under way. More wait there,
-/// whatever their file. Some can wait a write lease for another mount, so this is far more than speed needs.
-const MAX_BACKGROUND: u16 = 8192;
 /// There is work for two after this many requests without a pause, or with a read this long.
 const BACKLOG: u64 = 16;
 const LONG_READ: u32 = 256 << 10;
@@ -27,55 +26,11 @@ const LONG_READ: u32 = 256 << 10;
 /// An extended attribute of the root that is never listed, and counts the kernel's requests so far.
 pub const REQUEST_COUNT_XATTR: &str = "fuse.requests";
 
-mod feature {
-    const ASYNC_READ: u32 = 1 << 0;
-    const POSIX_LOCKS: u32 = 1 << 1;
-    /// The kernel looks up `.` and `..` to open a file handle whose inode it has forgotten.
-    const EXPORT_SUPPORT: u32 = 1 << 4;
-    const BIG_WRITES: u32 = 1 << 5;
-    const DONT_MASK: u32 = 1 << 6;
-    const FLOCK_LOCKS: u32 = 1 << 10;
-    /// Without it, `read` serves cached pages even after the attributes have timed out.
-    const AUTO_INVAL_DATA: u32 = 1 << 12;
-    const DO_READDIRPLUS: u32 = 1 << 13;
-    const READDIRPLUS_AUTO: u32 = 1 << 14;
-    const PARALLEL_DIROPS: u32 = 1 << 18;
-    const POSIX_ACL: u32 = 1 << 20;
-    const MAX_PAGES: u32 = 1 << 22;
-    const CACHE_SYMLINKS: u32 = 1 << 23;
-    /// Without it, the kernel asks for `security.capability` before every write.
-    const HANDLE_KILLPRIV_V2: u32 = 1 << 28;
-    const SETXATTR_EXT: u32 = 1 << 29;
-
-    /// Says that a second word of features follows.
-    pub const INIT_EXT: u32 = 1 << 30;
-    /// In the second word, since Linux 6.6: handles that bypass the page cache may be mapped.
-    pub const DIRECT_IO_ALLOW_MMAP: u32 = 1 << 4;
-
-    /// Linux has offered all of these since 5.13. The write-back cache is left out on purpose:
-    /// with it the kernel trusts its own idea of a file's size over ours. So is `ASYNC_DIO`:
-    /// with it the pieces of one write race each other, and an append lands shuffled.
-    pub const NEEDED: u32 = ASYNC_READ
-        | POSIX_LOCKS
-        | EXPORT_SUPPORT
-        | BIG_WRITES
-        | DONT_MASK
-        | FLOCK_LOCKS
-        | AUTO_INVAL_DATA
-        | DO_READDIRPLUS
-        | READDIRPLUS_AUTO
-        | PARALLEL_DIROPS
-        | POSIX_ACL
-        | MAX_PAGES
-        | CACHE_SYMLINKS
-        | HANDLE_KILLPRIV_V2
-        | SETXATTR_EXT;
-}
-
 pub struct Session {
     kernel: Kernel,
-    sync: SyncDelivery,
-    maps_direct_files: bool,
+    abilities: Abilities,
+    /// Only where the kernel sends no request for a sync.
+    sentinel: Option<Arc<Sentinel>>,
     inode_probe: Option<InodeProbe>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
@@ -87,57 +42,28 @@ impl Session {
     pub fn mount(mountpoint: &Path, options: &MountOptions) -> Result<Session, MountError> {
         attach::prepare_mountpoint(mountpoint)
             .map_err(|error| MountError::Mountpoint(mountpoint.into(), error))?;
-        let mut session = match Session::connect_with_hidden_root(mountpoint, options) {
-            Some(connected) => connected?,
-            None => Session::connect(mountpoint, options, NodeId::ROOT)?,
+        let loop_device = (!options.plain).then(LoopDevice::new);
+        let source = loop_device.iter().flatten().next().map(|it| it.path.as_path());
+        let connect = |root| connect(mountpoint, source, options, root);
+        let (kernel, offered) =
+            with_hidden_root(mountpoint, connect).unwrap_or_else(|| connect(NodeId::ROOT))?;
+        let loop_device = loop_device.and_then(|made| {
+            made.inspect_err(|error| tracing::info!("cannot make a loop device: {error}")).ok()
+        });
+        let inode_probe = InodeProbe::new(mountpoint, kernel.root);
+        let abilities = Abilities {
+            prunes: kernel.notify(Notice::Prune(&[])),
+            probes_inodes: inode_probe.is_some(),
+            sees_callers: abilities::proc_is_of_our_pid_namespace(),
+            numbers_every_caller: abilities::is_in_the_first_pid_namespace(),
+            aborts_when_killed: attach::tune(mountpoint),
+            ..offered
         };
-        attach::tune(mountpoint);
-        session.inode_probe = InodeProbe::new(mountpoint, session.kernel.root);
-        Ok(session)
-    }
-
-    /// Returns `None` without the privilege to make a mount namespace.
-    fn connect_with_hidden_root(
-        mountpoint: &Path,
-        options: &MountOptions,
-    ) -> Option<Result<Session, MountError>> {
-        let refused = |error| MountError::Refused(format!("cannot attach the root: {error}"));
-        let connect = || {
-            let session = Session::connect(mountpoint, options, hidden_root::REAL_ROOT)?;
-            let root =
-                hidden_root::detach_real_root(&session.kernel, mountpoint, &mut vec![0; BUFFER]);
-            Ok((session, root.map_err(refused)?))
-        };
-        let in_private = || hidden_root::enter_private_namespace().is_ok().then(connect);
-        let connected = std::thread::scope(|scope| scope.spawn(in_private).join());
-        Some(connected.expect("mounting does not panic")?.and_then(|(session, root)| {
-            // On failure the session must end first, or dropping `root` would wait for its answers.
-            let attached = hidden_root::attach(&root, mountpoint).map(|()| session);
-            attached.map_err(refused)
-        }))
-    }
-
-    fn connect(
-        mountpoint: &Path,
-        options: &MountOptions,
-        root: NodeId,
-    ) -> Result<Session, MountError> {
-        let (device, mut sync) = attach::attach(mountpoint, options)?;
-        let kernel = Kernel { device: Arc::new(device), root };
-        let (minor, maps_direct_files) =
-            shake_hands(&kernel).inspect_err(|_| drop(attach::unmount(mountpoint)))?;
-        if minor < 34 {
-            sync = SyncDelivery::Missing("this kernel is older than Linux 5.14".into());
-        }
-        rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
-        Ok(Session {
-            kernel,
-            sync,
-            maps_direct_files,
-            inode_probe: None,
-            requests: AtomicU64::new(0),
-            watch: Mutex::new(()),
-        })
+        let sentinel = loop_device.filter(|_| abilities.hears_syncs).and_then(|it| {
+            Some(Sentinel::post(it.file, it.trigger?, kernel.clone(), inode_probe.clone()))
+        });
+        let (requests, watch) = Default::default();
+        Ok(Session { kernel, abilities, sentinel, inode_probe, requests, watch })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -148,13 +74,8 @@ impl Session {
         self.inode_probe.clone()
     }
 
-    pub fn sync_delivery(&self) -> &SyncDelivery {
-        &self.sync
-    }
-
-    /// Whether a file that was opened as `direct` can be mapped with `MAP_SHARED`.
-    pub fn maps_direct_files(&self) -> bool {
-        self.maps_direct_files
+    pub fn abilities(&self) -> Abilities {
+        self.abilities
     }
 
     /// Hands requests to `handler` until the file system is unmounted. Several threads may serve
@@ -172,29 +93,48 @@ impl Session {
     ) -> std::io::Result<()> {
         let mut buffer = vec![0; BUFFER];
         let (mut watch, mut backlog) = (None, 0);
+        let sentinel = self.sentinel.as_deref();
         loop {
             let stamp = stamp();
+            if let Some(reply) = sentinel.and_then(Sentinel::take_sync) {
+                let caller = Caller { uid: 0, gid: 0, thread: 0 };
+                handler(
+                    Request { node: NodeId::ROOT, caller, operation: Operation::SyncFs },
+                    reply,
+                    stamp,
+                );
+                continue;
+            }
+            let reading = sentinel.map(Sentinel::begin_reading);
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
+                    drop(reading);
                     watch.get_or_insert_with(|| self.watch.lock());
-                    let _ = poll(&mut [PollFd::new(&self.kernel.device, PollFlags::IN)], None);
+                    self.wait_for_work();
                     backlog = 0;
                     continue;
                 }
                 // `ENOENT`: the request was withdrawn while we read it.
                 Err(Errno::INTR | Errno::NOENT) => continue,
-                Err(Errno::NODEV) => return Ok(()),
+                Err(Errno::NODEV) => {
+                    drop(reading);
+                    sentinel.into_iter().for_each(Sentinel::stand_down);
+                    return Ok(());
+                }
                 Err(error) => return Err(error.into()),
             };
             let mut fields = Fields(&buffer[..len]);
             let mut header = Header::decode(&mut fields)?;
-            let reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
+            let mut reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
             let requests = self.requests.fetch_add(1, Ordering::Relaxed);
             // Only a forged file handle leads to the hidden directory, but `syncfs` names it.
             let is_hidden = header.node == NodeId::ROOT && self.kernel.root != NodeId::ROOT;
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
+            if let Some(reading) = reading {
+                reading.note(&header, operation.as_ref().ok(), &mut reply);
+            }
 
             backlog += 1;
             let is_long = matches!(operation, Ok(Operation::Read { size: LONG_READ.., .. }));
@@ -203,6 +143,12 @@ impl Session {
             }
             match operation {
                 Ok(_) if is_hidden && header.opcode != opcode::SYNCFS => reply.error(Errno::STALE),
+                Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => {
+                    match sentinel {
+                        Some(sentinel) => sentinel.answer_for_own_file(&operation, reply),
+                        None => reply.error(Errno::STALE),
+                    }
+                }
                 Ok(Operation::GetXattr { name, size })
                     if header.node == NodeId::ROOT && name == REQUEST_COUNT_XATTR =>
                 {
@@ -220,6 +166,56 @@ impl Session {
             }
         }
     }
+
+    fn wait_for_work(&self) {
+        let requests = PollFd::new(&self.kernel.device, PollFlags::IN);
+        let _ = match &self.sentinel {
+            Some(it) => poll(&mut [requests, PollFd::new(it.bell(), PollFlags::IN)], None),
+            None => poll(&mut [requests], None),
+        };
+    }
+}
+
+type Connection = (Kernel, Abilities);
+
+/// Returns `None` without the privilege to make a mount namespace.
+fn with_hidden_root(
+    mountpoint: &Path,
+    connect: impl Fn(NodeId) -> Result<Connection, MountError> + Sync,
+) -> Option<Result<Connection, MountError>> {
+    let refused = |error| MountError::Refused(format!("cannot attach the root: {error}"));
+    let connect = || {
+        let connection = connect(hidden_root::REAL_ROOT)?;
+        let root = hidden_root::detach_real_root(&connection.0, mountpoint, &mut vec![0; BUFFER]);
+        Ok((connection, root.map_err(refused)?))
+    };
+    let in_private = || hidden_root::enter_private_namespace().is_ok().then(connect);
+    let connected = std::thread::scope(|scope| scope.spawn(in_private).join());
+    Some(connected.expect("mounting does not panic")?.and_then(|(connection, root)| {
+        // On failure the connection must end first, or dropping `root` would wait for its answers.
+        let attached = hidden_root::attach(&root, mountpoint).map(|()| connection);
+        attached.map_err(refused)
+    }))
+}
+
+fn connect(
+    mountpoint: &Path,
+    loop_device: Option<&Path>,
+    options: &MountOptions,
+    root: NodeId,
+) -> Result<Connection, MountError> {
+    let (device, hears_syncs) = attach::attach(mountpoint, loop_device, options)?;
+    let kernel = Kernel { device: Arc::new(device), root };
+    let offered = match shake_hands(&kernel) {
+        Ok(offered) => offered,
+        Err(error) => {
+            drop(kernel);
+            let _ = attach::unmount(mountpoint);
+            return Err(error);
+        }
+    };
+    rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
+    Ok((kernel, Abilities { hears_syncs, ..offered }))
 }
 
 /// The count has a fixed width, so that it still fits a buffer that was sized by an earlier call.
@@ -230,34 +226,4 @@ fn reply_with_count(reply: Reply, count: u64, room: u32) {
         room if room < text.len() => reply.error(Errno::RANGE),
         _ => reply.data(text.as_bytes()),
     }
-}
-
-/// Returns the kernel's minor protocol version, and whether it maps direct files.
-fn shake_hands(kernel: &Kernel) -> Result<(u32, bool), MountError> {
-    let mut buffer = vec![0; BUFFER];
-    let len = rustix::io::read(&kernel.device, &mut buffer).map_err(MountError::Handshake)?;
-    let mut fields = Fields(&buffer[..len]);
-    let mut offer = || {
-        let header = Header::decode(&mut fields)?;
-        Ok((header, fields.u32()?, fields.u32()?, fields.skip(4)?.u32()?))
-    };
-    let (header, major, minor, offered) = offer().map_err(MountError::Handshake)?;
-    if header.opcode != opcode::INIT
-        || major != PROTOCOL.0
-        || offered & feature::NEEDED != feature::NEEDED
-    {
-        return Err(MountError::OldKernel { major, minor });
-    }
-    let second_word = fields.u32().unwrap_or(0) & feature::DIRECT_IO_ALLOW_MMAP;
-    let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
-    let mut out = Record::new();
-    out.u32(PROTOCOL.0)
-        .u32(PROTOCOL.1)
-        .u32(read_ahead)
-        .u32(feature::NEEDED | offered & feature::INIT_EXT);
-    out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
-    out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
-    out.u32(second_word).zeros(28);
-    kernel.send(0, header.id.0, &[&out.0]).map_err(MountError::Handshake)?;
-    Ok((minor, second_word != 0))
 }

@@ -1,5 +1,5 @@
-//! What no safe wrapper offers: loop devices, mount namespaces, file handles, a write that faults,
-//! and a process that outlives us.
+//! What no safe wrapper offers: loop devices, mount namespaces, file handles, a thread's own
+//! descriptors, a write that faults, and a process that outlives us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 
-use rustix::fs::MemfdFlags;
+use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, WaitOptions};
 
@@ -26,16 +26,14 @@ pub fn memory_file() -> io::Result<File> {
     Ok(File::from(rustix::fs::memfd_create("fuse", MemfdFlags::CLOEXEC)?))
 }
 
-/// Makes a loop device on a few empty pages of memory. It lasts until its last user closes it.
-pub fn loop_device() -> io::Result<(PathBuf, File)> {
+/// Makes a loop device, which lasts until its last user closes it.
+pub fn loop_device(backing: &File) -> io::Result<(PathBuf, File)> {
     const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
     const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
     const AUTOCLEAR: u32 = 4;
     const ATTEMPTS: usize = 100;
     const { assert!(size_of::<LoopConfig>() == 304) };
 
-    let backing = memory_file()?;
-    backing.set_len(64 << 10)?;
     let config = LoopConfig {
         backing: backing.as_raw_fd() as u32,
         block_size: 0,
@@ -71,12 +69,12 @@ fn last_errno() -> Errno {
     Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)
 }
 
-/// An `O_PATH` descriptor for an inode of the FUSE file system that `mount` is on.
-pub fn open_node(mount: &OwnedFd, node: u64) -> Result<OwnedFd, Errno> {
+/// Opens an inode of the FUSE file system that `mount` is on.
+pub fn open_node(mount: &OwnedFd, node: u64, flags: OFlags) -> Result<OwnedFd, Errno> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // `struct file_handle`: its length and kind, then the node id and a generation of zero.
     let handle = [12, FILEID_INO64_GEN, (node >> 32) as u32, node as u32, 0];
-    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    let flags = (flags | OFlags::CLOEXEC).bits();
     // SAFETY: the kernel reads as much of `handle` as it says, and returns a descriptor of our own.
     unsafe {
         match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &handle, flags) {
@@ -92,6 +90,51 @@ pub fn unshare_mounts() -> Result<(), Errno> {
     match unsafe { libc::unshare(libc::CLONE_NEWNS) } {
         -1 => Err(last_errno()),
         _ => Ok(()),
+    }
+}
+
+/// Starts a thread whose table of descriptors is its own, and has only this one and the standard
+/// three. The descriptor is then closed as soon as that thread is killed, whatever others wait for.
+///
+/// `work` must use no other descriptor, and must hand this one to no other thread.
+pub fn with_only(
+    descriptor: OwnedFd,
+    work: impl FnOnce(OwnedFd) + Send + 'static,
+) -> io::Result<()> {
+    let (kept, (tell, outcome)) = (descriptor.as_raw_fd() as u32, std::sync::mpsc::channel());
+    let close = |first: u32, last: u32, flags: u32| {
+        // SAFETY: it closes only copies, in a table that no other thread has.
+        match unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    std::thread::Builder::new().spawn(move || {
+        let unshared = close(kept + 1, u32::MAX, libc::CLOSE_RANGE_UNSHARE);
+        let has_own_table = unshared.is_ok();
+        let _ = tell.send(unshared);
+        if has_own_table {
+            let _ = close(3, kept.saturating_sub(1), 0);
+            // SAFETY: this copy is open, and nothing else owns it.
+            work(unsafe { OwnedFd::from_raw_fd(kept as i32) });
+        }
+    })?;
+    outcome.recv().map_err(io::Error::other)?
+}
+
+/// Dirties the first page of a file through a shared mapping.
+pub fn store_through_a_mapping(file: &File) -> Result<(), Errno> {
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: nobody else knows the mapping. The kernel makes the store, so a fault is no signal.
+    unsafe {
+        let page =
+            libc::mmap(std::ptr::null_mut(), 1, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
+        if page == libc::MAP_FAILED {
+            return Err(last_errno());
+        }
+        let stored = libc::syscall(libc::SYS_getrandom, page, 1, 0) == 1;
+        libc::munmap(page, 1);
+        if stored { Ok(()) } else { Err(Errno::FAULT) }
     }
 }
 
@@ -114,9 +157,10 @@ pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), 
 /// notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
 /// now never answer. It would keep the descriptor open for ever, and with it hang the mount's
 /// users and every `sync` on the machine.
-pub fn abort_when_we_die(switch: OwnedFd) {
+pub fn abort_when_we_die(switch: OwnedFd) -> io::Result<()> {
     // The child is told when the thread that forked it ends, so that thread does nothing else.
-    std::thread::spawn(move || {
+    // Nor does it share our descriptors: the last thread that does must close them, and may wait.
+    with_only(switch, |switch| {
         let (parent, switch_fd) = (std::process::id() as libc::pid_t, switch.as_raw_fd());
         // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
         let child = unsafe {
@@ -144,5 +188,5 @@ pub fn abort_when_we_die(switch: OwnedFd) {
             let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
             let _ = rustix::io::retry_on_intr(wait);
         }
-    });
+    })
 }

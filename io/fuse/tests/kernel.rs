@@ -23,7 +23,7 @@ struct OneFile {
     dir: tempfile::TempDir,
     state: Arc<Mutex<State>>,
     kernel: Kernel,
-    sync: SyncDelivery,
+    abilities: Abilities,
 }
 
 impl OneFile {
@@ -32,7 +32,7 @@ impl OneFile {
         let options = MountOptions { name: "test", plain, ..MountOptions::default() };
         let session = Session::mount(dir.path(), &options).unwrap();
         let state = Arc::new(Mutex::new(State { content, ..State::default() }));
-        let (kernel, sync) = (session.kernel(), session.sync_delivery().clone());
+        let (kernel, abilities) = (session.kernel(), session.abilities());
         let shared = state.clone();
         std::thread::spawn(move || {
             session.serve(
@@ -40,7 +40,7 @@ impl OneFile {
                 |request, reply, ()| answer(&mut shared.lock().unwrap(), request, reply),
             )
         });
-        OneFile { dir, state, kernel, sync }
+        OneFile { dir, state, kernel, abilities }
     }
 
     fn file(&self) -> PathBuf {
@@ -97,8 +97,7 @@ fn syncfs_arrives_exactly_when_the_session_says_that_it_does() {
         let mount = OneFile::mount(plain, None);
         rustix::fs::syncfs(File::open(mount.dir.path()).unwrap()).unwrap();
         let arrived = mount.state().syncs > 0;
-        assert!(arrived || mount.sync != SyncDelivery::Arrives);
-        assert_eq!(arrived, !plain, "{:?}", mount.sync);
+        assert_eq!((arrived, mount.abilities.hears_syncs), (!plain, !plain));
     }
 }
 
@@ -118,8 +117,9 @@ fn an_absent_name_is_cached_until_the_kernel_is_told() {
 fn unused_inodes_are_forgotten_when_pruned() {
     let mount = OneFile::mount(true, Some("text"));
     let in_use = File::open(mount.file()).unwrap();
-    if !mount.kernel.notify(Notice::Prune(&[FILE])) {
-        return eprintln!("this kernel is older than Linux 6.18");
+    assert_eq!(mount.kernel.notify(Notice::Prune(&[FILE])), mount.abilities.prunes);
+    if !mount.abilities.prunes {
+        return eprintln!("this kernel cannot prune");
     }
     assert_eq!((text(&in_use), mount.state().forgets), ("text".into(), 0));
     drop(in_use);

@@ -16,6 +16,7 @@
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
+//! | `lacks` | what the operator is told about this kernel |
 //! | `handles`, `acl`, `convert` | the kernel's numbers for open files, and its encodings |
 
 mod acl;
@@ -27,6 +28,7 @@ mod file_handles;
 mod files;
 mod handles;
 mod kernel;
+mod lacks;
 mod locks;
 mod names;
 mod options;
@@ -37,8 +39,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use baton_client::{Client, Host};
+use baton_fuse::Session;
 pub use baton_fuse::{MountError, MountOptions};
-use baton_fuse::{Session, SyncDelivery};
 use baton_net::latency::Recorder;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -67,13 +69,8 @@ impl Mount {
     ) -> Result<Mount, MountError> {
         options.kernel.name = "baton";
         let session = Arc::new(Session::mount(at, &options.kernel)?);
-        if let SyncDelivery::Missing(why) = session.sync_delivery() {
-            tracing::warn!(
-                "sync and syncfs will not reach this mount ({why}), so every write waits until it \
-                 is durable; mount as root, with loop devices, to make writes fast"
-            );
-            options.client.write_through = true;
-        }
+        lacks::report(session.abilities());
+        options.client.write_through |= !session.abilities().hears_syncs;
         let file_system = FileSystem::new(host, &session, at, options);
         let sweeper = tokio::spawn(file_system.clone().keep_house()).abort_handle();
 

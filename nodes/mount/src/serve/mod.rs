@@ -83,7 +83,7 @@ impl FileSystem {
             caches.clone(),
             attrs.clone(),
             sync_close,
-            session.maps_direct_files(),
+            session.abilities().maps_direct_files,
             options.mapped_bytes,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone(), long_names));

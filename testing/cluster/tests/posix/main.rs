@@ -13,6 +13,7 @@ mod mounting;
 mod names;
 mod programs;
 mod suites;
+mod syncing;
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};

@@ -1,0 +1,97 @@
+//! A file of zeros that we serve to ourselves, for what the kernel does when it is written or synced.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_set_string};
+
+use crate::handshake::{BUFFER, shake_hands};
+use crate::request::{Header, OWN_FILE};
+use crate::wire::Fields;
+use crate::{Attr, Entry, HandleId, Kernel, NodeId, Opened, Operation, Reply, sys};
+
+/// Two pages, on any machine.
+pub(crate) const SIZE: u64 = 128 << 10;
+const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// Never answers `ENOSYS`, after which the kernel would spare a whole mount that kind of request.
+pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
+    let mode = libc::S_IFREG | 0o600;
+    let attr = Attr { ino: OWN_FILE.0, size: SIZE, mode, nlink: 1, ..Attr::default() };
+    match operation {
+        Operation::Lookup { .. } => reply.entry(&Entry {
+            node: OWN_FILE,
+            attr,
+            name_timeout: FOR_EVER,
+            attr_timeout: FOR_EVER,
+        }),
+        Operation::GetAttr { .. } => reply.attr(&attr, FOR_EVER),
+        Operation::Open { .. } => {
+            let handle = HandleId(u64::MAX);
+            reply.opened(&Opened { handle, direct, keep_pages: true, flush_on_close: false })
+        }
+        Operation::Read { size, .. } => reply.data(&vec![0; *size as usize]),
+        Operation::Write { data, .. } => reply.count(data.len() as u32),
+        Operation::Flush { .. }
+        | Operation::Fsync { .. }
+        | Operation::Release { .. }
+        | Operation::SyncFs => reply.done(),
+        _ => reply.error(Errno::NODATA),
+    }
+}
+
+/// Opens the file in a new file system, which is attached nowhere and ends when the file is closed.
+/// Every request waits for `admit`, and fails if that does. `admit` must use no descriptor.
+pub(crate) fn in_a_file_system_of_its_own(
+    block_device: Option<&Path>,
+    admit: impl FnMut(&Operation) -> Result<(), Errno> + Send + 'static,
+) -> io::Result<File> {
+    let flags = OFlags::RDWR | OFlags::CLOEXEC;
+    let device = rustix::fs::open("/dev/fuse", flags, Mode::empty())?;
+    let kind = if block_device.is_some() { "fuseblk" } else { "fuse" };
+    let context = rustix::mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    if let Some(source) = block_device {
+        fsconfig_set_string(&context, "source", source)?;
+    }
+    fsconfig_set_string(&context, "fd", device.as_raw_fd().to_string())?;
+    fsconfig_set_string(&context, "rootmode", "40000")?;
+    fsconfig_set_string(&context, "user_id", rustix::process::getuid().as_raw().to_string())?;
+    fsconfig_set_string(&context, "group_id", rustix::process::getgid().as_raw().to_string())?;
+    rustix::mount::fsconfig_create(&context)?;
+    // When we are killed, closing our other descriptors can wait for this file system. So its
+    // device must be closed by a thread that closes nothing else.
+    sys::with_only(device, |device| serve(device, admit))?;
+    let root =
+        rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+    Ok(rustix::fs::openat(root, "baton", flags, Mode::empty())?.into())
+}
+
+fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
+    let kernel = Kernel { device: Arc::new(device), root: NodeId::ROOT };
+    if shake_hands(&kernel).is_err() {
+        return;
+    }
+    let mut buffer = vec![0; BUFFER];
+    loop {
+        let mut fields = match rustix::io::read(&kernel.device, &mut buffer) {
+            Ok(len) => Fields(&buffer[..len]),
+            Err(Errno::INTR | Errno::NOENT) => continue,
+            Err(_) => return,
+        };
+        let Ok(header) = Header::decode(&mut fields) else { return };
+        let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
+        match Operation::decode(&header, &mut fields).and_then(|it| admit(&it).map(|()| it)) {
+            Ok(Operation::GetAttr { .. }) if header.node == NodeId::ROOT => {
+                reply.attr(&Attr { mode: libc::S_IFDIR | 0o700, ..Attr::default() }, FOR_EVER)
+            }
+            Ok(operation) => answer(&operation, reply, true),
+            Err(error) => reply.error(error),
+        }
+    }
+}

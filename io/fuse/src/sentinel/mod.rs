@@ -1,0 +1,186 @@
+//! Hears of `sync` and `syncfs` under a kernel that sends no request for them.
+//!
+//! Both calls end by writing the dirty pages of the mount's block device, and waiting for them. So
+//! that device always has one page that is dirty or being written, and we serve the file behind it.
+//! When the write comes, we first dirty the next page, then sync, and only then let the write end.
+//! Whenever a caller looks, it therefore finds a page whose sync has not begun, and waits for it.
+//! It does not matter who writes the page, or why: the kernel's own write-back costs only a sync.
+//!
+//! `journal/sync-on-old-kernels.md` goes through the races.
+
+mod trigger;
+mod write_backs;
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard, RwLockReadGuard};
+
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+
+pub(crate) use self::trigger::Trigger;
+use self::trigger::{Device, Firing};
+use self::write_backs::WriteBacks;
+use crate::reply::Observer;
+use crate::request::{Header, OWN_FILE, opcode};
+use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, sys};
+
+pub(crate) struct Sentinel {
+    kernel: Kernel,
+    inode_probe: Option<InodeProbe>,
+    device: Device,
+    write_backs: Arc<WriteBacks>,
+    state: Mutex<State>,
+    /// Both say that a sync waits to be taken: the flag to busy threads, the bell to one that polls.
+    has_sync: AtomicBool,
+    bell: OwnedFd,
+}
+
+#[derive(Default)]
+struct State {
+    sync: Option<Reply>,
+    /// With which the write-back of our own file is to fail.
+    error: Option<Errno>,
+    is_unmounted: bool,
+    has_ended: bool,
+}
+
+/// Must be held from before a request is read until it has been noted.
+pub(crate) struct Reading<'a> {
+    sentinel: &'a Sentinel,
+    _held: RwLockReadGuard<'a, ()>,
+}
+
+impl Sentinel {
+    /// The file system must be mounted already, since mounting drops the device's pages.
+    pub fn post(
+        loop_device: File,
+        Trigger(firings): Trigger,
+        kernel: Kernel,
+        inode_probe: Option<InodeProbe>,
+    ) -> Arc<Sentinel> {
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let (write_backs, state, has_sync) = Default::default();
+        let bell = bell.expect("descriptors can be opened");
+        let device = Device(loop_device);
+        device.arm(None);
+        let sentinel =
+            Arc::new(Sentinel { kernel, inode_probe, device, write_backs, state, has_sync, bell });
+        let posted = Arc::downgrade(&sentinel);
+        // Firings come one at a time. But the thread of one may be the last to use the mount or the
+        // device, and letting go of those waits for the next firing. So each gets its own thread.
+        std::thread::spawn(move || {
+            for (firing, posted) in firings.into_iter().zip(std::iter::repeat(posted)) {
+                std::thread::spawn(move || posted.upgrade().map(|it| it.handle(firing)));
+            }
+        });
+        sentinel
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+
+    fn handle(&self, firing: Firing) {
+        if self.state().is_unmounted {
+            return firing.end(Ok(()));
+        }
+        self.device.arm(Some(&firing));
+        match self.write_backs.wait(&self.kernel).and_then(|()| self.sync()) {
+            Err(error) if !self.state().is_unmounted => {
+                // It stays open until the firing has ended, since closing it may end the mount.
+                let root = self.inode_probe.as_ref().and_then(|it| it.open_root().ok());
+                let is_recorded =
+                    root.as_ref().is_some_and(|root| self.record(error, root).is_ok());
+                firing.end(if is_recorded { Ok(()) } else { Err(error) })
+            }
+            _ => firing.end(Ok(())),
+        }
+    }
+
+    /// Has a serving thread pass a `SyncFs` to the file system, and waits for the answer.
+    fn sync(&self) -> Result<(), Errno> {
+        let (tell, outcome) = mpsc::channel();
+        let mut reply = Reply::new(self.kernel.clone(), RequestId(0), false);
+        reply.observe(tell);
+        let mut state = self.state();
+        state.sync = Some(reply).filter(|_| !state.has_ended);
+        self.has_sync.store(true, SeqCst);
+        rustix::io::write(&self.bell, &1u64.to_ne_bytes())?;
+        drop(state);
+        outcome.recv().unwrap_or(Err(Errno::IO))
+    }
+
+    /// Records an error in the mount's superblock, where `syncfs` finds it once through each open
+    /// file. The device could tell only one of several callers, and only `EIO`. What records an
+    /// error there is a failed write-back, so we make one, in a file that has no name.
+    fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
+        let file = File::from(sys::open_node(root, OWN_FILE.0, OFlags::RDWR)?);
+        // A fault that had to ask for the page could hold up the threads that are to answer.
+        file.read_exact_at(&mut [0], 0).map_err(|_| Errno::IO)?;
+        self.state().error = Some(error);
+        sys::store_through_a_mapping(&file)?;
+        let _ = file.sync_data();
+        if self.state().error.take().is_none() { Ok(()) } else { Err(Errno::IO) }
+    }
+
+    pub fn answer_for_own_file(&self, operation: &Operation, reply: Reply) {
+        let is_write = matches!(operation, Operation::Write { .. });
+        let error = self.state().error.take_if(|_| is_write);
+        match error {
+            Some(error) => reply.error(error),
+            None => own_file::answer(operation, reply, false),
+        }
+    }
+
+    /// Is readable while a sync waits to be taken.
+    pub fn bell(&self) -> &OwnedFd {
+        &self.bell
+    }
+
+    pub fn take_sync(&self) -> Option<Reply> {
+        if !self.has_sync.load(SeqCst) {
+            return None;
+        }
+        let mut state = self.state();
+        self.has_sync.store(false, SeqCst);
+        let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+        state.sync.take()
+    }
+
+    pub fn begin_reading(&self) -> Reading<'_> {
+        Reading { sentinel: self, _held: self.write_backs.begin_reading() }
+    }
+
+    /// The connection has ended. If it was aborted, the trigger stays armed, and syncs fail.
+    pub fn stand_down(&self) {
+        self.write_backs.end();
+        let mut state = self.state();
+        (state.has_ended, state.sync) = (true, None);
+        let is_unmounted = state.is_unmounted;
+        drop(state);
+        // Otherwise the kernel might write the page after we have gone, and log an I/O error.
+        if is_unmounted {
+            self.device.fire();
+        }
+    }
+}
+
+impl Reading<'_> {
+    pub fn note(self, header: &Header, operation: Option<&Operation>, reply: &mut Reply) {
+        if header.opcode == opcode::DESTROY {
+            self.sentinel.state().is_unmounted = true;
+        }
+        self.sentinel.write_backs.note(header, operation, reply);
+    }
+}
+
+impl Observer for Sender<Result<(), Errno>> {
+    fn answered(&self, outcome: Result<(), Errno>) {
+        let _ = self.send(outcome);
+    }
+}

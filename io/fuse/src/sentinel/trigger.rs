@@ -1,0 +1,63 @@
+//! A loop device with one dirty page, whose write-back comes to us and waits for our word.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use rustix::io::Errno;
+
+use crate::{Operation, own_file};
+
+/// The mount's block size. Writing a whole block reads nothing first.
+const BLOCK: usize = 4096;
+const SECOND_PAGE: u64 = own_file::SIZE / 2;
+
+pub(crate) struct Trigger(pub(super) Receiver<Firing>);
+
+pub(super) struct Device(pub File);
+
+/// The page is being written, and whoever syncs the device waits. Dropped, it fails the write.
+pub(super) struct Firing {
+    offset: u64,
+    outcome: Sender<Result<(), Errno>>,
+}
+
+impl Trigger {
+    /// Also returns the file that must be behind the loop device.
+    pub fn new() -> io::Result<(File, Trigger)> {
+        let (fire, firings) = mpsc::channel();
+        let backing = own_file::in_a_file_system_of_its_own(None, move |operation| {
+            let Operation::Write { offset, .. } = *operation else { return Ok(()) };
+            let (outcome, told) = mpsc::channel();
+            let _ = fire.send(Firing { offset, outcome });
+            told.recv().unwrap_or(Err(Errno::IO))
+        })?;
+        Ok((backing, Trigger(firings)))
+    }
+}
+
+impl Device {
+    /// Two pages take turns. The one that is being written will not do, because the kernel may have
+    /// locked it to move it in memory, and then keeps the lock until the write has ended.
+    pub fn arm(&self, after: Option<&Firing>) {
+        let offset = if after.is_some_and(|it| it.offset < SECOND_PAGE) { SECOND_PAGE } else { 0 };
+        // Only a lack of memory can fail this, and no sync may pass until it has worked.
+        while let Err(error) = self.0.write_all_at(&[0; BLOCK], offset) {
+            tracing::error!(%error, "cannot write to the loop device, so syncs must wait");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    }
+
+    /// Fires the trigger if it is armed, and waits for the outcome.
+    pub fn fire(&self) {
+        let _ = self.0.sync_data();
+    }
+}
+
+impl Firing {
+    pub fn end(self, outcome: Result<(), Errno>) {
+        let _ = self.outcome.send(outcome);
+    }
+}

@@ -1,0 +1,43 @@
+//! What a mount tells its operator about the kernel and the privileges that it has found.
+
+use baton_fuse::Abilities;
+
+/// Logs a warning for each thing that is missing, with what that costs.
+pub fn report(abilities: Abilities) {
+    let costs = [
+        (
+            abilities.hears_syncs,
+            "without a loop device this mount cannot hear of sync and syncfs, so every write waits \
+             until it is durable, and only msync and fsync cover stores into mappings; mount as \
+             root, outside a user namespace and with loop devices, to make writes fast",
+        ),
+        (
+            abilities.maps_direct_files,
+            "this kernel cannot map a file that bypasses its page cache, so files that are open \
+             for reading and writing go through that cache, which is slower when they are shared",
+        ),
+        (
+            abilities.expires_names,
+            "this kernel can only drop a name, and not mark it as expired, so a change by another \
+             mount can detach what is mounted below that name",
+        ),
+        (
+            abilities.probes_inodes,
+            "without the capability CAP_DAC_READ_SEARCH this mount cannot check the sizes that \
+             the kernel believes, so reads bypass the kernel's page cache",
+        ),
+        (
+            abilities.sees_callers && abilities.numbers_every_caller,
+            "this mount is in a pid namespace of its own, and a caller that it cannot see in /proc \
+             gets an error where the kernel's request leaves its meaning open",
+        ),
+        (
+            abilities.aborts_when_killed,
+            "this mount cannot reach /sys/fs/fuse/connections, so if it is killed while it waits \
+             for the cluster, its callers may hang until somebody runs `umount --force`",
+        ),
+    ];
+    for (_, cost) in costs.into_iter().filter(|(has, _)| !has) {
+        tracing::warn!("{cost}");
+    }
+}
