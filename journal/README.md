@@ -55,6 +55,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [A shard's cost](shard-cost.md) | Microseconds and bytes in the core |
 | [Buffered names](buffered-names.md) | Creates that do not wait, for `tar` |
 | [Witnesses](witnesses.md) | Answering a change once two other servers hold it, ahead of the store |
+| [Deposits](deposits.md) | Why a successor that is cut off from its witnesses asks the store, and not a majority |
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 | [The options together](second-round-figures.md) | Every run of the night and of everyday work against `cb817b4`, and what is still slow |
 

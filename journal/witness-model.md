@@ -58,7 +58,7 @@ finish in five minutes, so moves are checked in full only with takeovers that lo
 takeovers and three losses: 11.8 million states.
 
 The model counts a witness that a successor cannot reach as lost. The simulator later showed what that hides: one successor that is itself cut off
-from both witnesses fences blind, although nobody would say that three servers were lost. That is among the [known limits](../docs/limits.md).
+from both witnesses fences blind, although nobody would say that three servers were lost. [Deposits](deposits.md) mend that, and the model can now let any successor give up on its witnesses.
 
 It also leaves out leases and capabilities, which the model of the handoff has; transactions; trimming; ids and inode numbers that a blind fence must not
 hand out again; and real time. Rule 6's wait is an assumption in the model, not a clock. If the wait is too short, a change is lost with

@@ -4,16 +4,29 @@
 //! them. Once both of its witnesses hold an edit, the shard may answer **early**, ahead of the store.
 //! A successor **seals** one of them, and puts what that witness holds into its fence.
 //!
+//! A successor may be unable to reach witnesses that are well. So a witness that is left holding edits
+//! also writes them to the store, as a [`Deposit`], where any successor finds them.
+//!
 //! Any of these messages may be lost, repeated or overtaken. Edits are never sent twice: whatever a
 //! witness has missed soon reaches the store, and the witness then carries on from there.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::{Leases, ShardId};
 
 /// The most bytes of edits that a shard has with its witnesses and not in the store.
 pub const TAIL_BYTES_MAX: usize = 1 << 20;
+
+/// A witness deposits a tail once this many of its ticks have each found the same oldest batch.
+pub const TICKS_TO_DEPOSIT: u32 = 4;
+
+/// How often a witness looks for tails that have been left with it.
+pub fn witness_tick(leases: Leases) -> Duration {
+    leases.read / 16
+}
 
 /// One start of one server. A server that has restarted has forgotten what it held, and so is
 /// another witness.
@@ -71,4 +84,19 @@ pub enum Testimony {
     Holding { through: u64 },
     /// All that the witness holds of the term, in order. There may be gaps.
     Sealed { tail: Vec<Batch> },
+}
+
+/// A copy of a witness's tail in the store. A shard has one, which is only ever swapped for one that
+/// reaches further. That loses nothing, since whatever the later one lacks is in the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Every edit of that term up to this one is in `tail` or in the log.
+    pub reaches: LogMark,
+    pub tail: Vec<Batch>,
+}
+
+impl Deposit {
+    pub fn key(shard: ShardId) -> String {
+        format!("tail/{shard}")
+    }
 }

@@ -197,7 +197,7 @@ pub enum Event {
     TailRecovered {
         edits: u64,
     },
-    /// No witness could be reached, so whatever was answered early after `kept` is lost.
+    /// No witness could be reached. Whatever was answered early after `kept` is lost.
     FencedBlind {
         kept: LogMark,
     },

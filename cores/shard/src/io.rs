@@ -29,8 +29,9 @@ pub enum LogIo {
     Read(u64),
     Append(u64),
     Trim,
-    /// A read that only shows that the store answers.
+    /// A write that only shows that the store takes writes.
     Probe,
+    ReadDeposit,
     ReadAnchor,
     WriteAnchor,
 }

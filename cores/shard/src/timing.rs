@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use baton_protocol::witness::{TICKS_TO_DEPOSIT, witness_tick};
 use baton_protocol::{Leases, stretch_for_drift};
+
+/// What dividing a lease can be off by, summed over a few intervals.
+const ROUNDING: Duration = Duration::from_nanos(4);
 
 /// The shard's intervals. They scale with the leases, so that tests can shrink them all at once.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +27,10 @@ impl Timing {
         assert!(4 * self.heartbeat() <= lease, "one slow append does not end the shard's lease");
         assert!(2 * self.claim_poll() <= self.claim_lease(), "reads of the claim overlap");
         assert!(3 * self.roll_call() <= self.witness_silence(), "a witness is asked again first");
+        assert!(
+            self.roll_call() + tick <= witness_tick(self.0) * (TICKS_TO_DEPOSIT - 1) + ROUNDING,
+            "a witness hears that its tail is stored before it deposits it"
+        );
         assert!(4 * tick <= self.contention(), "waiting changes renew their marks in time");
         assert!(2 * self.callback_resend() <= self.writer_silence(), "a writer is asked twice");
         assert!(self.crowded_renewal() <= self.write_lease() / 2, "holds are renewed in time");
@@ -124,9 +132,11 @@ impl Timing {
     }
 
     /// How long a successor that reaches no witness waits before it fences blind. Its predecessor
-    /// answers early only under a lease from the claim, and is then given time to store the rest.
+    /// answers early only under a lease from the claim. Then the witnesses notice that they have been
+    /// left with a tail, and are given time to deposit it.
     pub fn blind_wait(self) -> Duration {
-        stretch_for_drift(self.claim_lease()) + self.0.read / 4
+        stretch_for_drift(self.claim_lease() + witness_tick(self.0) * TICKS_TO_DEPOSIT)
+            + self.0.read / 4
     }
 }
 

@@ -1,24 +1,31 @@
 //! The witness core: it keeps the newest edits of other servers' shards in memory, until it is told
 //! that the store has them. [`baton_protocol::witness`] describes the conversation.
 //!
-//! A witness cannot read the edits, needs no clock, and speaks only when it is spoken to.
+//! A witness cannot read the edits. Beside answering, it does one thing: it writes a tail to the store
+//! if its owner does not say in time that the store has it.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::ShardId;
 use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
 use baton_protocol::witness::{
-    Batch, FromWitness, Order, TAIL_BYTES_MAX, Testimony, ToWitness, WitnessId,
+    Batch, Deposit, FromWitness, LogMark, Order, TAIL_BYTES_MAX, TICKS_TO_DEPOSIT, Testimony,
+    ToWitness, WitnessId,
 };
+use baton_protocol::{ShardId, codec};
 
 /// The memory that a batch takes beside its edits.
 const BATCH_OVERHEAD: usize = 64;
 /// The most memory for one shard. A shard stays far below this, unless its messages are reordered.
 const MEMORY_MAX: usize = 8 * TAIL_BYTES_MAX;
+/// A deposit is tried again beside the earlier attempts, so that one slow request does not lose it.
+const ATTEMPTS_MAX: u32 = 4;
 
 pub struct Witness {
     id: WitnessId,
     tails: BTreeMap<ShardId, Tail>,
+    /// By shard, the attempts at a deposit that are under way.
+    attempts: BTreeMap<ShardId, u32>,
 }
 
 /// What is kept of the latest term of one shard. A later term begins only once its fence is in the
@@ -32,12 +39,16 @@ struct Tail {
     /// By the LSN that each follows.
     batches: BTreeMap<u64, Batch>,
     memory: usize,
+    /// The ticks since the oldest batch became the oldest.
+    age: u32,
+    /// The store is known to have a deposit that reaches this far.
+    deposited: u64,
 }
 
 impl Witness {
     /// The incarnation in `id` must differ for every start of the server.
     pub fn new(id: WitnessId) -> Witness {
-        Witness { id, tails: BTreeMap::new() }
+        Witness { id, tails: BTreeMap::new(), attempts: BTreeMap::new() }
     }
 
     /// Returns the answer for the sender, if the sender deserves one.
@@ -63,13 +74,66 @@ impl Witness {
         };
         Some(FromWitness { witness: self.id, term, testimony })
     }
+
+    /// To be called every [`witness_tick`](baton_protocol::witness::witness_tick). Returns the first
+    /// operation of each attempt at a deposit. Every result must be given to [`Witness::stored`].
+    pub fn tick(&mut self) -> Vec<(ShardId, StoreOp)> {
+        let mut begun = Vec::new();
+        for (&shard, tail) in self.tails.iter_mut().filter(|(_, tail)| tail.is_only_here()) {
+            tail.age = TICKS_TO_DEPOSIT.min(tail.age + 1);
+            let attempts = self.attempts.entry(shard).or_default();
+            if tail.age == TICKS_TO_DEPOSIT
+                && *attempts < ATTEMPTS_MAX
+                && !is_off(Defence::WitnessesDeposit)
+            {
+                *attempts += 1;
+                begun.push((shard, StoreOp::Get { key: Deposit::key(shard) }));
+            }
+        }
+        begun
+    }
+
+    /// Returns the attempt's next operation, if it has one. An attempt reads the shard's deposit, and
+    /// swaps it if it falls short. The next attempt finds out how that went.
+    pub fn stored(&mut self, shard: ShardId, result: StoreResult) -> Option<StoreOp> {
+        let swap = result.ok().and_then(|reply| self.tails.get_mut(&shard)?.swap_for(shard, reply));
+        if swap.is_none() {
+            *self.attempts.get_mut(&shard).expect("an attempt was begun") -= 1;
+        }
+        swap
+    }
 }
 
 impl Tail {
+    /// Whether it has acknowledged edits that the store is not known to have.
+    fn is_only_here(&self) -> bool {
+        let oldest = self.batches.first_key_value();
+        self.deposited < self.through && oldest.is_some_and(|(after, _)| *after < self.through)
+    }
+
+    fn swap_for(&mut self, shard: ShardId, found: StoreReply) -> Option<StoreOp> {
+        let (key, reaches) = (Deposit::key(shard), LogMark { term: self.term, lsn: self.through });
+        let when = match found {
+            StoreReply::Found { body, version } => {
+                if codec::unseal::<Deposit>(&key, &body).is_ok_and(|it| it.reaches >= reaches) {
+                    self.deposited = self.through;
+                }
+                Condition::Matches(version)
+            }
+            StoreReply::Missing => Condition::Absent,
+            StoreReply::Written(_) | StoreReply::Deleted => return None,
+        };
+        self.is_only_here().then(|| {
+            let tail = self.batches.range(..self.through).map(|(_, it)| it.clone()).collect();
+            StoreOp::Put { body: codec::seal(&key, &Deposit { reaches, tail }), key, when }
+        })
+    }
+
     fn hold(&mut self, stored: u64, batches: Vec<Batch>) -> u64 {
         let memory = |batch: &Batch| BATCH_OVERHEAD + batch.edits.len();
         while let Some(first) = self.batches.first_entry().filter(|it| it.get().through <= stored) {
             self.memory -= memory(&first.remove());
+            self.age = 0;
         }
         self.through = self.through.max(stored);
         for batch in batches {
@@ -89,6 +153,8 @@ impl Tail {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::store::Version;
+
     use super::*;
 
     fn witness() -> Witness {
@@ -130,6 +196,39 @@ mod tests {
         assert_eq!(tell(witness, 1, Order::Seal), sealed);
         assert_eq!(hold(witness, 3, 0, batch(0, 1)), Some(1));
         assert_eq!(tell(witness, 1, Order::Seal), None);
+    }
+
+    fn attempts_in(witness: &mut Witness, ticks: u32) -> usize {
+        (0..ticks).map(|_| witness.tick().len()).sum()
+    }
+
+    fn found(term: u64, lsn: u64) -> StoreResult {
+        let deposit = Deposit { reaches: LogMark { term, lsn }, tail: Vec::new() };
+        let body = codec::seal(&Deposit::key(ShardId(0)), &deposit);
+        Ok(StoreReply::Found { body, version: Version("1".into()) })
+    }
+
+    #[test]
+    fn it_deposits_nothing_while_the_owner_keeps_storing() {
+        let witness = &mut witness();
+        for lsn in 0..10 {
+            hold(witness, 1, lsn, batch(lsn, lsn + 1));
+            assert_eq!(attempts_in(witness, TICKS_TO_DEPOSIT - 1), 0);
+        }
+        assert_eq!(attempts_in(witness, 100), ATTEMPTS_MAX as usize);
+    }
+
+    #[test]
+    fn a_deposit_is_swapped_only_for_one_that_reaches_further() {
+        for (term, lsn, is_swapped) in [(1, 9, true), (2, 4, true), (2, 5, false), (3, 1, false)] {
+            let witness = &mut witness();
+            hold(witness, 2, 0, batch(0, 5));
+            assert_eq!(attempts_in(witness, TICKS_TO_DEPOSIT), 1);
+            assert_eq!(witness.stored(ShardId(0), found(term, lsn)).is_some(), is_swapped);
+            assert_eq!(attempts_in(witness, 1), usize::from(is_swapped));
+            hold(witness, 2, 0, batch(5, 6));
+            assert_eq!(attempts_in(witness, 1), 1, "a tail that has grown is deposited again");
+        }
     }
 
     #[test]

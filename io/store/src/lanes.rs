@@ -41,7 +41,7 @@ impl Lanes {
             _ if key::is_log(key) && trims => &self.trims,
             _ if key::is_log(key) => &self.log,
             // Takeovers turn on these, and must not mistake a long write-back for an outage.
-            _ if key.starts_with("pulse/") || key.starts_with("shard/") => &self.log,
+            _ if ["pulse/", "shard/", "tail/"].iter().any(|it| key.starts_with(it)) => &self.log,
             _ => &self.pages,
         };
         Ok(lane.clone().acquire_owned().await.expect("lanes are never closed"))

@@ -11,13 +11,13 @@ use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
 use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
-use baton_protocol::witness::{FromWitness, ToWitness};
+use baton_protocol::witness::{FromWitness, ToWitness, witness_tick};
 use baton_shard::Input;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
 use crate::host::Command;
+use crate::{Node, objects};
 
 pub const CALLERS_MAX: usize = 1024;
 /// What does not fit is dropped, and reaches the store instead.
@@ -28,8 +28,26 @@ const SILENCE: Duration = Duration::from_secs(1);
 
 /// Answers the shards of other servers.
 pub async fn run(node: Arc<Node>, mut callers: mpsc::Receiver<Connection>) {
+    tokio::spawn(deposit(node.clone()));
     while let Some(connection) = callers.recv().await {
         tokio::spawn(testify(node.clone(), connection));
+    }
+}
+
+/// The store is used from the main runtime, so that its pooled connections do not run on this thread.
+async fn deposit(node: Arc<Node>) {
+    let interval = witness_tick(node.dialer.cluster().leases);
+    loop {
+        sleep(interval).await;
+        for (shard, first) in node.witness.lock().tick() {
+            let (main, node, mut next) = (&node.main, node.clone(), Some(first));
+            main.spawn(async move {
+                while let Some(op) = next {
+                    let result = objects::execute(&*node.store, op).await;
+                    next = node.witness.lock().stored(shard, result);
+                }
+            });
+        }
     }
 }
 

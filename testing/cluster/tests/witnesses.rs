@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use baton_net::admin::ShardReport;
 use baton_protocol::ShardId;
+use baton_protocol::witness::Deposit;
+use baton_store::{StoreOp, StoreReply};
 use baton_testing::{Clients, Cluster, eventually, syncfs};
 
 const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
@@ -23,19 +25,20 @@ fn first_shard(cluster: &Cluster) -> ShardReport {
     shards.filter(|shard| shard.id == ShardId(0)).max_by_key(|shard| shard.term).unwrap()
 }
 
-/// Until it is dropped, no record can be added to the first shard's log. Reads still work.
-struct StalledLog(PathBuf);
+/// Until it is dropped, nothing can be written in one folder of the store. Reads still work.
+struct Stalled(PathBuf);
 
-impl StalledLog {
-    fn of(cluster: &Cluster) -> StalledLog {
-        let log = cluster.dir().join("store/log/0");
-        let bound = Command::new("mount").args(["-o", "bind,ro"]).args([&log, &log]).status();
+impl Stalled {
+    fn of(cluster: &Cluster, folder: &str) -> Stalled {
+        let folder = cluster.dir().join("store").join(folder);
+        fs::create_dir_all(&folder).unwrap();
+        let bound = Command::new("mount").args(["-o", "bind,ro"]).args([&folder, &folder]).status();
         assert!(bound.unwrap().success());
-        StalledLog(log)
+        Stalled(folder)
     }
 }
 
-impl Drop for StalledLog {
+impl Drop for Stalled {
     fn drop(&mut self) {
         let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
     }
@@ -43,13 +46,10 @@ impl Drop for StalledLog {
 
 /// Makes a directory that the store cannot have, and returns its path. A busy machine may keep the
 /// shard from answering early just then, in which case the store is let in and another is made.
-fn mkdir_ahead_of_the_store(
-    cluster: &Cluster,
-    mkdir: impl Fn(&str) + Sync,
-) -> (String, StalledLog) {
+fn mkdir_ahead_of_the_store(cluster: &Cluster, mkdir: impl Fn(&str) + Sync) -> (String, Stalled) {
     for path in (0..50).map(|number| format!("early{number}")) {
         let stalled = std::thread::scope(|scope| {
-            let stalled = StalledLog::of(cluster);
+            let stalled = Stalled::of(cluster, "log/0");
             let making = scope.spawn(|| mkdir(&path));
             std::thread::sleep(Duration::from_millis(200));
             making.is_finished().then_some(stalled)
@@ -79,16 +79,43 @@ fn losing_the_owner_and_a_witness_while_the_store_is_stalled_changes_no_answer()
 }
 
 #[test]
+fn a_successor_that_can_reach_neither_witness_finds_the_answer_in_their_deposit() {
+    let cluster = cluster(0);
+    let clients = Clients::of(&cluster);
+    let client = clients.client();
+    let mkdir = |path: &str| _ = clients.run(client.paths().mkdir(format!("/{path}")));
+    let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
+    let url = cluster.dir().join("store").display().to_string();
+    let deposit = async || {
+        let (store, key) = (baton_store::open(&url).await.unwrap(), Deposit::key(ShardId(0)));
+        Ok(store.execute(StoreOp::Get { key }).await.unwrap())
+    };
+    eventually("the name is deposited", || {
+        let StoreReply::Found { body, .. } = clients.run(deposit()) else { return false };
+        body.windows(path.len()).any(|it| it == path.as_bytes())
+    });
+
+    SERVERS.iter().for_each(|server| cluster.kill(server));
+    drop(stalled);
+    cluster.up();
+    assert!(clients.run(clients.client().paths().exists(format!("/{path}"))));
+    clients.run(client.sync_all());
+    assert_eq!(first_shard(&cluster).gauges["blind_fences"], 1);
+    cluster.baton(&["fsck"]);
+}
+
+#[test]
 fn losing_every_server_loses_nothing_synced_and_the_mount_reports_the_rest() {
     let cluster = cluster(2);
     let (mount, other) = (cluster.mount(0), cluster.mount(1));
     fs::create_dir(mount.join("synced")).unwrap();
     fs::File::open(&mount).unwrap().sync_all().unwrap();
     let mkdir = |path: &str| fs::create_dir(mount.join(path)).unwrap();
+    let no_deposits = Stalled::of(&cluster, "tail");
     let (path, stalled) = mkdir_ahead_of_the_store(&cluster, mkdir);
 
     SERVERS.iter().for_each(|server| cluster.kill(server));
-    drop(stalled);
+    drop((stalled, no_deposits));
     cluster.up();
     assert!(other.join("synced").is_dir() && !other.join(&path).exists());
     assert_eq!(syncfs(&mount).unwrap_err().raw_os_error(), Some(libc::EIO));

@@ -12,17 +12,19 @@ const TWO_LOSSES: Scope = Scope {
     replacements: 0,
     pipeline: 1,
     moves: false,
+    cuts: false,
     without: None,
 };
 const THREE_LOSSES: Scope = Scope { changes: 2, losses: 3, pipeline: 2, ..TWO_LOSSES };
 const REPLACEMENT: Scope = Scope { replacements: 1, ..TWO_LOSSES };
 const SUCCESSION: Scope = Scope { changes: 2, takeovers: 2, losses: 0, ..TWO_LOSSES };
 const TWO_TAKEOVERS: Scope = Scope { takeovers: 2, ..TWO_LOSSES };
+const CUTS: Scope = Scope { changes: 2, cuts: true, ..TWO_LOSSES };
 const MOVE: Scope = Scope { moves: true, losses: 0, ..TWO_LOSSES };
 
 #[test]
 fn with_every_rule_nothing_goes_wrong() {
-    for scope in [THREE_LOSSES, REPLACEMENT, SUCCESSION, TWO_TAKEOVERS, MOVE] {
+    for scope in [THREE_LOSSES, REPLACEMENT, SUCCESSION, TWO_TAKEOVERS, CUTS, MOVE] {
         let verdict = check(scope, 4);
         assert_eq!(verdict.counterexample, None, "in {scope:?}");
         println!("{} states in {scope:?}", verdict.states);
@@ -40,6 +42,7 @@ fn needed_for(rule: Rule) -> (Scope, &'static str) {
         | BlindFenceWaits
         | EarlyAnswersNeedTheClaimLease => (THREE_LOSSES, KEPT),
         NamingWitnessesIsABarrier | LostFenceSealsAgain => (REPLACEMENT, KEPT),
+        WitnessesDeposit | DepositsOnlyGrow => (CUTS, KEPT),
         TailOutlivesTheSeal => (TWO_TAKEOVERS, KEPT),
         TailIsOfTheLastTerm | TailIsInTheFence => (SUCCESSION, IN_ORDER),
         SyncWaitsForTheStore | NewTermSettlesTheOld => (THREE_LOSSES, SYNCED),

@@ -69,7 +69,7 @@ impl Cluster {
         number: usize,
         mend: impl FnOnce() + 'static,
     ) -> Fault {
-        let over = self.outage(vec![number]);
+        let over = self.outage(number);
         let mend = move || {
             mend();
             over();
@@ -163,17 +163,26 @@ impl Cluster {
             });
         });
         let over = self.trouble(victim);
-        let is_client = |machine: &Machine| matches!(machine, Machine::Client(_));
-        let ends =
-            pairs.iter().map(|&(from, to)| [from, to]).filter(|it| !it.iter().any(is_client));
-        let server = |machine| if let Machine::Server(it) = machine { Some(it) } else { None };
-        let is_back = self.outage(ends.flatten().filter_map(server).collect());
         self.fault(what, victim, move || {
-            is_back();
             pairs.iter().for_each(|&(from, to)| world().net.mend(from, to));
             // Links that were given up on may still be breaking.
             Fault(Box::new(over)).heal_after(ms(1200));
         })
+    }
+
+    /// A [`cut`](Self::cut) around one server. That server counts as lost if it is parted from
+    /// another server or from the store. The servers at the other ends of the cut do not.
+    pub fn cut_off_server(
+        &self,
+        what: &'static str,
+        victim: Victim,
+        number: usize,
+        pairs: Vec<(Machine, Machine)>,
+    ) -> Fault {
+        let is_needed = |it| it != Machine::Server(number) && !matches!(it, Machine::Client(_));
+        let is_lost = pairs.iter().any(|&(from, to)| is_needed(from) || is_needed(to));
+        let outage = is_lost.then(|| Fault(Box::new(self.outage(number))));
+        Fault::all(outage.into_iter().chain([self.cut(what, victim, pairs)]))
     }
 
     /// Holds back the traffic that `which` picks, and all that is behind it on its link.

@@ -266,7 +266,7 @@ impl Context {
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
     }
 
-    /// Names other witnesses in the log, if one of the present pair has gone or there is no pair.
+    /// Names other witnesses in the log, if the two that it prefers among those present have changed.
     pub fn choose_witnesses(&mut self, candidates: &[ShardId]) {
         self.log.0.witnesses.set_candidates(candidates);
         if let Some(pair) = self.log.witnesses.replacement(self.now.tick, self.timing()) {

@@ -141,7 +141,7 @@ impl Recovery {
     pub fn witness_said(&mut self, now: Tick, message: FromWitness, config: &Config, io: &mut Io) {
         self.sealing.heard(message, &self.state);
         if matches!(self.phase, Phase::Sealing)
-            && let Some(preamble) = self.sealing.preamble(&self.state, config)
+            && let Some(preamble) = self.sealing.preamble(&self.state)
         {
             self.fence(now, preamble, config, io);
         }
@@ -168,6 +168,11 @@ impl Recovery {
         let (what, answer) = match (what, self.anchor) {
             (LogIo::Probe, _) => {
                 self.sealing.probed(now, config);
+                return Ok(None);
+            }
+            (LogIo::ReadDeposit, _) => {
+                self.sealing.deposit_read(answer, &self.state, config);
+                self.seal_or_fence(now, config, io);
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
@@ -331,7 +336,7 @@ impl Recovery {
     }
 
     fn seal_or_fence(&mut self, now: Tick, config: &Config, io: &mut Io) {
-        match self.sealing.preamble(&self.state, config) {
+        match self.sealing.preamble(&self.state) {
             Some(preamble) => self.fence(now, preamble, config, io),
             None => {
                 self.phase = Phase::Sealing;
@@ -345,6 +350,7 @@ impl Recovery {
     fn fence(&mut self, now: Tick, preamble: Preamble, config: &Config, io: &mut Io) {
         let Preamble { mut edits, inos_drawn } = preamble;
         edits.push(Edit::Fence);
+        self.sealing.pause(io);
         let (term, durable_below) = (self.claim.term, self.position);
         let fence =
             Record { term, dated: now.into(), durable_below, inos_drawn, edits, part: None };
@@ -365,16 +371,18 @@ impl Recovery {
     }
 
     fn apply(&mut self, record: Record) {
-        let kept = LogMark { term: self.state.terms.current, lsn: self.state.terms.lsn };
-        match &record.edits[..] {
-            [Edit::Fence] => {}
-            [Edit::BlindFence, Edit::Fence] => self.news.push(Event::FencedBlind { kept }),
-            [tail @ .., Edit::Fence] => {
-                self.news.push(Event::TailRecovered { edits: tail.len() as u64 })
-            }
+        let (tail, is_blind) = match &record.edits[..] {
+            [tail @ .., Edit::BlindFence, Edit::Fence] => (tail.len() as u64, true),
+            [tail @ .., Edit::Fence] => (tail.len() as u64, false),
             // The writer of this record has served, and so has reported the fences before it.
-            _ => self.news.clear(),
-        }
+            _ => {
+                self.news.clear();
+                (0, false)
+            }
+        };
+        let kept = LogMark { term: self.state.terms.current, lsn: self.state.terms.lsn + tail };
+        self.news.extend((tail > 0).then_some(Event::TailRecovered { edits: tail }));
+        self.news.extend(is_blind.then_some(Event::FencedBlind { kept }));
         self.state.inos_drawn = record.inos_drawn;
         for edit in record.edits {
             let is_fence = matches!(edit, Edit::Fence);

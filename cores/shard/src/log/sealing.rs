@@ -2,29 +2,37 @@
 //! not stored.
 //!
 //! Both witnesses hold every such edit, so one of them is enough. A successor that reaches neither
-//! waits until its predecessor, if that is alive, has stopped answering early and has had time to store
-//! the rest. Then it fences **blind**, and the log says so.
+//! cannot tell whether they are lost or it is itself cut off, and need not. It waits until its
+//! predecessor has stopped answering early, and until whoever is left of the three has had time to get
+//! the edits into the store: the predecessor into its log, and a witness into a deposit. It takes what
+//! it finds there. Since that may not be all, its fence is **blind**, and the log says so.
 
 use std::time::Duration;
 
 use baton_protocol::Tick;
+use baton_protocol::codec::{seal, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::witness::{Batch, FromWitness, Order, Testimony, ToWitness, WitnessId};
+use baton_protocol::store::Condition;
+use baton_protocol::witness::{
+    Batch, Deposit, FromWitness, Order, Testimony, ToWitness, WitnessId,
+};
 
 use super::witnesses::open_batch;
 use crate::format::Claim;
 use crate::interface::{Config, Effect};
-use crate::io::{Io, LogIo, Purpose};
+use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, NUMBERS_AT_RISK, State};
 
 #[derive(Default)]
 pub struct Sealing {
     /// The witness that has been sealed, the term, and what it held.
     sealed: Option<(WitnessId, u64, Vec<Batch>)>,
-    /// Only time in which the store answered counts, because the predecessor needs the store too.
+    /// What the shard's deposit held of the last term, once the wait was over.
+    deposited: Option<Vec<Batch>>,
+    /// Only time in which the store took writes counts, because the others need it to.
     waited: Duration,
     last_probe: Option<Tick>,
-    is_probing: bool,
+    is_asking_store: bool,
 }
 
 /// What a fence must put ahead of itself.
@@ -33,31 +41,36 @@ pub struct Preamble {
     pub inos_drawn: u64,
 }
 
+impl Preamble {
+    /// The edits of `tail` that carry on from the log. What lies beyond a gap was never acknowledged.
+    fn of(tail: &[Batch], state: &State) -> Preamble {
+        let mut preamble = Preamble { edits: Vec::new(), inos_drawn: state.inos_drawn };
+        let mut lsn = state.terms.lsn;
+        for batch in tail {
+            if batch.after == lsn
+                && let Some((inos_drawn, edits)) = open_batch(batch)
+            {
+                (lsn, preamble.inos_drawn) = (batch.through, inos_drawn);
+                preamble.edits.extend(edits);
+            }
+        }
+        preamble
+    }
+}
+
 impl Sealing {
     /// `None` while the successor has to wait.
-    pub fn preamble(&self, state: &State, config: &Config) -> Option<Preamble> {
-        let mut preamble = Preamble { edits: Vec::new(), inos_drawn: state.inos_drawn };
+    pub fn preamble(&self, state: &State) -> Option<Preamble> {
         let Some(pair) = state.terms.witnesses.filter(|_| !is_off(Defence::SuccessorSeals)) else {
-            return Some(preamble);
+            return Some(Preamble::of(&[], state));
         };
         if let Some((witness, term, tail)) = &self.sealed
             && (pair.contains(witness) || is_off(Defence::RestartedWitnessesDoNotCount))
             && *term == state.terms.current
         {
-            // What lies beyond a gap was never acknowledged.
-            let mut lsn = state.terms.lsn;
-            for batch in tail {
-                if batch.after == lsn {
-                    let (inos_drawn, edits) = open_batch(batch)?;
-                    (lsn, preamble.inos_drawn) = (batch.through, inos_drawn);
-                    preamble.edits.extend(edits);
-                }
-            }
-            return Some(preamble);
+            return Some(Preamble::of(tail, state));
         }
-        if self.waited < config.timing().blind_wait() && !is_off(Defence::BlindFencesWait) {
-            return None;
-        }
+        let mut preamble = Preamble::of(self.deposited.as_ref()?, state);
         preamble.edits.push(Edit::BlindFence);
         if !is_off(Defence::BlindFencesSkipInodeNumbers) {
             preamble.inos_drawn += NUMBERS_AT_RISK;
@@ -65,7 +78,14 @@ impl Sealing {
         Some(preamble)
     }
 
-    /// Asks both witnesses, again if need be, and sees whether the store answers.
+    /// A fence is on its way. If it loses, the log has grown, and the deposit may have too.
+    pub fn pause(&mut self, io: &mut Io) {
+        io.cancel(|purpose| matches!(purpose, Purpose::Log(LogIo::Probe | LogIo::ReadDeposit)));
+        (self.deposited, self.last_probe, self.is_asking_store) = (None, None, false);
+    }
+
+    /// Asks both witnesses, again if need be, and sees whether the store takes writes. Once it has
+    /// done so for long enough, reads the deposit.
     pub fn poll(&mut self, now: Tick, state: &State, config: &Config, io: &mut Io) {
         for witness in state.terms.witnesses.iter().flatten() {
             let (shard, term) = (config.id, state.terms.current);
@@ -73,15 +93,34 @@ impl Sealing {
             io.effects.push(Effect::Witness { to: witness.server, message });
         }
         self.last_probe.get_or_insert(now);
-        if !std::mem::replace(&mut self.is_probing, true) {
-            io.get(Purpose::Log(LogIo::Probe), Claim::key(config.id));
+        if std::mem::replace(&mut self.is_asking_store, true) {
+            return;
+        }
+        let (deposit, probe) = (Deposit::key(config.id), Purpose::Log(LogIo::Probe));
+        if self.waited >= config.timing().blind_wait() || is_off(Defence::BlindFencesWait) {
+            io.get(Purpose::Log(LogIo::ReadDeposit), deposit);
+        } else if is_off(Defence::BlindFencesWaitForWrites) {
+            io.get(probe, Claim::key(config.id));
+        } else {
+            let key = format!("{deposit}.probe");
+            io.put(probe, key.clone(), seal(&key, &()), Condition::Always);
         }
     }
 
     pub fn probed(&mut self, now: Tick, config: &Config) {
         let since = self.last_probe.replace(now).unwrap_or(now);
         self.waited += (now - since).min(config.timing().longest_step());
-        self.is_probing = false;
+        self.is_asking_store = false;
+    }
+
+    /// A deposit that is damaged counts as none. The fence is blind either way, so no loss is hidden.
+    pub fn deposit_read(&mut self, answer: Answer, state: &State, config: &Config) {
+        let deposit = match answer {
+            Answer::Found(body, _) => unseal::<Deposit>(&Deposit::key(config.id), &body).ok(),
+            _ => None,
+        };
+        let deposit = deposit.filter(|it| it.reaches.term == state.terms.current);
+        self.deposited = Some(deposit.map_or_else(Vec::new, |it| it.tail));
     }
 
     pub fn heard(&mut self, FromWitness { witness, term, testimony }: FromWitness, state: &State) {

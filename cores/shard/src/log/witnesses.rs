@@ -109,10 +109,9 @@ impl Witnesses {
             let id = WitnessId { server: *server, incarnation: contact.incarnation };
             (now - contact.heard < timing.witness_silence()).then_some(id)
         };
-        // Those that are named already come first, so that nobody is replaced without need.
-        let kept = named.iter().flatten().map(|it| &it.server);
-        let mut chosen = kept.chain(&self.candidates).filter_map(present);
-        let pair = chosen.next().and_then(|first| Some([first, chosen.find(|it| *it != first)?]));
+        // A preferred server takes its place as soon as it is there, which keeps the work spread evenly.
+        let mut chosen = self.candidates.iter().filter_map(present);
+        let pair = chosen.next().zip(chosen.next()).map(<[_; 2]>::from);
         (pair != named).then_some(pair)
     }
 
@@ -179,10 +178,10 @@ impl Witnesses {
         let is_prompt =
             |it: &ShardId| self.contacts.get(it).is_some_and(|it| now - it.heard < 2 * interval);
         let pair = self.named.map(|(pair, _)| pair.map(|it| it.server));
-        let called = match pair.filter(|pair| pair.iter().all(is_prompt)) {
-            Some(pair) => pair.to_vec(),
-            None => self.candidates.clone(),
-        };
+        // Those that come after a prompt pair are not needed.
+        let last = pair.filter(|pair| pair.iter().all(is_prompt)).map(|[_, last]| last);
+        let end = self.candidates.iter().position(|it| Some(*it) == last);
+        let called = self.candidates[..end.map_or(self.candidates.len(), |it| it + 1)].to_vec();
         for server in called {
             self.tell(now, server, (config.id, term), Vec::new(), io);
         }

@@ -10,7 +10,9 @@
 //! - The client hears an answer at once.
 //!
 //! Time appears in one place. A successor that can seal no witness waits before it fences, and the
-//! model assumes that this wait is long enough for an owner that is not lost to store its edits.
+//! model assumes that this wait is long enough for an owner that is not lost to store its edits, and for
+//! a witness that is not lost to deposit its tail. With `cuts`, nothing is assumed of whom a
+//! successor can reach: it may give up on its witnesses at any time, and that counts as no loss.
 
 mod log;
 mod rule;
@@ -29,7 +31,7 @@ pub struct Scope {
     /// Each leaves the deposed owner running
     #[arg(long, default_value_t = 1)]
     pub takeovers: u8,
-    /// Servers that crash, restart empty, or are cut off from a successor
+    /// Servers that crash, restart empty, or are cut off from the store and from all successors
     #[arg(long, default_value_t = 2)]
     pub losses: u8,
     /// How often an owner may name other witnesses
@@ -41,6 +43,9 @@ pub struct Scope {
     /// The directory may move to a second shard
     #[arg(long)]
     pub moves: bool,
+    /// A successor may be cut off from witnesses that are well, and witnesses deposit their tails
+    #[arg(long)]
+    pub cuts: bool,
     /// Run without this rule
     #[arg(long)]
     pub without: Option<Rule>,

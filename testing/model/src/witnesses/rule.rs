@@ -23,6 +23,10 @@ pub enum Rule {
     LostFenceSealsAgain,
     /// A successor that can seal nobody first gives the old owner time to store what it has answered.
     BlindFenceWaits,
+    /// In that time a witness that is not lost writes its tail to the store, and the successor reads it.
+    WitnessesDeposit,
+    /// A deposit replaces only one that reaches less far, since a write may land at any later time.
+    DepositsOnlyGrow,
     /// The old owner gives no early answer after that wait, because it needs a lease on the claim.
     EarlyAnswersNeedTheClaimLease,
     /// A sync waits for the store, and not only for the witnesses.

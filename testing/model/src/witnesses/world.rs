@@ -29,12 +29,14 @@ pub enum Step {
     /// A successor claims this shard and replays its log.
     Claim(usize),
     Seal(usize, usize),
+    /// A witness of this shard writes its tail to the store.
+    Deposit(usize, u8),
     GiveUpSealing(usize),
     Fence(usize),
     Crash(usize),
     /// A witness of this shard restarts with an empty memory.
     Restart(usize, u8),
-    /// A witness of this shard can no longer be reached by successors.
+    /// A witness of this shard can no longer be reached by successors, nor reach the store.
     CutOff(usize, u8),
 }
 
@@ -44,6 +46,8 @@ struct Witness {
     is_cut_off: bool,
     sealed_through: Term,
     tail: Tail,
+    /// How far it has seen the deposit reach.
+    deposited: (Term, Lsn),
 }
 
 /// The edits of one term that follow the LSN `after`.
@@ -57,6 +61,7 @@ struct Tail {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Shard {
     log: Log,
+    deposit: Tail,
     claim: Term,
     witnesses: [Witness; 3],
 }
@@ -84,8 +89,7 @@ struct Owner {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
     Sealing(Replay),
-    /// The tail is `None` if the fence is blind.
-    Fencing(Replay, Option<Tail>),
+    Fencing { replay: Replay, tail: Tail, is_blind: bool },
     Owner(Owner),
     Gone,
 }
@@ -116,6 +120,12 @@ pub struct World {
     changes: u8,
     replacements: u8,
     losses: u8,
+}
+
+impl Tail {
+    fn reach(&self) -> (Term, Lsn) {
+        (self.term, self.after + self.edits.len())
+    }
 }
 
 impl Shard {
@@ -165,10 +175,11 @@ impl World {
         let history = vec![Edit::Name(FIRST_WITNESSES)];
         let log = Log::new(Record { term: 1, edits: history.clone() }, scope.pipeline);
         let owner = Owner { history, stored: 1, position: 1, ..Owner::default() };
-        let shards = vec![
-            Shard { log, claim: 1, witnesses: Default::default() };
-            1 + usize::from(scope.moves)
-        ];
+        let shards =
+            vec![
+                Shard { log, deposit: Tail::default(), claim: 1, witnesses: Default::default() };
+                1 + usize::from(scope.moves)
+            ];
         let process = |shard| Process { shard, term: 1, role: Role::Owner(owner.clone()) };
         let processes = (0..shards.len()).map(process).collect();
         World {
@@ -188,7 +199,7 @@ impl World {
         for (p, process) in self.processes.iter().enumerate() {
             match process.role {
                 Role::Sealing(_) => steps.extend([Seal(p, 0), Seal(p, 1), GiveUpSealing(p)]),
-                Role::Fencing(..) => steps.push(Fence(p)),
+                Role::Fencing { .. } => steps.push(Fence(p)),
                 Role::Owner(_) => {
                     steps.extend([Change(p), Witness(p, 0), Witness(p, 1), Answer(p), Ask(p)]);
                     steps.extend([StartAppend(p), Land(p, 0), Land(p, 1), HearOfAppend(p)]);
@@ -208,6 +219,9 @@ impl World {
             steps.extend((takeovers < scope.takeovers.into()).then_some(Claim(shard)));
             // The third server matters only once it can be named.
             let servers = if scope.replacements > 0 { 0..3 } else { 0..2 };
+            steps.extend(
+                servers.clone().filter(|_| scope.cuts).map(|server| Deposit(shard, server)),
+            );
             for server in servers.filter(|_| may_lose) {
                 steps.extend([Restart(shard, server), CutOff(shard, server)]);
             }
@@ -279,6 +293,16 @@ impl World {
                 });
             }
             Step::Seal(p, which) => self.seal(scope, p, which)?,
+            Step::Deposit(shard, server) => {
+                let Shard { deposit, witnesses, .. } = &mut self.shards[shard];
+                let Witness { tail, is_cut_off, deposited, .. } =
+                    &mut witnesses[usize::from(server)];
+                require(!*is_cut_off && !tail.edits.is_empty() && *deposited < tail.reach())?;
+                if tail.reach() > deposit.reach() || !scope.keeps(Rule::DepositsOnlyGrow) {
+                    *deposit = tail.clone();
+                }
+                *deposited = tail.reach();
+            }
             Step::GiveUpSealing(p) => self.give_up_sealing(scope, p)?,
             Step::Fence(p) => self.fence(scope, p)?,
             Step::Crash(p) => (self.processes[p].role, self.losses) = (Role::Gone, self.losses + 1),
@@ -372,9 +396,9 @@ impl World {
         let stored = owner.appends.remove(0).through;
         (owner.stored, owner.position) = (stored, owner.position + 1);
         owner.acknowledged = owner.acknowledged.map(|lsn| if lsn > stored { lsn } else { 0 });
-        for Witness { tail, .. } in &mut self.shards[shard].witnesses {
-            if tail.term == term && tail.after + tail.edits.len() <= stored {
-                *tail = Tail { term, ..Tail::default() };
+        for Witness { tail, deposited, .. } in &mut self.shards[shard].witnesses {
+            if tail.term == term && tail.reach().1 <= stored {
+                (*tail, *deposited) = (Tail { term, ..Tail::default() }, (0, 0));
             }
         }
         Some(())
@@ -390,7 +414,8 @@ impl World {
             witness.incarnation == incarnation || !scope.keeps(Rule::RestartedWitnessIsNotSealed),
         )?;
         witness.sealed_through = witness.sealed_through.max(replay.term);
-        *role = Role::Fencing(replay.clone(), Some(witness.tail.clone()));
+        *role =
+            Role::Fencing { replay: replay.clone(), tail: witness.tail.clone(), is_blind: false };
         if !scope.keeps(Rule::TailOutlivesTheSeal) {
             witness.tail.edits.clear();
         }
@@ -401,35 +426,39 @@ impl World {
         let Process { shard, role: Role::Sealing(replay), .. } = self.processes[p].clone() else {
             return None;
         };
-        let is_lost = |(server, incarnation): (u8, u8)| {
-            let witness = &self.shards[shard].witnesses[usize::from(server)];
-            witness.is_cut_off || witness.incarnation != incarnation
+        // A witness has had its chance once it has seen the store hold its tail. It does not look again.
+        let Shard { deposit, witnesses, .. } = &self.shards[shard];
+        let is_done = |(server, incarnation): (u8, u8)| {
+            let witness = &witnesses[usize::from(server)];
+            let has_deposited =
+                witness.tail.edits.is_empty() || witness.deposited >= witness.tail.reach();
+            witness.is_cut_off
+                || witness.incarnation != incarnation
+                || scope.cuts && (has_deposited || !scope.keeps(Rule::WitnessesDeposit))
         };
-        require(witnesses_of(&replay.history).into_iter().all(is_lost))?;
+        let tail = deposit.clone();
+        require(witnesses_of(&replay.history).into_iter().all(is_done))?;
         let old =
             self.processes.iter().position(|it| (it.shard, it.term) == (shard, replay.term))?;
         if let Some(owner) = self.owner(old) {
             require(owner.answered <= owner.stored || !scope.keeps(Rule::BlindFenceWaits))?;
             owner.has_lost_claim_lease = true;
         }
-        self.processes[p].role = Role::Fencing(replay, None);
+        self.processes[p].role = Role::Fencing { replay, tail, is_blind: true };
         Some(())
     }
 
     fn fence(&mut self, scope: &Scope, p: usize) -> Option<()> {
         let Process { shard, term, role } = &mut self.processes[p];
-        let Role::Fencing(replay, tail) = role.clone() else { return None };
+        let Role::Fencing { replay, tail, is_blind } = role.clone() else { return None };
         let witnesses = self.shards[*shard].name([0, 1]);
         let Shard { log, claim, .. } = &mut self.shards[*shard];
-        let usable = tail
-            .as_ref()
+        let usable = Some(&tail)
             .filter(|tail| tail.term == replay.term || !scope.keeps(Rule::TailIsOfTheLastTerm));
         let missing =
             usable.and_then(|tail| tail.edits.get(replay.history.len().checked_sub(tail.after)?..));
-        let (missing, fence) = (
-            missing.unwrap_or_default(),
-            [Edit::Fence { term: *term, is_blind: tail.is_none(), witnesses }],
-        );
+        let (missing, fence) =
+            (missing.unwrap_or_default(), [Edit::Fence { term: *term, is_blind, witnesses }]);
         let (edits, later) = if scope.keeps(Rule::TailIsInTheFence) {
             ([missing, &fence].concat(), [].as_slice())
         } else {
@@ -446,7 +475,7 @@ impl World {
         } else if scope.keeps(Rule::LostFenceSealsAgain) {
             Role::Sealing(log.replay())
         } else {
-            Role::Fencing(log.replay(), tail)
+            Role::Fencing { replay: log.replay(), tail, is_blind }
         };
         Some(())
     }

@@ -258,15 +258,12 @@ impl Cluster {
         move || cluster.history.borrow_mut().troubles[index].during.end = now()
     }
 
-    /// Tells the checkers that these servers are lost, until the function returned is called.
-    pub fn outage(&self, servers: Vec<usize>) -> impl FnOnce() + use<> {
+    /// Tells the checkers that this server is lost, until the function returned is called.
+    pub fn outage(&self, server: usize) -> impl FnOnce() + use<> {
         let outages = &mut self.history.borrow_mut().outages;
-        let (cluster, first) = (self.clone(), outages.len());
-        outages.extend(servers.into_iter().map(|server| (server, now()..NEVER)));
-        let added = first..outages.len();
-        move || {
-            cluster.history.borrow_mut().outages[added].iter_mut().for_each(|it| it.1.end = now())
-        }
+        let (cluster, index) = (self.clone(), outages.len());
+        outages.push((server, now()..NEVER));
+        move || cluster.history.borrow_mut().outages[index].1.end = now()
     }
 
     pub fn count_events(&self, which: impl Fn(&Event) -> bool) -> usize {

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use baton_failover::{Config, Effect, FailoverMonitor, Host, Input, NoAnswer, Run, StoreHeartbeat};
 use baton_protocol::store::{Condition, StoreOp, StoreReply, StoreResult};
-use baton_protocol::witness::{ToWitness, WitnessId};
+use baton_protocol::witness::{ToWitness, WitnessId, witness_tick};
 use baton_protocol::{ShardId, Sighting, codec};
 use baton_shard::Claim;
 use baton_witness::Witness;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 use super::Cluster;
 use super::shard::Running;
 use crate::trace;
-use crate::world::{Machine, Net, Pid, Store, Verdict, now, within, world};
+use crate::world::{Machine, Net, Pid, Store, Verdict, now, sleep, within, world};
 
 #[derive(Clone)]
 pub struct Server {
@@ -46,7 +47,28 @@ impl Server {
         let driver =
             Driver { cluster: cluster.clone(), number, me: me.clone(), shards: BTreeMap::new() };
         me.pid.detach(driver.run(inputs));
+        if cluster.settings.witnesses {
+            me.pid.detach(me.clone().deposit(witness_tick(cluster.settings.leases)));
+        }
         me
+    }
+
+    async fn deposit(self, interval: Duration) {
+        loop {
+            sleep(self.pid.when(self.pid.now().tick + interval).saturating_sub(now())).await;
+            for (shard, first) in self.witness.borrow_mut().tick() {
+                let (Server { pid, witness, .. }, mut next) = (self.clone(), Some(first));
+                pid.detach(async move {
+                    while let Some(op) = next {
+                        if matches!(op, StoreOp::Put { .. }) {
+                            world().trace.count("witnesses: deposits sent");
+                        }
+                        let result = Store::execute(pid, op).await;
+                        next = witness.borrow_mut().stored(shard, result);
+                    }
+                });
+            }
+        }
     }
 
     /// Resigns its shards, as it does when it is told to stop.

@@ -9,7 +9,7 @@ use baton_protocol::store::StoreOp;
 use baton_protocol::witness::Order;
 use baton_protocol::{Entry, Kind};
 use baton_shard::{Event, Input};
-use baton_sim::faults::Fault;
+use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
 use baton_sim::world::{Gate, Machine, Rule, Task, Traffic, ms, secs, sleep, within};
@@ -375,5 +375,134 @@ fn an_owner_that_resigns_leaves_nothing_to_seal() {
         stage.cluster.stop_server(OWNER, secs(3)).await.heal();
         assert_it_survives(&stage).await;
         assert_eq!(stage.cluster.count_events(|it| matches!(it, Event::FencedBlind { .. })), 0);
+    });
+}
+
+/// One server is lost: the owner restarts, and is cut off from its witnesses as it begins to seal.
+#[test]
+fn a_successor_that_is_cut_off_changes_no_answer() {
+    tell_with(five_servers(), async |stage| {
+        let (client, cluster, sealing) = (client(&stage).await, &stage.cluster, Gate::default());
+        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
+        let (lone, seen) = (Machine::Server(OWNER), sealing.clone());
+        let first_seals = Rule::lose(move |traffic| {
+            let is_seal = matches!(traffic, Traffic::ToWitness { by, message, .. } if by == lone && message.order == Order::Seal);
+            if is_seal {
+                seen.hold();
+            }
+            is_seal
+        });
+        kill(&stage, [OWNER]).heal();
+        drop(no_appends);
+        sealing.reached().await;
+        let ways = both_ways(lone, WITNESSES.map(Machine::Server));
+        let cut =
+            cluster.cut_off_server("fault: server cut from peers", Victim::Service, OWNER, ways);
+        drop(first_seals);
+        cut.lasting(secs(5)).await;
+        assert_it_survives(&stage).await;
+    });
+}
+
+/// The owner restarts, and whichever servers are `stranded` reach neither witness, nor do their seals.
+fn strand(stage: &Stage, stranded: &'static [usize], witnesses: &'static [usize]) -> (Fault, Rule) {
+    let cut = |&number: &usize| {
+        let ways =
+            both_ways(Machine::Server(number), witnesses.iter().map(|it| Machine::Server(*it)));
+        stage.cluster.cut_off_server("fault: server cut from peers", Victim::Service, number, ways)
+    };
+    let cuts = Fault::all(stranded.iter().map(cut));
+    kill(stage, [OWNER]).heal();
+    let is_seal = |it: Traffic| matches!(it, Traffic::ToWitness { message, .. } if message.order == Order::Seal);
+    (cuts, Rule::lose(is_seal))
+}
+
+/// The successor is part of a majority that has no witness in it.
+#[test]
+fn a_successor_that_reaches_no_witness_finds_their_deposit() {
+    needs(Defence::WitnessesDeposit, GONE, async |stage| {
+        let client = client(&stage).await;
+        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
+        let (cuts, _no_seals) = strand(&stage, &[OWNER, SPARE], &WITNESSES);
+        drop(no_appends);
+        assert_it_survives(&stage).await;
+        cuts.heal();
+        client.sync_all().await.unwrap();
+    });
+}
+
+/// The two that restart are a majority, and to them the third might as well be dead.
+#[test]
+fn of_three_servers_two_may_restart_and_be_cut_off_from_the_third() {
+    let three_servers = Settings { servers: 3, ..five_servers() };
+    needs_with(three_servers, Defence::WitnessesDeposit, GONE, async |stage| {
+        drop(stage.cluster.trouble(Victim::Service));
+        let client = stage.cluster.client();
+        client.stat(stage.file).await.unwrap();
+        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
+        kill(&stage, [2]).heal();
+        let (cuts, _no_seals) = strand(&stage, &[OWNER, 2], &[0]);
+        drop(no_appends);
+        sleep(secs(5)).await;
+        cuts.heal();
+        assert_it_survives(&stage).await;
+        client.sync_all().await.unwrap();
+    });
+}
+
+#[test]
+fn the_wait_for_a_deposit_stands_still_while_the_store_takes_no_writes() {
+    needs(Defence::BlindFencesWaitForWrites, GONE, async |stage| {
+        let (client, writes) = (client(&stage).await, Gate::default());
+        let (_, no_appends) = make_early(&stage, &client, Kind::File).await;
+        let _stalled = Rule::hold(&writes, |it| {
+            matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. }
+                if key.starts_with("tail/") || key.starts_with("log/1/"))
+        });
+        let (cuts, _no_seals) = strand(&stage, &[OWNER], &WITNESSES);
+        drop(no_appends);
+        sleep(secs(6)).await;
+        writes.open();
+        cuts.heal();
+        assert_it_survives(&stage).await;
+    });
+}
+
+#[test]
+fn witnesses_write_nothing_while_all_is_well() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        let deposits = Tally::of(
+            |it| matches!(it, Traffic::Store { op, .. } if op.key().starts_with("tail/")),
+        );
+        for number in 0..100 {
+            client.create(stage.shot, &name(&format!("f{number}")), Kind::File).await.unwrap();
+            sleep(ms(7 * number)).await;
+        }
+        assert_eq!(deposits.get(), 0);
+    });
+}
+
+#[test]
+fn every_server_witnesses_two_others_in_whatever_order_they_start() {
+    tell_with(five_servers(), async |stage| {
+        let client = client(&stage).await;
+        let stopped = [3, 0, 4, 2].map(|server| kill(&stage, [server]));
+        for (turn, server) in stopped.into_iter().enumerate() {
+            server.heal();
+            for number in 0..40 {
+                let name = name(&format!("f{turn}.{number}"));
+                client.create(stage.shot, &name, Kind::File).await.unwrap();
+                sleep(ms(100)).await;
+            }
+        }
+        sleep(secs(20)).await;
+        let mut duties = [0; 5];
+        for shard in stage.cluster.shards() {
+            let witnesses = stage.cluster.host(shard).status().witnesses;
+            witnesses.iter().for_each(|it| duties[usize::from(it.0)] += 1);
+        }
+        assert_eq!(duties, [2; 5]);
+        client.sync_all().await.unwrap();
     });
 }

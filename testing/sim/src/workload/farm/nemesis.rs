@@ -258,9 +258,10 @@ impl Nemesis {
                 return Some(Fault::all((0..servers).map(|number| cluster.kill_server(number))));
             }
             Kind::CutPeers => {
-                return Some(cluster.cut(
+                return Some(cluster.cut_off_server(
                     "fault: server cut from peers",
                     Victim::Service,
+                    number,
                     some_ways(server, some_servers()),
                 ));
             }
@@ -285,16 +286,22 @@ impl Nemesis {
             }
             Kind::CutServerFromStore => {
                 let pairs = some_ways(server, vec![Machine::Store]);
-                return Some(cluster.cut("fault: server cut from store", Victim::Service, pairs));
+                return Some(cluster.cut_off_server(
+                    "fault: server cut from store",
+                    Victim::Service,
+                    number,
+                    pairs,
+                ));
             }
             Kind::IsolateServer => {
                 let others = cluster
                     .servers()
                     .chain(cluster.clients())
                     .chain(dice.chance(0.5).then_some(Machine::Store));
-                return Some(cluster.cut(
+                return Some(cluster.cut_off_server(
                     "fault: server cut from all",
                     Victim::AllClients,
+                    number,
                     both_ways(server, others),
                 ));
             }
@@ -458,7 +465,12 @@ impl Nemesis {
             0 => cluster.pause_server(number),
             1 => {
                 let ways = some_ways(Machine::Server(number), cluster.servers().collect());
-                cluster.cut("fault: server cut from peers", Victim::Service, ways)
+                cluster.cut_off_server(
+                    "fault: server cut from peers",
+                    Victim::Service,
+                    number,
+                    ways,
+                )
             }
             2 => {
                 cluster.kill_server(number).heal();
