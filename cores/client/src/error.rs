@@ -7,7 +7,7 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(
-        "the write lease ran out, and unsynced writes and locks were lost; open and write the file again"
+        "this client expired, or its servers lost what they had not stored; open and write the file again"
     )]
     Lost,
     #[error("the store is full")]

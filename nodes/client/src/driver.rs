@@ -261,8 +261,9 @@ impl Driver {
             }
             Effect::Expired => {
                 tracing::warn!(
-                    "this client has lost its write lease or been evicted: its locks and unsynced \
-                     writes are gone, and files that it had open must be opened again"
+                    "this client has expired, because a server no longer has its hold on a file: it was \
+                     unheard for a write lease or evicted, or the hold was lost with three servers. Its \
+                     locks and unsynced writes are gone, and files that it had open must be opened again"
                 );
                 self.options
                     .upper_cache
