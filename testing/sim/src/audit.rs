@@ -105,9 +105,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
         panic!("the final tree is unsound: {flaw}");
     }
     let trace = &world().trace;
-    match history.lost_answers().next() {
-        Some(_) => trace.count("witnesses: runs that lost an answer"),
-        None => trace.add("calls checked", history.calls.len() as u64),
+    trace.add("calls checked", history.calls.len() as u64);
+    if history.lost_answers().next().is_some() {
+        trace.count("witnesses: runs that lost an answer");
     }
     for call in &history.calls {
         match (&call.ask, &call.told) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
 use baton_protocol::witness::LogMark;
-use baton_protocol::{Entry, Id, Leases, Lock, Name, ShardId, Timestamp};
+use baton_protocol::{Entry, Id, Leases, Lock, Name, Op, ShardId, Timestamp};
 
 /// The end of a call that never returned, or of a fault that never healed.
 pub const NEVER: Duration = Duration::MAX;
@@ -111,6 +111,8 @@ pub struct EarlyAnswer {
     pub shard: ShardId,
     pub server: usize,
     pub mark: LogMark,
+    /// What it says has been done, if it answers a change that succeeded.
+    pub change: Option<Op>,
     /// When its shard first sent a reply with that mark or a later one, and when this one arrived.
     pub sent: Duration,
     pub at: Duration,
@@ -138,7 +140,7 @@ pub struct History {
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
     /// The calls that failed with [`Error::OutcomeUnknown`], as their callers saw them. In `calls`
-    /// they have no end, because they may yet take effect.
+    /// they have no end, because they may take effect until [`History::over_by`].
     pub unknown_outcomes: Vec<Call>,
 }
 
@@ -197,6 +199,24 @@ impl History {
                 .filter(move |it| it.shard == shard && it.mark > kept)
                 .map(move |it| (it, fenced))
         })
+    }
+
+    /// When a call has taken effect, or never will. One that failed with an unknown outcome has until
+    /// the store recovers: until the servers, the store and its own client have been well for as long
+    /// as a fault may delay a call.
+    pub fn over_by(&self, call: &Call) -> Duration {
+        let Some(failed) = self.unknown_outcomes.iter().find(|it| it.start == call.start) else {
+            return call.end;
+        };
+        let delay = self.leases.read + Duration::from_secs(2);
+        let mut well_since = failed.end;
+        for Trouble { victim, during } in &self.troubles {
+            let is_anothers = matches!(*victim, Victim::Client(other) if other != call.client);
+            if !is_anothers && during.start < well_since.saturating_add(delay) {
+                well_since = well_since.max(during.end);
+            }
+        }
+        well_since.saturating_add(delay)
     }
 
     /// For how much of a span of time the victim was in trouble, counting overlaps twice.

@@ -27,6 +27,8 @@ pub struct Change<'a> {
     pub reach: u64,
     /// When it had certainly become durable.
     pub committed: Duration,
+    /// When its call could no longer make it.
+    call_over: Duration,
 }
 
 pub fn files(history: &History) -> impl Iterator<Item = File<'_>> {
@@ -83,12 +85,16 @@ impl<'a> Change<'a> {
             stamp,
             reach,
             committed: if unbuffered { call.end } else { NEVER },
+            call_over: match call.told {
+                Told::Failed(_) => NEVER,
+                _ => history.over_by(call),
+            },
         })
     }
 
     /// After this it has taken effect, or never will.
     pub fn over(&self) -> Duration {
-        if self.call.succeeded() { self.call.end.min(self.committed) } else { self.committed }
+        self.call_over.min(self.committed)
     }
 
     pub fn precedes(&self, later: &Change) -> bool {

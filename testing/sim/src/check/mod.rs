@@ -9,7 +9,7 @@
 //! | A lost write is hidden from no sync, rename or link | [`contents`], which `vouchers` tells what must be there |
 //! | 5, every sync finishes in a bounded time | [`progress`] |
 //! | Exactly once and in order | [`names`], and [`contents`] for appends |
-//! | An early answer is lost only with three servers, and is then reported | [`early`] |
+//! | An early answer is lost only with three servers, and is then reported. All else stays | [`early`] |
 
 pub mod attributes;
 pub mod contents;
@@ -41,13 +41,20 @@ fn violation<'a>(what: &'static str, witness: impl IntoIterator<Item = &'a Call>
 
 pub fn all(history: &History) -> Verdict {
     early::check(history)?;
-    if history.lost_answers().next().is_some() {
-        // The other checkers know no way for an answer to be taken back.
-        return Ok(());
+    progress::check(history)?;
+    match history.lost_answers().map(|(_, fenced)| fenced).min() {
+        None => promises(history),
+        Some(fenced) => {
+            promises(&early::before(history, fenced))?;
+            promises(&early::survivors(history))
+        }
     }
+}
+
+/// For a history in which no answer is taken back.
+fn promises(history: &History) -> Verdict {
     answers(history)?;
     losses::check(history)?;
-    progress::check(history)?;
     let tightened = expiry::tightened(history)?;
     let late = |Violation { witness, .. }| Violation {
         what: "a change took effect after its client had expired",

@@ -1,13 +1,15 @@
 //! Links between clients and shards. This stands in for `baton-net`, and is less helpful: it may
 //! find a deposed host, and is slow to notice a takeover.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use baton_client::Link;
 use baton_protocol::message::{Reply, Rights, ToClient, ToShard};
 use baton_protocol::witness::LogMark;
-use baton_protocol::{Error, ShardId};
+use baton_protocol::{Error, Op, ShardId};
 use baton_shard::{Input, LinkId};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -86,14 +88,14 @@ fn record_early_answers(
     cluster: &Cluster,
     client: usize,
     host: &Running,
-) -> mpsc::UnboundedSender<(LogMark, Duration)> {
+) -> mpsc::UnboundedSender<(LogMark, Option<Op>, Duration)> {
     let (sender, mut arrivals) = mpsc::unbounded();
     let (cluster, first_shown) = (cluster.clone(), host.first_shown.clone());
     let (shard, server) = (host.id, host.server);
     Pid::DIRECTOR.detach(async move {
-        while let Some((mark, at)) = arrivals.next().await {
+        while let Some((mark, change, at)) = arrivals.next().await {
             let sent = *first_shown.borrow().range(mark..).next().expect("it was sent").1;
-            let answer = EarlyAnswer { client, shard, server, mark, sent, at };
+            let answer = EarlyAnswer { client, shard, server, mark, change, sent, at };
             cluster.history.borrow_mut().early_answers.push(answer);
         }
     });
@@ -115,7 +117,14 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let end = LinkEnd { client, down, breakers: [up_breaker, down_breaker] };
     host.links.borrow_mut().insert(link, end);
 
+    let unanswered = Arc::new(Mutex::new(BTreeMap::new()));
+    let changes = unanswered.clone();
     let send = move |message: ToShard| {
+        if let ToShard::Request(request) = &message
+            && request.op.is_change()
+        {
+            changes.lock().expect("there is one thread").insert(request.seq, request.op.clone());
+        }
         pid.is_alive() && {
             trace!(pid.machine(), "-> s{shard} {message:?}");
             let verdict = world().rules.judge(Traffic::Up { client, shard, message: &message });
@@ -124,8 +133,12 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     };
     let early_answers = record_early_answers(cluster, client, host);
     let receive = receive.inspect(move |message| {
-        if let ToClient::Reply(Reply { early: Some(mark), .. }) = *message {
-            drop(early_answers.unbounded_send((mark, moment())));
+        if let ToClient::Reply(Reply { seq, outcome, early, .. }) = message {
+            let change = unanswered.lock().expect("there is one thread").remove(seq);
+            if let Some(mark) = *early {
+                let change = change.filter(|_| outcome.is_ok());
+                drop(early_answers.unbounded_send((mark, change, moment())));
+            }
         }
         trace!(pid.machine(), "<- s{shard} {message:?}");
         if matches!(message, ToClient::Reply(reply) if reply.outcome == Err(Error::NoSpace)) {

@@ -4,11 +4,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_client::{Error, RenameMode};
-use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_protocol::witness::LogMark;
+use baton_protocol::{
+    Entry, Id, Ino, Kind, Lock, LockKind, LockMode, NewInode, Op, ShardId, Timestamp,
+};
 use baton_sim::check;
-use baton_sim::history::{Ask, Attr, Call, Cell, History, NEVER, Told, Trouble, Victim};
+use baton_sim::history::{
+    Ask, Attr, Call, Cell, EarlyAnswer, History, NEVER, Told, Trouble, Victim,
+};
 use baton_sim::nodes::name;
-use baton_sim::world::secs;
+use baton_sim::world::{ms, secs};
 
 fn file() -> Id {
     Id::ROOT.file(Ino(2))
@@ -176,6 +181,90 @@ fn two_renames_that_make_a_cycle_are_caught_even_if_they_overlap() {
     is_caught(&cycle, "no order");
     (cycle.calls[3].end, cycle.calls[3].told) = (NEVER, Told::Nothing);
     check::all(&cycle).unwrap();
+}
+
+fn lookup(client: usize, text: &str, found: Option<Id>) -> (usize, Ask, Told) {
+    let entry = found.map(|id| Entry { id, ino: Ino(id.serial()), kind: Kind::File });
+    (client, Ask::Lookup { dir: Id::ROOT, name: name(text) }, Told::Entry(entry))
+}
+
+#[test]
+fn changes_that_never_returned_do_not_keep_a_wrong_answer_from_being_caught() {
+    let abandoned = (10..70).map(|it| create(Id::ROOT, &format!("f{it}"), Id::ROOT.file(Ino(it))));
+    let mut history = history(abandoned.chain([lookup(1, "file", None)]));
+    for call in &mut history.calls[1..61] {
+        (call.end, call.told) = (NEVER, Told::Nothing);
+    }
+    is_caught(&history, "no order");
+}
+
+#[test]
+fn a_change_with_an_unknown_outcome_is_made_by_the_time_that_the_store_recovers_or_never() {
+    let remove = Ask::Remove { dir: Id::ROOT, name: name("file"), directory: false };
+    let cases = [
+        (remove, lookup(3, "file", Some(file())), lookup(3, "file", None), "no order"),
+        (Ask::Truncate { file: file(), size: 0 }, stat(1, 5), stat(0, 6), "size went backward"),
+    ];
+    for (change, unmade, made, symptom) in cases {
+        let seen_until = |recovery, last| {
+            let calls =
+                [write(2, 1), sync(2, Told::Done), (1, change.clone(), Told::Nothing)].into_iter();
+            let mut history = history(calls.chain(vec![unmade.clone(); 6]).chain([last]));
+            let told = Told::Failed(Error::OutcomeUnknown { is_full: true });
+            history.unknown_outcomes.push(Call { told, ..history.calls[3].clone() });
+            history.calls[3].end = NEVER;
+            history.troubles.push(Trouble { victim: Victim::Room, during: secs(0)..recovery });
+            history
+        };
+        check::all(&seen_until(secs(4), unmade.clone())).unwrap();
+        check::all(&seen_until(secs(20), made.clone())).unwrap();
+        is_caught(&seen_until(secs(4), made), symptom);
+    }
+}
+
+/// Client 0 makes `kept` and `lost`, and both are answered early. Three servers are lost, and the
+/// fence keeps only the first. The `later` calls come once all caches have lapsed.
+fn after_a_blind_fence(
+    earlier: (usize, Ask, Told),
+    later: impl IntoIterator<Item = (usize, Ask, Told)>,
+) -> History {
+    let made = [("kept", 3), ("lost", 4)];
+    let creates = made.map(|(text, ino)| create(Id::ROOT, text, Id::ROOT.file(Ino(ino))));
+    let pause = vec![lookup(2, "file", Some(file())); 2];
+    let mut history = history(creates.into_iter().chain([earlier]).chain(pause).chain(later));
+    let mark = |lsn| LogMark { term: 1, lsn };
+    for (lsn, (text, _)) in (1..).zip(made) {
+        let (new, at) = (NewInode::default(), secs(2 * lsn) + ms(500));
+        let change = Some(Op::Create { dir: Id::ROOT, name: name(text), new, write: false });
+        let (client, shard, server, mark) = (0, ShardId(0), 0, mark(lsn));
+        history.early_answers.push(EarlyAnswer {
+            client,
+            shard,
+            server,
+            mark,
+            change,
+            sent: at,
+            at,
+        });
+    }
+    history.outages.extend((0..3).map(|server| (server, secs(5)..secs(8))));
+    history.blind_fences.push((secs(8), ShardId(0), mark(1)));
+    history
+}
+
+#[test]
+fn a_blind_fence_excuses_exactly_the_answers_after_it() {
+    let [kept, lost] = [3, 4].map(|ino| Some(Id::ROOT.file(Ino(ino))));
+    let seen = || lookup(0, "lost", lost);
+    let rightly = [lookup(0, "kept", kept), lookup(0, "lost", None)];
+    check::all(&after_a_blind_fence(seen(), rightly)).unwrap();
+    for wrongly in [lookup(1, "kept", None), lookup(1, "file", None), seen()] {
+        is_caught(&after_a_blind_fence(seen(), [wrongly]), "no order");
+    }
+    is_caught(&after_a_blind_fence(lookup(0, "lost", None), []), "no order");
+    is_caught(&after_a_blind_fence(seen(), [write(1, 1), read(2, 0)]), "stale read");
+    is_caught(&after_a_blind_fence(sync(0, Told::Done), []), "hid a lost answer");
+    is_caught(&after_a_blind_fence(seen(), [(0, Ask::SyncAll, Told::Done)]), "hid a lost answer");
 }
 
 /// Client 1 buffers a create, and is in trouble during `silence`.

@@ -2,7 +2,9 @@
 //! answer that was given. So each change happened once, atomically, and no rename made a cycle.
 //!
 //! The search is Wing and Gong's, with a memory of dead ends. A call that changes nothing is
-//! placed as soon as it agrees with the tree, which never rules an order out.
+//! placed as soon as it agrees with the tree, which never rules an order out. Nor does putting off
+//! every change that has no bearing on the call which must end first (a *stubborn set*). Without that,
+//! each dead end would be tried again with every subset of the changes that never returned.
 
 mod births;
 mod tree;
@@ -13,22 +15,32 @@ use std::time::Duration;
 use baton_client::Error;
 use baton_protocol::{Error as Refusal, Id, Ino, NameHash};
 use rustc_hash::FxHashSet;
-use tree::{Answer, Edits, Step, Tree};
+use tree::{Answer, Edits, Footprint, Step, Tree};
 
 use super::{Verdict, violation};
 use crate::history::{Ask, Call, History, NEVER, Told};
+
+/// A search that visits more states than this fails the run, rather than stalling a campaign.
+const STATES_MAX: usize = 200_000;
 
 struct Op<'a> {
     call: &'a Call,
     step: Step,
     answer: Answer,
-    /// It has taken effect by then. With [`NEVER`], it need not at all.
+    /// It has taken effect by then, if at all. With [`NEVER`], it need not.
     end: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Next {
+    Make(usize),
+    /// The call's outcome was unknown, and its time is up.
+    Forgo(usize),
 }
 
 /// One choice of the next change, and what is needed to take it back.
 struct Choice {
-    untried: Vec<usize>,
+    untried: Vec<Next>,
     placed: Vec<usize>,
     undo: Edits,
 }
@@ -62,9 +74,13 @@ pub(super) fn check(history: &History) -> Verdict {
         if horizon > furthest.0 {
             furthest = (horizon, blocker);
         }
+        if visited.len() > STATES_MAX {
+            let open = search.bearing_on(furthest.1).into_iter().map(|it| search.ops[it].call);
+            return violation("the search for an order of these calls was given up", open);
+        }
         match choice.untried.pop() {
-            Some(index) => {
-                let mut next = search.choose(Some(index));
+            Some(next) => {
+                let mut next = search.choose(Some(next));
                 if !visited.insert((search.fingerprint, search.tree.fingerprint)) {
                     next.untried.clear();
                 }
@@ -98,8 +114,12 @@ impl Search<'_> {
         self.fingerprint ^= tree::hash(index);
     }
 
-    fn choose(&mut self, change: Option<usize>) -> Choice {
-        let edits = change.and_then(|index| self.tree.edits(&self.ops[index].step));
+    fn choose(&mut self, chosen: Option<Next>) -> Choice {
+        let (change, edits) = match chosen {
+            Some(Next::Make(index)) => (Some(index), self.tree.edits(&self.ops[index].step)),
+            Some(Next::Forgo(index)) => (Some(index), None),
+            None => (None, None),
+        };
         let undo = self.tree.edit(&edits.unwrap_or_default());
         let (mut placed, mut next) = (Vec::new(), Vec::from_iter(change));
         loop {
@@ -111,24 +131,39 @@ impl Search<'_> {
                 break;
             }
         }
-        let possible = |op: &Op| {
-            op.answer == Answer::Done && self.tree.edits(&op.step).is_some() && self.matters(op)
-        };
-        let mut untried: Vec<usize> =
-            self.open().filter(|index| possible(&self.ops[*index])).collect();
-        untried.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].end));
-        Choice { untried, placed, undo }
+        Choice { untried: self.candidates(), placed, undo }
     }
 
-    /// A create that may be lost can wait until something depends on it. Otherwise every dead end
-    /// would be tried again with every subset of those.
-    fn matters(&self, op: &Op) -> bool {
-        let (Step::Create(place, id), true) = (&op.step, op.end != op.call.end) else {
-            return true;
+    /// What may come next, the likeliest last.
+    fn candidates(&self) -> Vec<Next> {
+        let Some(&(_, due)) = self.by_end.first() else { return Vec::new() };
+        let mut changes = self.bearing_on(due);
+        changes.retain(|index| {
+            let op = &self.ops[*index];
+            op.answer == Answer::Done && self.tree.edits(&op.step).is_some()
+        });
+        changes.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].end));
+        let may_be_forgone = matches!(self.ops[due].call.told, Told::Nothing);
+        changes
+            .into_iter()
+            .map(Next::Make)
+            .chain(may_be_forgone.then_some(Next::Forgo(due)))
+            .collect()
+    }
+
+    /// This call, the open calls whose order with it matters, those whose order with them does, and so on.
+    fn bearing_on(&self, due: usize) -> Vec<usize> {
+        let with_footprint = |index: usize| -> (usize, Footprint) {
+            let Op { step, answer, .. } = &self.ops[index];
+            (index, self.tree.footprint(step, *answer))
         };
-        let mut others =
-            self.open().map(|index| &self.ops[index]).filter(|it| it.end == it.call.end);
-        others.any(|it| it.step.concerns(*place, *id) || self.tree.would_remove(&it.step, place.0))
+        let mut rest: Vec<_> = self.open().filter(|it| *it != due).map(with_footprint).collect();
+        let (mut bearing, mut unexplored) = (Vec::new(), vec![with_footprint(due)]);
+        while let Some((index, footprint)) = unexplored.pop() {
+            bearing.push(index);
+            unexplored.extend(rest.extract_if(.., |(_, other)| footprint.conflicts_with(other)));
+        }
+        bearing
     }
 
     fn take_back(&mut self, choice: Choice) {
@@ -173,7 +208,7 @@ fn ops(history: &History) -> Vec<Op<'_>> {
                 Told::Nothing if answer != Answer::Done => return None,
                 _ => answer,
             };
-            Some(Op { call, step, answer, end: call.end })
+            Some(Op { call, step, answer, end: history.over_by(call) })
         }));
     }
     ops

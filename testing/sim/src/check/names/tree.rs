@@ -54,6 +54,30 @@ pub enum Answer {
     Refused(Error),
 }
 
+/// The part of the tree that a step reads or changes, as the tree is now. Whatever could bring
+/// another file into that part conflicts with the step already.
+pub struct Footprint {
+    places: Vec<Place>,
+    /// The files and directories whose names, or whose emptiness, it reads or changes.
+    ids: Vec<Id>,
+    is_change: bool,
+    changes_directory: bool,
+    /// Whether that would make a cycle depends on where all other directories are.
+    moves_directory: bool,
+}
+
+impl Footprint {
+    /// Whether the order of the two steps may matter.
+    pub fn conflicts_with(&self, other: &Footprint) -> bool {
+        let reaches = |one: &Footprint, other: &Footprint| {
+            one.places.iter().any(|it| other.places.contains(it) || other.ids.contains(&it.0))
+                || one.ids.iter().any(|id| other.ids.contains(id))
+                || one.moves_directory && other.changes_directory
+        };
+        (self.is_change || other.is_change) && (reaches(self, other) || reaches(other, self))
+    }
+}
+
 /// Names to set or clear.
 pub type Edits = Vec<(Place, Option<Id>)>;
 
@@ -113,8 +137,21 @@ impl Tree {
         std::iter::successors(Some(dir), |dir| self.parent(*dir)).any(|dir| dir == outer)
     }
 
-    pub fn would_remove(&self, step: &Step, dir: Id) -> bool {
-        matches!(*step, Step::Remove { place, .. } | Step::Rename { to: place, .. } if self.at(place) == Some(dir))
+    pub fn footprint(&self, step: &Step, answer: Answer) -> Footprint {
+        let places = step.places();
+        let mut ids: Vec<Id> = match *step {
+            Step::Links(id) | Step::Parent(id) | Step::Create(_, id) | Step::Link(_, id) => {
+                vec![id]
+            }
+            Step::Lookup(_) | Step::Remove { .. } | Step::Rename { .. } => Vec::new(),
+        };
+        if !matches!(step, Step::Lookup(_)) {
+            ids.extend(places.iter().filter_map(|place| self.at(*place)));
+        }
+        let is_change = answer == Answer::Done;
+        let changes_directory = is_change && ids.iter().any(|id| id.is_directory());
+        let moves_directory = changes_directory && matches!(step, Step::Rename { .. });
+        Footprint { places, ids, is_change, changes_directory, moves_directory }
     }
 
     /// What a change would do now, if it would succeed.
