@@ -40,6 +40,26 @@ A move can part a dead directory from its birthplace, so the exporter reads its 
 **What I missed:** if the parent is damaged at that moment, nobody knows whether the directory is dead, and once it has moved
 nobody ever will. The simulator found that in its first 500 seeds with damage (seed 308). Such a directory now stays where it is.
 
+## An older head
+A head that was put back from a backup, or served by a stale replica, has a sound checksum. It was believed, so newer names vanished, `mkdir` took
+the id of a live directory, and the collector deleted the newer files' blocks. Only something outside the head can tell. These were weighed on paper.
+
+| Design | Why not |
+|---|---|
+| The parent's `Key::Child` holds the head's count of writes | Every write-back dirties all ancestors in turn. A cold read of a directory needs its ancestors one after another, just when a takeover is short of time. The top of a subtree has its parent on another shard |
+| The shard's state lists the heads that it wrote last | It is bounded, so it forgets within hours, and it lengthens every checkpoint and move |
+| Only keep the collector from deleting | It cannot tell a block that was never committed from one whose extent has vanished, and the wrong answers would stay |
+| **Each head has an anchor, as each log has** | Chosen |
+
+The anchor is read beside the head, so a cold directory costs two requests but still one round trip, and leaves cost nothing more. It is written after the head, and
+nothing waits for that. A head's first write needs none, since the only older version is blank, so a directory that is filled within ten seconds and then left alone has no anchor.
+Each later write-back costs one more write of a few bytes.
+
+**What I missed,** and the simulator found: a crash between deleting a head and its anchor left the anchor behind, so the sweep now looks at anchors too. And a head that is lost
+while a replay still has all of its keys is made again, which began its count afresh, so that its own anchor condemned it (11 of about 1,700 seeds with damage). It now counts on.
+
+The previous owner may write both between our two reads. So a head is condemned only when a second read finds it still behind.
+
 ## Dirty keys that cannot be written
 They were acknowledged, so they stay in the log and its checkpoints, and move with their directory. They no longer count toward the
 limit at which changes wait, and further changes to a damaged page are refused. Rewriting the head from the cache would often heal it,

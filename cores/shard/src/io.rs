@@ -41,6 +41,8 @@ pub enum LogIo {
 pub enum Purpose {
     Log(LogIo),
     Load(PageId),
+    ReadHeadAnchor(Id),
+    WriteHeadAnchor(Id),
     WriteLeaf(Id),
     CreateHead(Id),
     WriteHead(Id),
@@ -51,15 +53,28 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// The page that cannot be loaded without this operation.
+    pub fn loads(self) -> Option<PageId> {
+        match self {
+            Purpose::Load(page) => Some(page),
+            Purpose::ReadHeadAnchor(home) => Some(PageId::head(home)),
+            _ => None,
+        }
+    }
+
     /// The id whose ownership this operation depends on.
     pub fn subject(&self) -> Option<Id> {
         match self {
             Purpose::Load(page) => Some(page.home),
-            Purpose::WriteLeaf(home) | Purpose::CreateHead(home) | Purpose::WriteHead(home) => {
-                Some(*home)
-            }
+            Purpose::ReadHeadAnchor(home)
+            | Purpose::WriteLeaf(home)
+            | Purpose::CreateHead(home)
+            | Purpose::WriteHead(home) => Some(*home),
             Purpose::Fetch(window, _) | Purpose::Rewrite(window) => Some(window.file),
-            Purpose::Log(_) | Purpose::Collect(..) | Purpose::Discard => None,
+            Purpose::Log(_)
+            | Purpose::WriteHeadAnchor(_)
+            | Purpose::Collect(..)
+            | Purpose::Discard => None,
         }
     }
 }

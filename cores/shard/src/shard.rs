@@ -10,7 +10,7 @@ use baton_protocol::{Id, Now, Region, ShardId, Tick};
 
 use crate::commit::Clients;
 use crate::context::Context;
-use crate::format::Claim;
+use crate::format::{Claim, PageId};
 use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status, Stop};
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
@@ -317,16 +317,14 @@ impl Shard {
         match purpose {
             Purpose::Log(what) => self.logged(what, answer),
             Purpose::Load(page) => {
-                match self.cache.loaded(page, answer, &self.cx.state.own.dirty, &mut self.cx.io) {
-                    Loaded::Settled => {}
-                    Loaded::Also(other) => self.cx.waiting.wake(Wait::Page(other)),
-                    Loaded::Absent => {
-                        let job = MaintenanceJob::ExplainAbsence(page.home);
-                        self.cx.waiting.ready.push_back(Work::Maintenance(job));
-                    }
-                }
-                self.cx.waiting.wake(Wait::Page(page));
-                self.cx.waiting.wake_some(Wait::AnyPage, 2);
+                let loaded =
+                    self.cache.loaded(page, answer, &self.cx.state.own.dirty, &mut self.cx.io);
+                self.loaded(page, loaded);
+            }
+            Purpose::ReadHeadAnchor(home) => {
+                let loaded =
+                    self.cache.anchor_read(home, answer, &self.cx.state.own.dirty, &mut self.cx.io);
+                self.loaded(PageId::head(home), loaded);
             }
             Purpose::WriteLeaf(home) => self.write_back.leaf_written(&mut self.cx, home),
             Purpose::CreateHead(home) => {
@@ -344,8 +342,22 @@ impl Shard {
             }
             Purpose::Rewrite(window) => self.compaction.rewritten(&mut self.cx, window),
             Purpose::Collect(file, block) => self.collector.deleted(&mut self.cx, file, block),
-            Purpose::Discard => {}
+            Purpose::WriteHeadAnchor(_) | Purpose::Discard => {}
         }
+    }
+
+    fn loaded(&mut self, page: PageId, loaded: Loaded) {
+        match loaded {
+            Loaded::NotYet => return,
+            Loaded::Settled => {}
+            Loaded::Also(other) => self.cx.waiting.wake(Wait::Page(other)),
+            Loaded::Absent => {
+                let job = MaintenanceJob::ExplainAbsence(page.home);
+                self.cx.waiting.ready.push_back(Work::Maintenance(job));
+            }
+        }
+        self.cx.waiting.wake(Wait::Page(page));
+        self.cx.waiting.wake_some(Wait::AnyPage, 2);
     }
 
     fn logged(&mut self, what: LogIo, answer: Answer) {

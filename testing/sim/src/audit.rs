@@ -34,9 +34,10 @@ pub async fn sweep(sweeper: &Actor) {
             Err(why) => panic!("the sweep met a damaged object: {why}"),
         };
         for key in leftovers {
-            world().trace.count(match key.starts_with("leaf/") {
-                true => "garbage: leaves swept",
-                false => "garbage: checkpoints swept",
+            world().trace.count(match key.split_once('/') {
+                Some(("leaf", _)) => "garbage: leaves swept",
+                Some(("anchor", _)) => "garbage: anchors swept",
+                _ => "garbage: checkpoints swept",
             });
             drop(Store::execute(sweeper.pid, StoreOp::Delete { key }));
         }

@@ -3,7 +3,7 @@
 //!
 //! Age proves nothing. Each is judged by the one object that could list it, which must be read
 //! after the suspect was seen. A missing object proves nothing either, since the store may have lost
-//! it: the leaves of a directory without a head go only if its shard says that it is dead.
+//! it: the leaves and the anchor of a directory without a head go only if its shard says that it is dead.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ enum Owner {
     Shard(ShardId),
 }
 
-/// Leaves of one directory, or checkpoints of one shard.
+/// Leaves and the anchor of one directory, or checkpoints of one shard.
 pub struct Suspects {
     owner: Owner,
     keys: Vec<String>,
@@ -33,10 +33,11 @@ pub enum Leftovers {
 }
 
 impl Suspects {
-    pub const PREFIXES: [&str; 2] = ["leaf/", "snap/"];
+    pub const PREFIXES: [&str; 3] = ["anchor/", "leaf/", "snap/"];
 
     pub fn among(keys: impl IntoIterator<Item = String>) -> Vec<Suspects> {
         let owner_of = |key: &str| match key.split_once('/')? {
+            ("anchor", home) => home.parse().ok().map(Owner::Home),
             ("leaf", rest) => rest.split_once('.')?.0.parse().ok().map(Owner::Home),
             ("snap", rest) => Some(Owner::Shard(ShardId(rest.split_once('/')?.0.parse().ok()?))),
             _ => None,

@@ -46,8 +46,8 @@ impl Handler<'_> {
         let cx = &*self.cx;
         let has_no_room = cx.writable_bytes() >= cx.config.limits.dirty_bytes;
         match wait {
-            Wait::Page(page) => cx.io.refusal_of(|it| it == Purpose::Load(page)),
-            Wait::AnyPage => cx.io.refusal_of(|it| matches!(it, Purpose::Load(_))),
+            Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
+            Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if has_no_room => cx.log_refusal().or_else(|| {
                 use Purpose::{CreateHead, WriteHead, WriteLeaf};
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))

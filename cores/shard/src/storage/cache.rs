@@ -8,6 +8,7 @@ use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
+use super::anchors::{Age, Anchors, head_anchor_key};
 use super::damage::DamagedPages;
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, open};
@@ -31,6 +32,8 @@ struct Cached<T> {
 }
 
 pub enum Loaded {
+    /// The head and its anchor have not both been read.
+    NotYet,
     /// Whoever waited for the page can try again.
     Settled,
     /// Whoever waited for the page, or for this other page, can try again.
@@ -55,6 +58,7 @@ pub struct Cache {
     unexplained: BTreeMap<Id, (Head, Option<Version>, Tick)>,
     /// For a head that is being read again after a lost swap, the writes that it had before.
     least_writes: BTreeMap<Id, u64>,
+    anchors: Anchors,
     damaged: DamagedPages,
     /// The leaf that the last scan stopped at, and those that it may want after that.
     expected: Cell<Vec<PageId>>,
@@ -137,20 +141,62 @@ impl Cache {
             self.loading.insert(page, self.now);
             io.counters.pages_loaded += 1;
             io.get(Purpose::Load(page), page.key());
+            if page.leaf.is_none() {
+                io.get(Purpose::ReadHeadAnchor(page.home), head_anchor_key(page.home));
+            }
         }
         self.loading.contains_key(&page)
     }
 
     pub fn loaded(&mut self, page: PageId, answer: Answer, dirty: &Dirty, io: &mut Io) -> Loaded {
+        let home = page.home;
+        let Some(leaf) = page.leaf else {
+            let both = self.anchors.head_read(home, answer);
+            return both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, dirty, io));
+        };
         self.loading.remove(&page);
-        let (home, key) = (page.home, page.key());
-        match (page.leaf, answer) {
-            (None, Answer::Found(body, version)) => match open::<Head>(&key, &body) {
-                Ok(head) if head.is_blank() => return self.found_absent(home, head, Some(version)),
-                Ok(head) if self.least_writes.get(&home).is_some_and(|it| head.writes < *it) => {
-                    self.damage(page, "it is older than it was before".into(), dirty, io);
-                }
-                Ok(head) => {
+        let Answer::Found(body, _) = answer else {
+            // The last owner's final write may have replaced it. Only a head that is read from now
+            // on can tell.
+            self.drop_head(home, io);
+            self.vanished.insert(home, leaf);
+            return Loaded::Also(PageId::head(home));
+        };
+        match open(&page.key(), &body) {
+            Ok(page) => self.set_leaf(home, leaf, page),
+            Err(why) => self.damage(page, why.to_string(), dirty, io),
+        }
+        Loaded::Settled
+    }
+
+    pub fn anchor_read(&mut self, home: Id, answer: Answer, dirty: &Dirty, io: &mut Io) -> Loaded {
+        let both = self.anchors.anchor_read(home, answer);
+        both.map_or(Loaded::NotYet, |both| self.head_loaded(home, both, dirty, io))
+    }
+
+    fn head_loaded(
+        &mut self,
+        home: Id,
+        (answer, anchor): (Answer, u64),
+        dirty: &Dirty,
+        io: &mut Io,
+    ) -> Loaded {
+        let page = PageId::head(home);
+        self.loading.remove(&page);
+        // A lost head may be made again from dirty keys, and must then count on from its anchor.
+        let Answer::Found(body, version) = answer else {
+            return self.found_absent(home, Head { writes: anchor, ..Head::default() }, None);
+        };
+        match open::<Head>(&page.key(), &body) {
+            Ok(head) if head.is_blank() => {
+                let writes = head.writes.max(anchor);
+                return self.found_absent(home, Head { writes, ..head }, Some(version));
+            }
+            Ok(head) if self.least_writes.get(&home).is_some_and(|it| head.writes < *it) => {
+                self.damage(page, "it is older than it was before".into(), dirty, io);
+            }
+            Ok(head) => match self.anchors.judge(home, head.writes, anchor) {
+                Age::Sound => {
                     let vanished = self.vanished.remove(&home);
                     let lost = vanished.filter(|leaf| head.leaves.iter().any(|it| it.1 == *leaf));
                     self.set_head(home, head, Some(version));
@@ -158,20 +204,13 @@ impl Cache {
                         self.damage(PageId::leaf(home, leaf), "it is missing".into(), dirty, io);
                     }
                 }
-                Err(why) => self.damage(page, why.to_string(), dirty, io),
+                Age::InDoubt => {}
+                Age::Older => {
+                    let why = format!("it is older than {} says", head_anchor_key(home));
+                    self.damage(page, why, dirty, io);
+                }
             },
-            (None, _) => return self.found_absent(home, Head::default(), None),
-            (Some(leaf), Answer::Found(body, _)) => match open(&key, &body) {
-                Ok(page) => self.set_leaf(home, leaf, page),
-                Err(why) => self.damage(page, why.to_string(), dirty, io),
-            },
-            (Some(leaf), _) => {
-                // The last owner's final write may have replaced it. Only a head that is read
-                // from now on can tell.
-                self.drop_head(home, io);
-                self.vanished.insert(home, leaf);
-                return Loaded::Also(PageId::head(home));
-            }
+            Err(why) => self.damage(page, why.to_string(), dirty, io),
         }
         Loaded::Settled
     }
@@ -261,7 +300,8 @@ impl Cache {
         self.remove(page);
         self.unexplained.remove(&home);
         if self.loading.remove(&page).is_some() {
-            io.cancel(|purpose| *purpose == Purpose::Load(page));
+            io.cancel(|purpose| purpose.loads() == Some(page));
+            self.anchors.abandon(home);
         }
     }
 
@@ -285,6 +325,7 @@ impl Cache {
         self.vanished.retain(|home, _| !region.contains(home));
         self.unexplained.retain(|home, _| !region.contains(home));
         self.least_writes.retain(|home, _| !region.contains(home));
+        self.anchors.export(region);
         self.damaged.forget(region);
     }
 

@@ -2,6 +2,7 @@
 //! dirty keys into pages, and the deletion of blocks that are no longer used.
 
 mod absence;
+mod anchors;
 mod cache;
 mod collector;
 mod damage;

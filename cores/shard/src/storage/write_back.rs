@@ -15,6 +15,7 @@ use baton_protocol::store::{Condition, Version};
 use baton_protocol::{Error, Id, Region};
 
 use super::absence::{Turn, declare_dead, forget_dead};
+use super::anchors::{delete_anchor, write_anchor};
 use super::cache::Cache;
 use crate::context::Context;
 use crate::format::{Head, Key, LeafId, Page, PageId, merge};
@@ -111,7 +112,7 @@ impl WriteBack {
         }
 
         if version.is_none() && dirty.entries.values().any(|entry| entry.value.is_some()) {
-            self.create_head(cx, home);
+            self.create_head(cx, home, head.writes);
             return Ok(Turn::Taken);
         }
 
@@ -214,10 +215,11 @@ impl WriteBack {
         Ok(Turn::Taken)
     }
 
-    fn create_head(&mut self, cx: &mut Context, home: Id) {
+    fn create_head(&mut self, cx: &mut Context, home: Id, writes: u64) {
         self.heads_tried += 1;
         let (epoch, attempt) = (cx.log.durable_epoch, self.heads_tried);
-        let (key, head) = (PageId::head(home).key(), Head { epoch, attempt, ..Head::default() });
+        let (key, head) =
+            (PageId::head(home).key(), Head { epoch, writes, attempt, ..Head::default() });
         cx.io.put(Purpose::CreateHead(home), key.clone(), seal(&key, &head), Condition::Absent);
         self.jobs.insert(home, Job { head, ..Job::default() });
     }
@@ -261,10 +263,12 @@ impl WriteBack {
         let Some(job) = self.end_job(cx, cache, home) else { return };
         match answer {
             Answer::Won(version) => {
+                write_anchor(home, job.head.writes, &mut cx.io);
                 cache.set_head(home, job.head, Some(version));
                 cx.forget_written(home, job.keys, job.as_of);
             }
             Answer::Deleted => {
+                delete_anchor(home, job.head.writes - 1, &mut cx.io);
                 // The keys stay dirty until the next turn has told the birthplace.
                 cache.set_head(home, Head::default(), None);
                 cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));

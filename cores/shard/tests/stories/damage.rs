@@ -176,6 +176,57 @@ fn a_head_that_goes_back_in_time_under_its_shard_is_not_built_upon() {
     assert_eq!(stage.names(A, shot), ["first", "second"]);
 }
 
+#[test]
+fn an_older_head_is_an_error_wherever_its_directory_is_served_and_destroys_nothing() {
+    for at in [A, B] {
+        let mut stage = Stage::with(forgetful());
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        stage.pass(SECOND);
+        let older = stage.store[&head_of(shot)].clone();
+        let take = stage.make(A, shot, "take", Kind::Directory).id;
+        let frame = stage.make(A, shot, "frame", Kind::File).id;
+        stage.pass(SECOND);
+        let newer = stage.store.insert(head_of(shot), older).unwrap();
+        stage.hand_over(shot, A, at);
+        stage.pass(SECOND);
+
+        assert_eq!(stage.inode(at, frame), Err(Error::Corrupt));
+        assert_eq!(find_garbage(&mut stage, at, frame), Err(Error::Corrupt));
+        let mkdir = create(shot, "other", Kind::Directory, false);
+        assert_eq!(stage.call_once(at, mkdir).outcome, Err(Error::Corrupt));
+        assert_eq!(damaged_keys(&stage, at), [head_of(shot)]);
+
+        stage.store.insert(head_of(shot), newer);
+        stage.pass(6 * SECOND);
+        assert_eq!(stage.names(at, shot), ["frame", "take"]);
+        assert_ne!(stage.make(at, shot, "other", Kind::Directory).id, take);
+    }
+}
+
+#[test]
+fn an_older_head_is_believed_once_an_operator_has_deleted_its_anchor() {
+    let mut stage = Stage::with(forgetful());
+    let entry = stage.make(A, Id::ROOT, "shot", Kind::Directory);
+    let (shot, anchor) = (entry.id, format!("anchor/{}", entry.id));
+    stage.pass(SECOND);
+    assert!(!stage.store.contains_key(&anchor), "a head that is written once needs none");
+    let older = stage.store[&head_of(shot)].clone();
+    let frame = stage.make(A, shot, "frame", Kind::File).id;
+    stage.pass(SECOND);
+    stage.store.insert(head_of(shot), older);
+    assert_eq!(stage.inode(A, frame), Err(Error::Corrupt));
+
+    stage.store.remove(&anchor);
+    stage.pass(6 * SECOND);
+    assert!(stage.names(A, shot).is_empty());
+    stage.call_once(A, chmod(shot, 0o700)).outcome.unwrap();
+    stage.pass(SECOND);
+    assert!(stage.store.contains_key(&anchor));
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
+    stage.pass(LEASES.write * 2);
+    assert!(!stage.store.contains_key(&anchor), "it goes with its head");
+}
+
 /// Whether a successor on this store refuses to serve, and if so the object that it names.
 fn refused_by_a_successor(stage: &mut Stage) -> Option<String> {
     stage.paused = vec![A];
