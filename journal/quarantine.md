@@ -31,3 +31,8 @@ The watchdog has a store handle of its own, since a pooled connection may be dri
 ## Tests
 `testing/cluster/tests/quarantine.rs` poisons a request, a transaction's step and a write-back in real servers, through a switch
 that release builds do not have, and counts the survivors. It also kills six servers under a stream of innocent requests.
+
+## Later: only aborts and stuck threads
+The strikes for half a second were a guess. They never expired, so two accidents, months apart, could put an innocent write-back in quarantine for good, and
+every change to its directory would then fail. Every slow turn also wrote to the store twice. They are gone. Since every piece of work has had a budget of keys, we know of no task
+that could have its server killed for memory. One that is stuck for 10 s is still recorded. A strike now counts for a day, so that a cause which has gone needs no operator.

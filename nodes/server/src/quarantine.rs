@@ -1,6 +1,8 @@
 //! The strikes against a shard's tasks, as the store has them. The shard's watchdog writes them.
 
-use baton_protocol::{ShardId, codec};
+use std::time::Duration;
+
+use baton_protocol::{ShardId, Timestamp, codec};
 use baton_shard::Task;
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
@@ -9,15 +11,16 @@ use crate::objects;
 
 /// Beyond this many, the oldest are forgotten.
 const STRIKES_MAX: usize = 256;
+/// A task is tried again after this long, in case its cause has gone. If not, that costs one server.
+const STRIKE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
-/// One attempt at a task that was still running when its server died.
+/// One attempt at a task that aborted its server, or got stuck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strike {
     /// Random, to tell attempts apart.
     pub number: u64,
     pub task: Task,
-    /// The task was seen to abort or to be stuck. Otherwise it was only slow.
-    pub is_certain: bool,
+    pub at: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,15 +66,31 @@ impl Strikes {
         objects::execute(store, StoreOp::Delete { key: key(shard) }).await.map(drop)
     }
 
-    /// The tasks that must not be tried again.
-    pub fn fatal(&self) -> Vec<Task> {
+    /// The tasks that must not be tried now. A strike from a clock that was far ahead has expired too.
+    pub fn fatal(&self, now: Timestamp) -> Vec<Task> {
         let mut fatal = Vec::new();
-        for (at, Strike { task, is_certain, .. }) in self.0.iter().enumerate() {
-            let is_second = self.0[..at].iter().any(|earlier| earlier.task == *task);
-            if (*is_certain || is_second) && !fatal.contains(task) {
+        for Strike { task, at, .. } in &self.0 {
+            if Duration::from_nanos(now.0.abs_diff(at.0)) < STRIKE_LIFE && !fatal.contains(task) {
                 fatal.push(*task);
             }
         }
         fatal
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Id;
+    use baton_shard::Action;
+
+    use super::*;
+
+    #[test]
+    fn a_strike_expires() {
+        let task = Task { action: Action::WriteBack, target: Id::ROOT, call: None };
+        let strikes = Strikes(vec![Strike { number: 1, task, at: Timestamp(0) }]);
+        let life = STRIKE_LIFE.as_nanos() as i64;
+        let fatal_at = |now| strikes.fatal(Timestamp(now)).len();
+        assert_eq!([-life, 0, life - 1, life].map(fatal_at), [0, 1, 1, 0]);
     }
 }

@@ -50,18 +50,18 @@ fn a_request_that_aborts_kills_one_server_and_a_program_that_insists_only_one_mo
 }
 
 #[test]
-fn a_request_whose_servers_die_without_a_trace_kills_two() {
+fn a_request_that_is_stuck_kills_one_server() {
     let cluster = cluster("spin:Change of i05 ");
     std::thread::scope(|scope| {
         let call = scope.spawn(|| chmod(&cluster, "poisoned"));
-        // This test plays the kernel, which kills a process that takes too much memory.
+        // The server would end by itself, but only after half a minute.
         let mut spared = SERVERS.to_vec();
         eventually("the call returns", || {
-            let is_hog = |server: &mut &str| cluster.log(server).contains("holding up the shard");
-            spared.extract_if(.., is_hog).for_each(|server| cluster.kill(server));
+            let is_stuck = |server: &mut &str| cluster.log(server).contains("this task is fatal");
+            spared.extract_if(.., is_stuck).for_each(|server| cluster.kill(server));
             call.is_finished() || spared.is_empty()
         });
-        assert_eq!(spared.len(), 1);
+        assert_eq!(spared.len(), 2);
         assert_eq!(call.join().unwrap(), EIO);
     });
     assert_eq!(chmod(&cluster, "sound"), None);

@@ -19,7 +19,7 @@ pub async fn run(Args { url, clear, output }: Args) -> anyhow::Result<()> {
     let store = &*baton_store::open(&url).await?;
     let mut tasks = Vec::new();
     for shard in Roster::read(store).await?.servers.iter().map(|server| server.shard) {
-        let fatal = Strikes::read(store, shard).await?.fatal();
+        let fatal = Strikes::read(store, shard).await?.fatal(baton_net::clock::wall());
         tasks.extend(fatal.iter().map(|task| format!("shard {shard}: {task}")));
         if clear {
             Strikes::clear(store, shard).await?;

@@ -1,18 +1,15 @@
 //! Leaves a trace in the store of the work that kills a server, so that its successor can refuse it.
 //!
 //! A death alone says nothing: a server that is killed from outside is also in the middle of
-//! something. So a task gets a **strike** only for what it is seen to do.
-//!
-//! - If the shard's thread panics or aborts in it, or is stuck in it, one strike is enough.
-//! - A task that runs for far longer than any should gets a strike while it still runs, which is
-//!   withdrawn when it ends. If the process is killed first, perhaps for want of memory, the strike
-//!   stays. It takes two of those.
+//! something. So a task gets a **strike** only if the shard's thread is seen to panic or abort in it,
+//! or to be stuck in it. If a task that seemed stuck ends after all, its strike is withdrawn.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::Duration;
 
+use baton_net::clock;
 use baton_net::problems::Kind;
 use baton_protocol::ShardId;
 use baton_shard::{CurrentTask, Task};
@@ -24,7 +21,6 @@ use crate::quarantine::{Strike, Strikes};
 
 /// Time is counted in glances, which stand still while the whole process is paused.
 const GLANCE: Duration = Duration::from_millis(50);
-const SLOW_GLANCES: u32 = 10;
 /// Well before a stuck shard ends the process.
 const STUCK_GLANCES: u32 = 200;
 /// How often the strikes are read again, in case an operator has cleared them.
@@ -72,7 +68,8 @@ async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task
     while !publish.is_closed() {
         match Strikes::read(&*node.spare_store, shard).await {
             Ok(strikes) => {
-                for task in strikes.fatal() {
+                let fatal = strikes.fatal(clock::wall());
+                for task in &fatal {
                     let detail = "it has killed a server, and is refused";
                     node.problems.raise_for(
                         3 * REVIEW,
@@ -81,7 +78,7 @@ async fn review(node: Arc<Node>, shard: ShardId, publish: watch::Sender<Vec<Task
                         detail,
                     );
                 }
-                publish.send_replace(strikes.fatal());
+                publish.send_replace(fatal);
             }
             Err(error) => tracing::debug!(%shard, %error, "cannot read the quarantine"),
         }
@@ -97,20 +94,17 @@ async fn watch_over(
 ) {
     let (mut last_seen, mut glances, mut recorded) = (None, 0, None);
     // The strikes of this watchdog that the store may have, since a write that fails may have landed.
-    let (mut number, mut written) = (0, Vec::new());
+    let (mut number, mut at, mut written) = (0, clock::wall(), Vec::new());
     while !written.is_empty() || !has_stopped() {
         sleep(GLANCE).await;
         let is_dying = fate.load(SeqCst) == DYING;
         let seen = current.get();
         if std::mem::replace(&mut last_seen, seen) != seen {
-            (glances, number) = (0, fastrand::u64(..));
+            (glances, number, at) = (0, fastrand::u64(..), clock::wall());
         }
         glances += 1;
-        let due = seen.filter(|_| is_dying || glances > SLOW_GLANCES).map(|(_, task)| Strike {
-            number,
-            task,
-            is_certain: is_dying || glances > STUCK_GLANCES,
-        });
+        let is_fatal = is_dying || glances > STUCK_GLANCES;
+        let due = seen.filter(|_| is_fatal).map(|(_, task)| Strike { number, task, at });
         if due != recorded || (due.is_none() && !written.is_empty()) {
             written.extend(due.map(|strike| strike.number).filter(|it| !written.contains(it)));
             if let Err(error) = Strikes::replace(&*node.spare_store, shard, &written, due).await {
@@ -118,14 +112,8 @@ async fn watch_over(
                 continue;
             }
             (recorded, written) = (due, Vec::from_iter(due.map(|strike| strike.number)));
-            match due {
-                Some(Strike { task, is_certain: true, .. }) => {
-                    tracing::error!(%shard, %task, "this task is fatal, and will be refused");
-                }
-                Some(Strike { task, .. }) => {
-                    tracing::warn!(%shard, %task, "this task is holding up the shard");
-                }
-                None => {}
+            if let Some(Strike { task, .. }) = due {
+                tracing::error!(%shard, %task, "this task is fatal, and will be refused");
             }
         }
         if is_dying {
