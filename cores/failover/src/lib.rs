@@ -280,7 +280,11 @@ impl FailoverMonitor {
             let is_asked_for = self.peers.ally(now, ward.host.server).is_some();
             let wait = match reason {
                 Reason::Own | Reason::HostCrowded if is_asked_for => {
-                    self.wants.insert(shard);
+                    // While the store keeps this server waiting, another would take the shard, and
+                    // be asked to resign in its turn.
+                    if !ward.reading_claim {
+                        self.wants.insert(shard);
+                    }
                     self.config.leases.read * RESIGNATION
                 }
                 Reason::Own | Reason::HostCrowded => Duration::ZERO,

@@ -27,6 +27,8 @@ struct Farm {
     cut: BTreeSet<(u16, u16)>,
     claims: BTreeMap<ShardId, Host>,
     store_heartbeats: BTreeMap<ShardId, StoreHeartbeat>,
+    /// This server's reads of claims wait, although the rest of the store answers it.
+    cannot_read_claims: Option<u16>,
     takeovers: u32,
     resignations: u32,
 }
@@ -126,6 +128,9 @@ impl Farm {
             Effect::Warn(_) => server.warned = self.now,
             Effect::Stop(shard) => drop(server.runs.remove(&shard)),
             effect if server.stalled.is_some() => server.waiting.push(effect),
+            Effect::ReadClaim(_) if self.cannot_read_claims == Some(id) => {
+                server.waiting.push(effect)
+            }
             Effect::ReadClaim(shard) => server
                 .inbox
                 .push(Input::Claim { shard, claim: Ok(self.claims.get(&shard).copied()) }),
@@ -160,6 +165,20 @@ fn a_killed_server_is_replaced_at_once_and_gets_its_shard_back_when_it_returns()
     farm.run(30.0);
     assert_eq!((farm.hosts(), farm.takeovers), (vec![0, 1, 2], 2));
     assert_eq!(farm.resignations, 1, "a return must not cost the writers a second wait");
+}
+
+/// After a partition, a server's connections to the store's daemons come back one by one.
+#[test]
+fn a_server_that_cannot_take_its_shard_yet_does_not_keep_its_hosts_resigning() {
+    let mut farm = Farm::of(5);
+    farm.separate(&[0, 1, 2, 3], &[4]);
+    farm.run(20.0);
+    (farm.cut, farm.cannot_read_claims) = (BTreeSet::new(), Some(4));
+    farm.run(10.0);
+    assert_eq!(farm.resignations, 1);
+    farm.cannot_read_claims = None;
+    farm.run(1.0);
+    assert_eq!(farm.hosts(), [0, 1, 2, 3, 4]);
 }
 
 #[test]
