@@ -30,7 +30,7 @@ pub struct Size {
 }
 
 /// A moment, by which to tell whether the size has been spoken of since.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Mark(u64);
 
 /// Names a late answer.
@@ -123,9 +123,7 @@ impl Size {
     }
 
     fn may_grow_to(&mut self, size: u64) {
-        if size > self.at_least {
-            self.give(size);
-        }
+        self.give(size);
         self.at_most = self.at_most.max(size);
         self.told_meanwhile = self.told_meanwhile.max(size);
         self.late.iter_mut().for_each(|late| late.span.1 = late.span.1.max(size));
@@ -188,6 +186,7 @@ impl Size {
         };
         // What was told before the answer is ignored after it, but a notice is not.
         self.at_least = self.at_least.max(least);
+        self.ends_told += u64::from(sets);
         if sets && self.lengthenings == 0 {
             self.at_most = most;
         }

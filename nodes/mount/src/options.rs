@@ -17,8 +17,8 @@ pub struct Options {
     /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
     pub squash_root: bool,
     /// The most memory for copies of pages that may be mapped for writing, and so for those pages.
-    /// `None` gives them 256 MiB.
-    pub mapped_bytes: Option<u64>,
+    /// They get at least 64 MiB.
+    pub mapped_bytes: u64,
     /// Without one, file handles last for this mount's life, as far as a table in memory reaches.
     pub handle_table: Option<Arc<HandleTable>>,
 }

@@ -34,7 +34,8 @@ use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::Caches;
 
-const MAPPED_BYTES: u64 = 256 << 20;
+/// One page fault reads 4 MiB, so with less room than this a few threads would push out each other's pages.
+const MAPPED_BYTES_MIN: u64 = 64 << 20;
 
 pub struct Files {
     client: Client,
@@ -55,10 +56,10 @@ impl Files {
         attrs: Attrs,
         sync_close: bool,
         maps_direct_files: bool,
-        mapped_bytes: Option<u64>,
+        mapped_bytes: u64,
     ) -> Files {
         Files {
-            mappings: Mappings::new(caches.clone(), mapped_bytes.unwrap_or(MAPPED_BYTES)),
+            mappings: Mappings::new(caches.clone(), mapped_bytes.max(MAPPED_BYTES_MIN)),
             client,
             caches,
             attrs,

@@ -92,7 +92,7 @@ fn a_dirty_page_undoes_no_write_however_many_pages_are_mapped_after_it() {
 
 #[test]
 fn a_mapping_that_is_larger_than_the_room_for_its_copies_keeps_every_store() {
-    const LEN: usize = 24 << 20;
+    const LEN: usize = 96 << 20;
     let farm = Farm::with_mount_options("memory_cache=8MiB");
     let [ours, _] = shared(&farm, LEN);
     let mapping = Mapping::of(&ours, LEN);

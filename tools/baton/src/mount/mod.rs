@@ -217,7 +217,7 @@ impl Args {
                 dirsync: self.dirsync,
                 ..Default::default()
             },
-            mapped_bytes: Some(self.memory_cache.as_u64()),
+            mapped_bytes: self.memory_cache.as_u64(),
             sync_close: self.sync_close,
             long_names: self.long_names,
             squash_root: !rights.root,
