@@ -145,6 +145,9 @@ impl Pages {
 
     pub fn closed(&mut self) {
         self.handles = self.handles.saturating_sub(1);
+        if let Some((answer, _)) = self.size.marked().filter(|_| self.handles == 0) {
+            self.size.looked_for(answer, false);
+        }
     }
 
     fn filled(&mut self) {
@@ -154,6 +157,11 @@ impl Pages {
     /// Whether these attributes would let a reader see the zeros that fill up the last page.
     pub fn would_show_padding(&self, inode: &Inode) -> bool {
         self.handles > 0 && self.is_stale(inode) && self.size.may_seem_shorter_than(inode.size)
+    }
+
+    /// Whether the kernel may be told these attributes without anything being done first.
+    pub fn may_be_told(&self, inode: &Inode) -> bool {
+        !self.would_show_padding(inode) && self.size.marked().is_none()
     }
 
     /// We have written to the file, and perhaps seen to it that the pages show that.

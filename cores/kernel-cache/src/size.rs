@@ -7,15 +7,18 @@
 //! The answer to a change or a write is never ignored, and takes effect whenever its thread next
 //! runs, which may be long after a newer size was told. Such an answer is **late** until it is
 //! known to have been taken in. Its thread holds the inode's lock until then, so the proof is
-//! another request from that thread, or anybody else's getting the lock.
+//! another request from that thread, anybody else's getting the lock, or a look at the inode that
+//! finds a mark which only that answer carries.
 
-use baton_protocol::Inode;
+use baton_protocol::{Inode, Timestamp};
 
 pub struct Size {
     at_least: u64,
     at_most: u64,
+    /// The widest that those bounds have been since the lock's present holder may have got it.
+    lately: Span,
     /// Every size that the kernel may believe lies in one of these spans. The newest is first.
-    given: [(u64, u64); 3],
+    given: [Span; 3],
     /// Looks at the inode that are under way, and the greatest size told since the first began.
     looks: u32,
     told_meanwhile: u64,
@@ -27,6 +30,17 @@ pub struct Size {
     newest: (u64, u64),
     late: Option<LateAnswer>,
     late_answers: u64,
+    last_mark: u8,
+    /// We are waiting for the inode's lock. This is the last answer before that, and the widest
+    /// that the bounds have been since.
+    pass: Option<(Late, Span)>,
+}
+
+/// The least and the greatest of some sizes.
+type Span = (u64, u64);
+
+fn contains((least, most): Span, size: u64) -> bool {
+    (least..=most).contains(&size)
 }
 
 /// A moment, by which to tell whether the size has been spoken of since.
@@ -44,11 +58,12 @@ struct LateAnswer {
     /// It sets the size. Otherwise it only raises it.
     sets: bool,
     /// The least and the greatest of `size` and of all that has been told since.
-    span: (u64, u64),
+    span: Span,
+    /// The false atime by which it can be seen in the kernel.
+    mark: Option<Timestamp>,
     /// It answers a piece of a write whose next piece has arrived, and takes effect with that one.
     is_continued: bool,
     sweeps: u8,
-    is_awaited: bool,
 }
 
 impl Size {
@@ -56,6 +71,7 @@ impl Size {
         Size {
             at_least: inode.size,
             at_most: inode.size,
+            lately: (inode.size, inode.size),
             given: [(inode.size, inode.size); 3],
             looks: 0,
             told_meanwhile: 0,
@@ -64,6 +80,8 @@ impl Size {
             newest: (inode.data_version, inode.size),
             late: None,
             late_answers: 0,
+            last_mark: 0,
+            pass: None,
         }
     }
 
@@ -75,10 +93,26 @@ impl Size {
         self.at_least < size
     }
 
-    /// False only if the kernel surely believes some other size.
+    /// False only if the kernel has surely believed other sizes for as long as the inode has been
+    /// locked. Its holder may have read the size a while before we hear from it.
     pub fn may_be_believed(&self, size: u64) -> bool {
-        let within = |(least, most): &(u64, u64)| (*least..=*most).contains(&size);
-        within(&(self.at_least, self.at_most)) && self.given.iter().any(within)
+        contains(self.lately, size) && self.given.iter().any(|span| contains(*span, size))
+    }
+
+    /// Whether passing the lock would rule out more sizes.
+    pub fn has_doubts(&self) -> bool {
+        self.lately != (self.at_least, self.at_most)
+    }
+
+    /// The lock's holder is waiting for us, so whoever gets it next will find the size as it is now.
+    pub fn forget_doubts(&mut self) {
+        self.lately = (self.at_least, self.at_most);
+    }
+
+    /// The spans that record all that is told from some moment on.
+    fn open_spans(&mut self) -> impl Iterator<Item = &mut Span> {
+        let late = self.late.iter_mut().map(|late| &mut late.span);
+        late.chain(self.pass.iter_mut().map(|(_, span)| span)).chain([&mut self.lately])
     }
 
     fn give(&mut self, size: u64) {
@@ -119,14 +153,14 @@ impl Size {
         self.give(size);
         self.at_least = self.at_least.min(size);
         self.ends_told += 1;
-        self.late.iter_mut().for_each(|late| late.span.0 = late.span.0.min(size));
+        self.open_spans().for_each(|(least, _)| *least = size.min(*least));
     }
 
     fn may_grow_to(&mut self, size: u64) {
         self.give(size);
         self.at_most = self.at_most.max(size);
         self.told_meanwhile = self.told_meanwhile.max(size);
-        self.late.iter_mut().for_each(|late| late.span.1 = late.span.1.max(size));
+        self.open_spans().for_each(|(_, most)| *most = size.max(*most));
     }
 
     /// The thread is being answered a change, and will take over this size whatever it has heard since.
@@ -135,8 +169,22 @@ impl Size {
         self.answered(size, true, thread);
     }
 
+    /// Changes the atime in the answer that is about to be sent by one or two nanoseconds,
+    /// whichever it was not last time. It must have no timeout, so that no `stat` shows that.
+    pub(crate) fn mark_answer(&mut self, atime: &mut Timestamp) {
+        self.last_mark = self.last_mark % 2 + 1;
+        atime.0 = atime.0.wrapping_add(self.last_mark.into());
+        self.late.iter_mut().for_each(|late| late.mark = Some(*atime));
+    }
+
+    /// The late answer and its mark, which any other attributes that the kernel took in would wipe out.
+    pub fn marked(&self) -> Option<(Late, Timestamp)> {
+        Some((Late(self.late_answers), self.late.as_ref()?.mark?))
+    }
+
     /// The thread is being answered a write, and will make the file at least this long.
     pub fn will_reach(&mut self, end: u64, thread: u32) {
+        self.forget_doubts();
         self.answered(end, false, thread);
     }
 
@@ -150,7 +198,7 @@ impl Size {
             span: (size, size),
             is_continued: false,
             sweeps: 0,
-            is_awaited: false,
+            mark: None,
         });
     }
 
@@ -161,7 +209,7 @@ impl Size {
             // The kernel raises the size once, after the last piece.
             Some(late) if !late.sets && offset == Some(late.size) => {
                 late.is_continued = true;
-                late.is_awaited
+                self.pass.is_some()
             }
             _ => self.settle(),
         }
@@ -172,25 +220,27 @@ impl Size {
         thread != 0 && self.late.as_ref().is_some_and(|late| late.thread == thread) && self.settle()
     }
 
-    /// We have had the inode's lock ourselves since that answer was sent.
-    pub fn passed_the_lock(&mut self, since: Late) {
-        if since == Late(self.late_answers) {
-            self.settle();
-        }
+    /// Nothing more is to be learnt from the answer's mark. Returns as above.
+    pub fn looked_for(&mut self, answer: Late, was_found: bool) -> bool {
+        let Some(late) = self.late.as_mut().filter(|_| answer == Late(self.late_answers)) else {
+            return false;
+        };
+        late.mark = None;
+        was_found && self.settle()
     }
 
     fn settle(&mut self) -> bool {
-        let Some(LateAnswer { sets, span: (least, most), is_awaited, .. }) = self.late.take()
-        else {
+        let Some(LateAnswer { sets, span: (least, most), .. }) = self.late.take() else {
             return false;
         };
         // What was told before the answer is ignored after it, but a notice is not.
         self.at_least = self.at_least.max(least);
+        self.lately.0 = self.lately.0.max(least);
         self.ends_told += u64::from(sets);
         if sets && self.lengthenings == 0 {
-            self.at_most = most;
+            (self.at_most, self.lately.1) = (self.at_most.min(most), self.lately.1.min(most));
         }
-        is_awaited
+        self.pass.is_some()
     }
 
     /// The late answer that could make the kernel believe something other than this size.
@@ -200,16 +250,26 @@ impl Size {
         late.map(|_| Late(self.late_answers))
     }
 
-    /// Returns the late answer, if nobody has yet set out to pass the lock behind it. The caller must.
-    pub fn start_to_await(&mut self) -> Option<Late> {
-        let was_awaited = std::mem::replace(&mut self.late.as_mut()?.is_awaited, true);
-        (!was_awaited).then_some(Late(self.late_answers))
+    /// Returns whether the caller should wait for the inode's lock, and then call [`Size::end_pass`].
+    pub fn start_pass(&mut self) -> bool {
+        let is_first = self.pass.is_none();
+        self.pass.get_or_insert((Late(self.late_answers), (self.at_least, self.at_most)));
+        is_first
     }
 
-    /// No proof can be had, so nobody should wait for one. The bounds stay wide.
-    pub fn give_up_on(&mut self, late: Late) {
-        if late == Late(self.late_answers) {
-            self.late.iter_mut().for_each(|late| late.is_continued = true);
+    pub fn is_passing(&self) -> bool {
+        self.pass.is_some()
+    }
+
+    /// If the lock cannot be had there will be no proof, so nobody should wait for one.
+    pub fn end_pass(&mut self, has_had_the_lock: bool) {
+        let Some((answer, (least, most))) = self.pass.take() else { return };
+        let is_behind_it = answer == Late(self.late_answers);
+        if has_had_the_lock {
+            self.lately = (self.lately.0.max(least), self.lately.1.min(most));
+            _ = is_behind_it && self.settle();
+        } else if let Some(late) = self.late.as_mut().filter(|_| is_behind_it) {
+            late.is_continued = true;
         }
     }
 
@@ -250,12 +310,14 @@ impl Size {
     pub fn end_look(&mut self, seen: Option<u64>) {
         self.looks = self.looks.saturating_sub(1);
         if let Some(seen) = seen {
-            self.at_most = seen.max(self.told_meanwhile).max(self.at_least);
+            self.at_most = seen.max(self.told_meanwhile).clamp(self.at_least, self.at_most);
         }
     }
 
-    pub(crate) fn check_invariants(&self) {
+    /// Panics if the bounds contradict each other.
+    pub fn check_invariants(&self) {
         assert!(self.at_least <= self.at_most, "the kernel can believe no size");
+        assert!(contains(self.lately, self.at_least) && contains(self.lately, self.at_most));
         if let Some(late) = &self.late {
             assert!(late.size <= self.at_most && (!late.sets || self.at_least <= late.size));
         }
@@ -317,12 +379,23 @@ mod tests {
             assert_eq!(size.late_against(200).is_none(), is_proof);
         }
         size.will_be_set(100, 0);
-        let first = size.start_to_await().unwrap();
+        assert!(size.start_pass() && !size.start_pass());
         size.will_be_set(100, 0);
-        size.passed_the_lock(first);
+        size.end_pass(true);
         assert!(size.late_against(200).is_some());
         size.heard_with_the_lock(None);
         assert!(size.late_against(200).is_none());
+    }
+
+    #[test]
+    fn the_locks_holder_may_have_read_the_size_before_a_notice_raised_it() {
+        let mut size = Size::new(&inode(1, 100));
+        let notice = size.start_lengthening(200);
+        size.end_lengthening(notice, 200);
+        assert!(size.may_be_believed(100) && size.has_doubts());
+        size.start_pass();
+        size.end_pass(true);
+        assert!(!size.may_be_believed(100) && !size.has_doubts());
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! [`Size`] against a model of how Linux sets an inode's size, in which any thread may stall at any step.
 
-use baton_kernel_cache::{Late, Mark, Size};
+use baton_kernel_cache::{Mark, Size};
 use baton_protocol::Inode;
 use fastrand::Rng;
 
@@ -35,8 +35,11 @@ enum Step {
     Lengthened(Mark, u64),
     Looking,
     Saw(u64),
-    Passing(Late),
-    Passed(Late),
+    Passing,
+    Passed,
+    /// It has the lock, and has read the size in order to put it back after a failed write.
+    RollingBack(u64),
+    Refused,
 }
 
 struct World {
@@ -58,7 +61,7 @@ impl World {
     }
 
     fn begin(&mut self) -> Step {
-        match self.rng.u8(..7) {
+        match self.rng.u8(..8) {
             0 => Step::Asked { version: self.version, only_lowers: self.rng.bool() },
             1 | 2 if !self.is_locked => {
                 self.is_locked = true;
@@ -70,7 +73,11 @@ impl World {
                 self.size.start_look();
                 Step::Looking
             }
-            5 => self.size.start_to_await().map_or(Step::Idle, Step::Passing),
+            5 if self.size.start_pass() => Step::Passing,
+            6 if !self.is_locked => {
+                self.is_locked = true;
+                Step::RollingBack(self.believed)
+            }
             _ => {
                 let by_another_mount = self.rng.u64(..10);
                 self.resize(by_another_mount);
@@ -135,8 +142,17 @@ impl World {
                 return Step::Saw(self.believed);
             }
             Step::Saw(size) => self.size.end_look(Some(size)),
-            Step::Passing(late) => return if self.is_locked { step } else { Step::Passed(late) },
-            Step::Passed(late) => self.size.passed_the_lock(late),
+            Step::Passing => return if self.is_locked { step } else { Step::Passed },
+            Step::Passed => self.size.end_pass(true),
+            Step::RollingBack(size) => {
+                self.size.heard_with_the_lock(None);
+                assert!(self.size.may_be_believed(size), "it would be taken for a truncate");
+                return Step::Refused;
+            }
+            Step::Refused => {
+                self.size.forget_doubts();
+                self.is_locked = false;
+            }
         }
         Step::Idle
     }
@@ -154,9 +170,12 @@ fn the_kernel_believes_no_size_that_has_been_ruled_out() {
             // Half of them cannot be seen.
             threads[number] = world.step(threads[number], number.saturating_sub(1) as u32);
             story.push((number, threads[number]));
-            let believed = world.believed;
+            let (believed, size) = (world.believed, &world.size);
+            size.check_invariants();
+            let is_within_bounds = size.may_seem_shorter_than(believed + 1)
+                && (believed == 0 || size.may_seem_longer_than(believed - 1));
             assert!(
-                world.size.may_be_believed(believed),
+                is_within_bounds && size.may_be_believed(believed),
                 "seed {seed}: {believed} after {story:?}"
             );
         }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
-use crate::{NodeId, hidden_root, sys};
+use crate::{NodeId, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
 pub(crate) const LOCK_XATTR: &str = "system.fuse_lock";
@@ -65,6 +65,13 @@ impl Visited {
     /// Where the kernel ends a read.
     pub fn believed_size(&self) -> Result<u64, Errno> {
         self.size(AtFlags::STATX_DONT_SYNC)
+    }
+
+    /// The atime in the last attributes that the kernel has taken in.
+    pub fn believed_atime(&self) -> Result<Timespec, Errno> {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let atime = statx(&self.0, "", flags, StatxFlags::ATIME)?.stx_atime;
+        Ok(Timespec { seconds: atime.tv_sec, nanos: atime.tv_nsec })
     }
 
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.

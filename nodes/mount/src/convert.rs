@@ -79,7 +79,7 @@ pub fn attr(inode: &Inode) -> fuse::Attr {
     }
 }
 
-fn timespec(time: Timestamp) -> Timespec {
+pub fn timespec(time: Timestamp) -> Timespec {
     Timespec { seconds: time.0.div_euclid(NANOS), nanos: time.0.rem_euclid(NANOS) as u32 }
 }
 

@@ -328,11 +328,14 @@ impl Ledger {
             return;
         };
         let newer = pages.size().newer_than(attr.value.data_version);
-        if let Some(newer) = newer.filter(|_| pages.is_open()) {
-            Arc::make_mut(&mut attr.value).size = newer;
-            attr.valid_for = Duration::ZERO;
+        if !pages.is_open() {
+            return pages.size().will_be_set(attr.value.size, context.thread);
         }
-        pages.size().will_be_set(attr.value.size, context.thread);
+        let inode = Arc::make_mut(&mut attr.value);
+        inode.size = newer.unwrap_or(inode.size);
+        pages.size().will_be_set(inode.size, context.thread);
+        pages.size().mark_answer(&mut inode.atime);
+        attr.valid_for = Duration::ZERO;
     }
 
     /// The timeout for attributes. `getattr` says whether they answer that very request, before

@@ -18,6 +18,7 @@ mod twins;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
@@ -32,7 +33,7 @@ use crate::attrs::Attrs;
 use crate::caller;
 use crate::convert::Result;
 use crate::handles::Handles;
-use crate::kernel::Caches;
+use crate::kernel::{Caches, LOCK_PATIENCE};
 
 /// One page fault reads 4 MiB, so with less room than this a few threads would push out each other's pages.
 const MAPPED_BYTES_MIN: u64 = 64 << 20;
@@ -133,6 +134,9 @@ impl Files {
             }
             self.caches.show_new_bytes(node, &attr.value).await;
         }
+        if open.is_writable() {
+            self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
+        }
         // The kernel drops them itself when a handle that bypasses the page cache is mapped.
         if let Some(mappable) = open.mappable.as_ref().filter(|_| !open.is_direct) {
             mappable.drop_older_pages().await;
@@ -144,6 +148,9 @@ impl Files {
     pub async fn catch_up(&self, node: NodeId, id: Id) {
         if let Ok(attr) = self.client.getattr(id).await {
             self.caches.show_new_bytes(node, &attr.value).await;
+        }
+        if self.any_of(node, OpenFile::is_writable) {
+            self.caches.rule_out_old_sizes(node, Duration::ZERO).await;
         }
     }
 

@@ -28,6 +28,8 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
+        self.caches.size(open.node, |size| size.rely_on(inode));
+        self.caches.look_for_mark(open.node).await;
         // No late answer may change the size under a reader. `lseek` has the inode's lock, so for
         // it there is none, and to wait for the lock would be to wait for ever.
         let mut settled = std::pin::pin!(self.caches.until_settled(open.node, inode));

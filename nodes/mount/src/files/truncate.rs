@@ -2,6 +2,7 @@
 
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr};
+use baton_kernel_cache::Size;
 use baton_protocol::Id;
 use tokio::time::timeout;
 
@@ -45,6 +46,7 @@ impl Files {
         let (caches, inode) = (self.caches.clone(), attr.value);
         let correcting = tokio::spawn(async move { caches.show_new_bytes(node, &inode).await });
         let _ = timeout(LOCK_PATIENCE * 5, correcting).await;
+        self.caches.size(node, Size::forget_doubts);
         Err(Errno::AGAIN.into())
     }
 }

@@ -118,6 +118,7 @@ impl Caches {
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        self.look_for_mark(node).await;
         if self.pages(node, |pages| pages.would_show_padding(inode)) {
             self.drop_pages(node, Some(inode.data_version)).await;
         }

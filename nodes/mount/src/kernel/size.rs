@@ -1,16 +1,22 @@
 //! Sets right the size that the kernel believes a file to have, by means that it cannot ignore.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId, Notice};
 use baton_kernel_cache::Size;
 use baton_protocol::Inode;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::Caches;
+use crate::convert;
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
+/// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
+const MARK_PATIENCE: Duration = Duration::from_secs(1);
+const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
 impl Caches {
     pub fn size<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Size) -> T) -> T {
@@ -48,16 +54,63 @@ impl Caches {
     }
 
     fn pass_lock(self: &Arc<Self>, node: NodeId) {
-        let Some(late) = self.size(node, Size::start_to_await) else { return };
-        let caches = self.clone();
-        spawn_blocking(move || {
-            let probe = caches.inode_probe.as_ref().ok_or(Errno::PERM);
-            match probe.and_then(|probe| probe.visit(node)?.pass_lock()) {
-                Ok(()) => caches.size(node, |size| size.passed_the_lock(late)),
-                Err(_) => caches.size(node, |size| size.give_up_on(late)),
+        if self.inode_probe.is_none() {
+            self.size(node, |size| size.start_pass().then(|| size.end_pass(false)));
+            self.settled.notify_waiters();
+        } else if self.size(node, Size::start_pass) {
+            let caches = self.clone();
+            spawn_blocking(move || {
+                let probe = caches.inode_probe.as_ref();
+                let passed =
+                    probe.is_some_and(|it| it.visit(node).and_then(|it| it.pass_lock()).is_ok());
+                caches.size(node, |size| size.end_pass(passed));
+                caches.settled.notify_waiters();
+            });
+        }
+    }
+
+    /// Passes the inode's lock, so that a truncate to a size which the kernel no longer believes
+    /// cannot be a rollback. Waits for that only so long, since a write may have the lock.
+    pub async fn rule_out_old_sizes(self: &Arc<Self>, node: NodeId, patience: Duration) {
+        if !self.size(node, |size| size.has_doubts()) {
+            return;
+        }
+        self.pass_lock(node);
+        if patience.is_zero() {
+            return;
+        }
+        let passed = async {
+            loop {
+                let settled = self.settled.notified();
+                if !self.size(node, |size| size.is_passing()) {
+                    return;
+                }
+                settled.await;
             }
-            caches.settled.notify_waiters();
-        });
+        };
+        let _ = timeout(patience, passed).await;
+    }
+
+    /// Looks for the mark of a late answer, before other attributes wipe it out. This proof takes no
+    /// lock, so it also serves a request whose caller has the lock.
+    pub async fn look_for_mark(self: &Arc<Self>, node: NodeId) {
+        let Some((answer, mark)) = self.size(node, |size| size.marked()) else { return };
+        let caches = self.clone();
+        let look = move || {
+            let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
+            let began = Instant::now();
+            while file.believed_atime().ok()? != convert::timespec(mark) {
+                let is_late = caches.size(node, |size| size.marked()) == Some((answer, mark));
+                if !is_late || began.elapsed() > MARK_PATIENCE {
+                    return None;
+                }
+                std::thread::sleep(MARK_LOOK_EVERY);
+            }
+            Some(())
+        };
+        let was_found =
+            self.inode_probe.is_some() && matches!(spawn_blocking(look).await, Ok(Some(())));
+        self.hear_of_size(node, |size| size.looked_for(answer, was_found));
     }
 
     /// The kernel is about to read or seek, as far as it believes the file to go.

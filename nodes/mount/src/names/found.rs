@@ -57,7 +57,7 @@ impl Listed {
             // Only a lookup can wait for a directory's old name, or a file's last page, to go.
             let found = found.filter(|found| {
                 let pages = ledger.pages(ledger.node_for(entry.ino));
-                !pages.is_some_and(|pages| pages.would_show_padding(&found.attr.value))
+                pages.is_none_or(|pages| pages.may_be_told(&found.attr.value))
                     && !ledger.places().has_moved(found.node(), context.node)
             });
             let known = found.map(|found| found.enter(ledger, context, now));
