@@ -38,6 +38,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |
+| [Permissions](permissions.md) | Checking modes without knowing who asks, and a signed permit in place of a logged open |
 | [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
 | [Damage](damage.md) | Telling a lost object from an absent one, and a copy from the original |
 | [Quarantine](quarantine.md) | Work that kills one server does not kill the next |

@@ -146,7 +146,14 @@ mod tests {
         use crate::{Id, Op, Seq};
         let handling = |count| {
             let (handled, op) = (vec![Cap::Home(Id::ROOT); count], Op::Locate { id: Id::ROOT });
-            encode(&Request { seq: Seq(1), answered_below: Seq(1), age: 0, handled, op })
+            encode(&Request {
+                seq: Seq(1),
+                answered_below: Seq(1),
+                age: 0,
+                handled,
+                permit: None,
+                op,
+            })
         };
         assert!(decode::<Request>(&handling(HANDLED_MAX)).is_ok());
         assert_eq!(decode::<Request>(&handling(HANDLED_MAX + 1)), Err(Damaged::Malformed));

@@ -29,6 +29,8 @@ pub enum Error {
     ReadOnly,
     #[error("the credential does not allow this")]
     Denied,
+    #[error("the mode or the ACL does not allow this")]
+    NoAccess,
     #[error("another owner holds a conflicting lock")]
     Locked,
     #[error("a name is no longer what the request expected; look again and retry")]

@@ -2,6 +2,7 @@
 //!
 //! Start with [`message`], which states the contract between a client and a shard.
 
+pub mod acl;
 pub mod block;
 pub mod codec;
 mod error;
@@ -13,6 +14,7 @@ mod lock;
 pub mod message;
 mod name;
 mod op;
+pub mod permission;
 mod properties;
 mod region;
 pub mod sabotage;
@@ -35,7 +37,7 @@ pub use op::{
     ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX,
     Flush, GARBAGE_BLOCKS_MAX, Grant, Holder, Op, Outcome, Release, Rename,
 };
-pub use properties::{Needs, Properties, RootCheck};
+pub use properties::{Needs, Properties};
 pub use region::Region;
 pub use time::{
     ForeignTick, Leases, Now, Sighting, Tick, Timestamp, shorten_for_drift, stretch_for_drift,

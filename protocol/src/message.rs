@@ -38,6 +38,7 @@
 //! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +46,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 pub use crate::flow::IN_FLIGHT_MAX;
+use crate::permission::{Identities, Permit};
 use crate::witness::LogMark;
 use crate::{
     Entry, Error, ForeignTick, Id, Inode, Layout, MoveId, Name, NameHash, Op, Outcome, Region, Seq,
@@ -79,17 +81,23 @@ impl Cap {
 }
 
 /// What the credential behind a link allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rights {
     pub write: bool,
-    /// May give files to root, and make device nodes.
-    pub root: bool,
+    /// Whom it may act as. `None` if that includes root, whom no mode binds.
+    pub confined_to: Option<Arc<Identities>>,
     /// May move directories and look for garbage.
     pub admin: bool,
 }
 
 impl Rights {
-    pub const ALL: Rights = Rights { write: true, root: true, admin: true };
+    pub const ALL: Rights = Rights { write: true, confined_to: None, admin: true };
+    pub const READ_ONLY: Rights = Rights { write: false, confined_to: None, admin: false };
+
+    /// May write, as these users.
+    pub fn confined_to(who: Identities) -> Rights {
+        Rights { write: true, confined_to: Some(Arc::new(who)), admin: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +187,8 @@ pub struct Request {
     /// writer keeps its `Cap::Inode` across a flush and applies the flush to its own copy.
     #[serde(deserialize_with = "at_most::<_, _, HANDLED_MAX>")]
     pub handled: Vec<Cap>,
+    /// What [`Op::OpenForWriting`] gave, if the target is still open.
+    pub permit: Option<Permit>,
     pub op: Op,
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
+use crate::permission::Permit;
 use crate::{
     AttrChange, BlockId, Entry, Extent, Id, Ino, Lock, LockMode, Name, NameHash, NewInode,
     SessionId, ShardId, Timestamp, Token,
@@ -61,6 +62,10 @@ pub enum Op {
     RenewHold {
         id: Id,
         token: Token,
+    },
+    /// `Outcome::Permitted`. Only a client that may not act as root need ask.
+    OpenForWriting {
+        id: Id,
     },
     /// `Outcome::Conflict`.
     TestLock {
@@ -192,6 +197,9 @@ pub struct Rename {
     /// Never the same inode as `entry`.
     pub replaced: Option<Entry>,
     pub exchange: bool,
+    /// The client [finds `to_dir` sticky](crate::permission::Identities::find_sticky), and so must
+    /// own `replaced`. It says so because the two may be on different shards.
+    pub into_sticky: bool,
     /// When a directory gets a new parent: (directory, its parent) for each step from `from_dir`
     /// and from `to_dir` up to their lowest common ancestor. The shards hold these steps still
     /// while the rename commits, which is what rules out a cycle.
@@ -264,8 +272,6 @@ pub struct Grant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delegation {
     pub first_ino: Ino,
-    /// The holder's [`Rights::root`](crate::message::Rights), so that it can foresee a refusal.
-    pub root: bool,
 }
 
 impl Delegation {
@@ -279,11 +285,6 @@ impl Delegation {
     pub fn has(&self, ino: Ino) -> bool {
         let index = ino.0.wrapping_sub(self.first_ino.0) / u64::from(ShardId::LIMIT);
         index < Delegation::INOS && self.ino(index) == ino
-    }
-
-    /// Whether a change that concerns these owners is sure to be allowed.
-    pub fn covers(&self, uids: [u32; 2]) -> bool {
-        self.root || !uids.contains(&0)
     }
 }
 
@@ -308,6 +309,7 @@ pub enum Outcome {
         /// Another session holds the file, so an [`Op::CatchUp`] should follow.
         watched: bool,
     },
+    Permitted(Permit),
     Listed,
     /// In order of hash.
     Names {
@@ -361,6 +363,7 @@ impl Op {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::RenewHold { id, .. }
+            | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }
             | Op::CatchUp { id }
             | Op::QueueForLock { id, .. }
@@ -391,6 +394,21 @@ impl Op {
             Op::Acquire { .. } | Op::Release { .. } => false,
             Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
             op => op.is_change(),
+        }
+    }
+
+    /// Whether it makes, removes or renames a name in its target.
+    pub fn changes_names(&self) -> bool {
+        use Op::*;
+        matches!(self, Create { .. } | Register(_) | Link { .. } | Unlink { .. } | Rename(_))
+    }
+
+    /// Whether it writes to its target, or sets its size.
+    pub fn changes_bytes(&self) -> bool {
+        match self {
+            Op::Flush(flush) => !flush.extents.is_empty() || flush.size_at_least > 0,
+            Op::SetAttr { change, .. } => change.size.is_some(),
+            _ => false,
         }
     }
 

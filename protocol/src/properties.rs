@@ -3,16 +3,17 @@
 //! It is one match with no wildcard, and a change has no defaults. So a new operation does not compile
 //! until somebody has said who may ask for it, and whether it is refused when the store is full.
 
-use crate::{AttrChange, Kind, LockMode, NewInode, Op, Source, Token};
+use crate::{Kind, LockMode, Op, Source, Token};
 
 #[derive(Clone, Copy, Debug)]
-pub struct Properties<'a> {
+pub struct Properties {
     /// The operation is logged with its outcome, even a refusal, and so happens exactly once.
     pub is_change: bool,
     pub needs: Needs,
     /// The hold that the operation names, and so renews.
     pub token: Option<Token>,
-    pub root_check: RootCheck<'a>,
+    /// A client that may not act as root needs [permission](crate::permission) for it.
+    pub is_judged: bool,
     /// The operation adds to the metadata, and so is refused while the store is full. Blocks do not
     /// count, since they have found their room already.
     pub takes_room: bool,
@@ -24,18 +25,6 @@ pub enum Needs {
     Nothing,
     Write,
     Admin,
-}
-
-/// What must be checked if the client may not act as root.
-#[derive(Clone, Copy, Debug)]
-pub enum RootCheck<'a> {
-    None,
-    /// That somebody other than root may write to the target.
-    WritesTarget,
-    /// The same, and that the new inode would give nobody root's powers.
-    Creates(&'a NewInode),
-    /// That the change is not one that only root could make.
-    SetsAttributes(&'a AttrChange),
 }
 
 impl Op {
@@ -52,6 +41,7 @@ impl Op {
             | Op::Layout { .. }
             | Op::ReadDir { .. }
             | Op::RenewHold { .. }
+            | Op::OpenForWriting { .. }
             | Op::CatchUp { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
@@ -70,19 +60,19 @@ impl Op {
     }
 
     #[inline]
-    pub fn properties(&self) -> Properties<'_> {
+    pub fn properties(&self) -> Properties {
         let read = |needs, token| Properties {
             is_change: false,
             needs,
             token,
-            root_check: RootCheck::None,
+            is_judged: false,
             takes_room: false,
         };
-        let change = |needs, token, root_check, takes_room| Properties {
+        let change = |needs, token, is_judged, takes_room| Properties {
             is_change: true,
             needs,
             token,
-            root_check,
+            is_judged,
             takes_room,
         };
         let write_if = |writes| if writes { Needs::Write } else { Needs::Nothing };
@@ -99,43 +89,37 @@ impl Op {
             | Op::Forgo { .. }
             | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
+            Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
             Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {
                 read(Needs::Admin, None)
             }
 
-            Op::Create { new, .. } => change(Needs::Write, None, RootCheck::Creates(new), true),
-            Op::Register(create) => {
-                change(Needs::Write, Some(create.token), RootCheck::Creates(&create.new), true)
-            }
-            Op::Link { .. } => change(Needs::Write, None, RootCheck::WritesTarget, true),
-            Op::Unlink { .. } | Op::Rename(_) => {
-                change(Needs::Write, None, RootCheck::WritesTarget, false)
-            }
+            Op::Create { .. } => change(Needs::Write, None, true, true),
+            Op::Register(create) => change(Needs::Write, Some(create.token), true, true),
+            Op::Link { .. } => change(Needs::Write, None, true, true),
+            Op::Unlink { .. } | Op::Rename(_) => change(Needs::Write, None, true, false),
             Op::SetAttr { change: attrs, .. } => {
                 let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
-                change(Needs::Write, None, RootCheck::SetsAttributes(attrs), sets_xattr)
+                change(Needs::Write, None, true, sets_xattr)
             }
             Op::Acquire { token, write_to: Some(_), .. } => {
-                change(Needs::Write, *token, RootCheck::WritesTarget, false)
+                change(Needs::Write, *token, true, false)
             }
             Op::Acquire { token, write_to: None, .. } => {
-                change(Needs::Nothing, *token, RootCheck::None, false)
+                change(Needs::Nothing, *token, false, false)
             }
-            Op::Release { token, .. } => {
-                change(Needs::Nothing, Some(*token), RootCheck::None, false)
-            }
+            Op::Release { token, .. } => change(Needs::Nothing, Some(*token), false, false),
             Op::Flush(flush) => {
-                let root_check =
-                    flush.attrs.as_deref().map_or(RootCheck::None, RootCheck::SetsAttributes);
+                let is_judged = flush.attrs.is_some();
                 let is_inline =
                     flush.extents.iter().any(|it| matches!(it.source, Source::Inline(_)));
-                change(Needs::Write, Some(flush.token), root_check, is_inline)
+                change(Needs::Write, Some(flush.token), is_judged, is_inline)
             }
             Op::Lock { token, lock, .. } => {
                 let needs = write_if(lock.mode == LockMode::Exclusive);
-                change(needs, Some(*token), RootCheck::None, false)
+                change(needs, Some(*token), false, false)
             }
         }
     }

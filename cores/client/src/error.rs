@@ -61,6 +61,7 @@ impl Error {
                 Refusal::NoSpace => libc::ENOSPC,
                 Refusal::ReadOnly => libc::EROFS,
                 Refusal::Denied => libc::EPERM,
+                Refusal::NoAccess => libc::EACCES,
                 Refusal::Locked => libc::EAGAIN,
                 Refusal::Raced | Refusal::Delegated | Refusal::MoveRefused => libc::EBUSY,
                 Refusal::Expired

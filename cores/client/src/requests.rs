@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Request, ToShard};
+use baton_protocol::permission::Permit;
 use baton_protocol::{Id, Op, Seq, ShardId, Tick, Watermark};
 
 use crate::interface::Turn;
@@ -69,6 +70,8 @@ pub(crate) struct Requests {
     lanes: BTreeMap<ShardId, Lane>,
     /// How many unanswered changes see to each capability.
     handled: BTreeMap<Cap, u32>,
+    /// The permit of each handle that has one. It goes with every request about its file.
+    permits: BTreeMap<(Id, Handle), Permit>,
     last: Seq,
     /// Some change has been taken as refused on a shard's word alone, without a stored record.
     has_voided: bool,
@@ -82,6 +85,7 @@ impl Requests {
             pending: BTreeMap::new(),
             lanes: BTreeMap::new(),
             handled: BTreeMap::new(),
+            permits: BTreeMap::new(),
             last: Seq(0),
             has_voided: false,
             read_lease,
@@ -109,6 +113,14 @@ impl Requests {
         };
         self.pending.insert(self.last, pending);
         self.last
+    }
+
+    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
+        self.permits.insert(open, permit);
+    }
+
+    pub fn drop_permit(&mut self, open: (Id, Handle)) {
+        self.permits.remove(&open);
     }
 
     /// The latest request.
@@ -185,7 +197,10 @@ impl Requests {
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
             let age = pending.withdrawn.map_or(age, |_| Request::WITHDRAWN);
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
-            turn.send(link, ToShard::Request(Request { seq, answered_below, age, handled, op }));
+            let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
+            let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
+            let request = Request { seq, answered_below, age, handled, permit, op };
+            turn.send(link, ToShard::Request(request));
         }
     }
 

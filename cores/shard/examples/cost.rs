@@ -29,6 +29,7 @@ impl Rig {
     fn start(store: HashMap<String, Bytes>, limits: Limits) -> Rig {
         let (id, host, leases) = (ShardId(0), String::new(), Leases::default());
         let shard = Shard::new(Config {
+            permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             id,
             host,
             nonce: 0,
@@ -89,7 +90,7 @@ impl Rig {
         let seq = Seq(self.seq);
         let requests = (1..=CLIENTS).map(|client| {
             let (op, handled) = ask(client);
-            let request = Request { seq, answered_below: seq, age: 0, handled, op };
+            let request = Request { seq, answered_below: seq, age: 0, handled, permit: None, op };
             Input::Client { link: LinkId(client), message: ToShard::Request(request) }
         });
         let mut outcomes = self.run(requests.collect());

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient, ToShard};
+use baton_protocol::permission::PermitKey;
 use baton_protocol::store::{StoreOp, StoreResult};
 use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
 use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting, Timestamp};
@@ -35,6 +36,7 @@ pub struct Config {
     pub sighting: Option<Sighting>,
     pub leases: Leases,
     pub limits: Limits,
+    pub permit_key: PermitKey,
 }
 
 impl Config {

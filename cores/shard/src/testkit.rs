@@ -27,7 +27,16 @@ pub fn identity(session: SessionId) -> (SessionId, String, Rights) {
 pub fn context() -> Context {
     let (id, leases) = (ShardId(0), Leases { read: LEASE, write: LEASE * 10 });
     let (host, limits) = (String::new(), Limits::default());
-    let config = Config { id, host, nonce: 0, succeeds: None, sighting: None, leases, limits };
+    let config = Config {
+        permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+        id,
+        host,
+        nonce: 0,
+        succeeds: None,
+        sighting: None,
+        leases,
+        limits,
+    };
     let mut cx = Context::new(config);
     let (state, log, took) = (State::new(id), Log::default(), Duration::ZERO);
     cx.recovered(Recovered { state, log, leases_end: None, replayed: 0, took });

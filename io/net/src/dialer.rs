@@ -138,7 +138,7 @@ impl Dialer {
 
     /// What the servers will let this dialer's clients do.
     pub fn rights(&self) -> Rights {
-        self.credential().map_or(Rights::ALL, |credential| credential.role().rights())
+        self.credential().map_or(Rights::ALL, Credential::rights)
     }
 
     /// Returns once a dial has been told that the credential is revoked. None will succeed again.

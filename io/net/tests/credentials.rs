@@ -8,6 +8,7 @@ use baton_net::security::{Authority, Credential, Gate, Role};
 use baton_net::{Cluster, Connection, Dialer, Error, Server, clock};
 use baton_protocol::codec::WIRE_VERSION;
 use baton_protocol::message::Rights;
+use baton_protocol::permission::Identities;
 use baton_protocol::{SessionId, ShardId, Timestamp};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -51,7 +52,10 @@ impl Studio {
 
     fn issue(&mut self, name: &str, role: Role, hours: i64) -> Credential {
         let expires = Timestamp(clock::wall().0 + hours * HOUR);
-        Credential::from_pem(&self.authority.issue(name, role, expires).unwrap()).unwrap()
+        Credential::from_pem(
+            &self.authority.issue(name, (role, Identities::all_but_root()), expires).unwrap(),
+        )
+        .unwrap()
     }
 
     async fn call(&self, dialer: &Dialer, purpose: Purpose) -> Result<(Rights, Connection), Error> {
@@ -99,9 +103,9 @@ async fn each_role_gets_its_rights_and_only_a_server_may_speak_as_one() {
     let roles = [
         (Role::Server, Rights::ALL),
         (Role::Admin, Rights::ALL),
-        (Role::ReadWrite, Rights { write: true, root: true, admin: false }),
-        (Role::RootSquashed, Rights { write: true, root: false, admin: false }),
-        (Role::ReadOnly, Rights { write: false, root: false, admin: false }),
+        (Role::ReadWrite, Rights { write: true, confined_to: None, admin: false }),
+        (Role::RootSquashed, Rights::confined_to(Identities::all_but_root())),
+        (Role::ReadOnly, Rights::READ_ONLY),
     ];
     for (role, rights) in roles {
         let dialer = holding(&studio.issue("someone", role, 1));
@@ -144,8 +148,12 @@ async fn a_missing_expired_foreign_or_revoked_credential_is_told_so() {
 async fn a_certificate_that_another_authority_signed_is_refused() {
     const BEGIN: &str = "-----BEGIN ";
     let (mut studio, mut rival) = (Studio::open().await, Studio::open().await);
-    let [ours, theirs] = [&mut studio, &mut rival]
-        .map(|studio| studio.authority.issue("x", Role::Admin, Timestamp(i64::MAX)).unwrap());
+    let [ours, theirs] = [&mut studio, &mut rival].map(|studio| {
+        studio
+            .authority
+            .issue("x", (Role::Admin, Identities::all_but_root()), Timestamp(i64::MAX))
+            .unwrap()
+    });
     let mut parts: Vec<_> = theirs.split(BEGIN).collect();
     parts[2] = ours.split(BEGIN).nth(2).unwrap();
     let forger = holding(&Credential::from_pem(&parts.join(BEGIN)).unwrap());
@@ -186,7 +194,7 @@ async fn a_relayed_caller_is_judged_by_the_server_at_the_far_end() {
 
     let dialer = Dialer::knowing(cluster.clone(), &[], Some(credential));
     let dialled = dialer.dial_for::<(), Rights>(ShardId(0), link(dialer.new_session())).await;
-    assert_eq!(dialled.unwrap().1.recv().await.unwrap(), Role::ReadOnly.rights());
+    assert_eq!(dialled.unwrap().1.recv().await.unwrap(), Rights::READ_ONLY);
 
     let stranger = Dialer::knowing(cluster, &[], None);
     let dialled = stranger.dial(ShardId(0), stranger.new_session(), "stranger").await;

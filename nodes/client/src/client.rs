@@ -157,14 +157,17 @@ impl Client {
     /// `chmod`, `chown`, `truncate`, `utimensat`, `setxattr` and `removexattr`.
     /// `None` if the change was made, and the file was gone by the time that we heard so.
     pub async fn setattr(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
+        let op = Op::SetAttr { id, change: change.clone() };
+        self.check_permission(&op).await?;
         let at = self.driver().host.wall();
-        if self
-            .driver()
-            .with(|core| generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at))
+        if self.is_sure_of_permission(&op)
+            && self.driver().with(|core| {
+                generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at)
+            })
         {
             return self.getattr(id).await.map(Some).map_err(Error::after_a_change);
         }
-        let answer = self.driver().ask(Op::SetAttr { id, change }).await?;
+        let answer = self.driver().ask(op).await?;
         match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
             Some(attr) => Ok(Some(attr)),
             None => match self.getattr(id).await {

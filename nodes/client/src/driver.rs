@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
 use baton_net::problems::{self, Report};
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::{Id, Op, SessionId, Tick};
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable, select};
@@ -32,6 +32,7 @@ pub(crate) struct Driver {
     pub blocks_fetched: AtomicU64,
     pub watched: Watched,
     pub uploads: UploadQueue,
+    pub rights: Rights,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
     earlier: Notify,
@@ -88,6 +89,7 @@ impl Driver {
             stopped: false,
         };
         let driver = Arc::new(Driver {
+            rights: host.rights(),
             blocks: options.blocks.clone().unwrap_or_else(|| BlockCache::new(BLOCK_CACHE_BYTES)),
             blocks_fetched: AtomicU64::new(0),
             watched: Watched::default(),

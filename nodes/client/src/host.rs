@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_net::problems::Report;
-use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
 use baton_protocol::{BlockId, Id, Leases, SessionId, ShardId, Tick, Timestamp};
 use bytes::Bytes;
@@ -29,6 +29,11 @@ pub trait Host: Send + Sync + 'static {
     /// Whether the file system was formatted to answer early, ahead of the store.
     fn has_witnesses(&self) -> bool {
         false
+    }
+
+    /// What the credential allows.
+    fn rights(&self) -> Rights {
+        Rights::ALL
     }
 
     /// Random, and never zero.

@@ -40,6 +40,7 @@ mod host;
 mod losses;
 mod names;
 mod paths;
+mod permission;
 mod read;
 mod real;
 mod real_routes;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_client_core::Answer;
+use baton_client_core::{Answer, Handle};
 use baton_protocol::{
     ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
@@ -75,17 +75,14 @@ impl Client {
     }
 
     async fn make(&self, dir: Id, name: &Name, new: NewInode) -> Result<Created> {
-        let at = self.driver().host.wall();
-        let born = self.driver().with(|core| {
-            generation::check(core).map(|()| core.create_buffered((dir, name), &new, false, at))
-        })?;
-        if let Some((entry, _)) = born
+        let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
+        let op = Op::Create { dir, name: name.clone(), new, write };
+        if let Some((entry, _)) = self.try_to_buffer(&op, false).await?
             && let Some(created) = self.born(dir, name, entry).await
         {
             return Ok(created);
         }
-        let write = new.kind == Kind::Directory && self.driver().options.buffer_names;
-        let answer = self.driver().ask(Op::Create { dir, name: name.clone(), new, write }).await?;
+        let answer = self.driver().ask(op).await?;
         Ok(self.named(dir, name, created_entry(&answer)?, Some(&answer)).await)
     }
 
@@ -100,17 +97,13 @@ impl Client {
     }
 
     async fn make_open(&self, dir: Id, name: &Name, new: NewInode) -> Result<(Created, File)> {
-        let at = self.driver().host.wall();
-        let born = self.driver().with(|core| {
-            generation::check(core).map(|()| core.create_buffered((dir, name), &new, true, at))
-        })?;
-        if let Some((entry, Some(handle))) = born {
+        let op = Op::Create { dir, name: name.clone(), new, write: true };
+        if let Some((entry, Some(handle))) = self.try_to_buffer(&op, true).await? {
             let file = File::new(self.clone(), entry.id, handle);
             if let Some(created) = self.born(dir, name, entry).await {
                 return Ok((created, file));
             }
         }
-        let op = Op::Create { dir, name: name.clone(), new, write: true };
         let (handle, answer) =
             self.driver().begin_if(true, |core, ticket| core.create_open(ticket, op));
         // Made before its id is known, so that the handle is closed even if this future is dropped.
@@ -119,6 +112,17 @@ impl Client {
         let entry = created_entry(&answer)?;
         file.id = entry.id;
         Ok((self.named(dir, name, entry, Some(&answer)).await, file))
+    }
+
+    /// Checks a create, and makes it under a delegation if there is one.
+    async fn try_to_buffer(&self, op: &Op, open: bool) -> Result<Option<(Entry, Option<Handle>)>> {
+        let Op::Create { dir, name, new, .. } = op else { unreachable!("{op:?} is no create") };
+        self.check_permission(op).await?;
+        let (is_allowed, at) = (self.is_sure_of_permission(op), self.driver().host.wall());
+        self.driver().with(|core| {
+            generation::check(core)?;
+            Ok(is_allowed.then(|| core.create_buffered((*dir, name), new, open, at)).flatten())
+        })
     }
 
     pub async fn link(&self, dir: Id, name: &Name, entry: Entry) -> Result<Created> {
@@ -198,7 +202,7 @@ impl Client {
             // In a directory that many are filling, nobody may cache that a name is absent. It
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
             let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
-            let (replaced, exchange) = (None, false);
+            let (replaced, exchange, into_sticky) = (None, false, false);
             let rename = Rename {
                 from_dir,
                 from_name,
@@ -207,6 +211,7 @@ impl Client {
                 to_name,
                 replaced,
                 exchange,
+                into_sticky,
                 ancestry,
             };
             let attempt = async {
@@ -263,9 +268,19 @@ impl Client {
         if let Some(other) = replaced.filter(|_| exchange) {
             self.prepare_to_publish(other.id, to_dir).await?;
         }
+        let into_sticky = replaced.is_some() && self.finds_sticky(to_dir).await?;
         let (from_name, to_name) = (from.clone(), to.clone());
-        let rename =
-            Rename { from_dir, from_name, entry, to_dir, to_name, replaced, exchange, ancestry };
+        let rename = Rename {
+            from_dir,
+            from_name,
+            entry,
+            to_dir,
+            to_name,
+            replaced,
+            exchange,
+            into_sticky,
+            ancestry,
+        };
         turn.ask(rename).await?;
         if let Some(other) = replaced {
             drop(self.check_unless_removed(other.id).await);
@@ -276,6 +291,7 @@ impl Client {
     /// Makes a link, an unlink or a rename. One that spans shards does not wait for the recall of a
     /// delegation, because it would keep others from all that it has prepared. So that wait is here.
     async fn change_names(&self, op: Op) -> Result<Answer> {
+        self.check_permission(&op).await?;
         loop {
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}

@@ -146,13 +146,19 @@ impl Paths {
     }
 
     pub async fn open(&self, path: impl AsRef<Path>, access: Access) -> Result<File> {
-        let call = async { self.open_entry(self.resolve(path).await?, access) };
+        let call = async { self.open_entry(self.resolve(path).await?, access).await };
         self.client.as_one_call(call).await
     }
 
-    fn open_entry(&self, entry: Entry, access: Access) -> Result<File> {
+    async fn open_entry(&self, entry: Entry, access: Access) -> Result<File> {
         match entry.kind {
-            Kind::File => Ok(self.client.open(entry.id, access)),
+            Kind::File => {
+                let file = self.client.open(entry.id, access);
+                if access == Access::Write {
+                    file.get_permit().await?;
+                }
+                Ok(file)
+            }
             Kind::Directory => Err(Refusal::IsDirectory.into()),
             _ => Err(Refusal::Invalid.into()),
         }
@@ -200,7 +206,7 @@ impl Paths {
             vacancy = match self.walk(path, Last::Follow).await? {
                 Place::Named { dir, name, entry: None } => Some((dir, name)),
                 Place::Named { entry: Some(entry), .. } | Place::Unnamed(entry) => {
-                    return Ok((self.open_entry(entry, Access::Write)?, false));
+                    return Ok((self.open_entry(entry, Access::Write).await?, false));
                 }
             };
         }

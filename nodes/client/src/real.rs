@@ -107,6 +107,10 @@ impl Host for RealHost {
         self.dialer.cluster().has_witnesses
     }
 
+    fn rights(&self) -> baton_protocol::message::Rights {
+        self.dialer.rights()
+    }
+
     fn leases(&self) -> Leases {
         self.dialer.cluster().leases
     }

@@ -27,7 +27,6 @@ use baton_net::admin::{self, BlockTraffic, SETTLE_PATIENCE};
 use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
-use baton_protocol::message::Rights;
 use baton_protocol::{BlockId, Id};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
@@ -68,7 +67,7 @@ impl Default for Limits {
 /// Who is at the other end of a link.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
-    pub rights: Rights,
+    pub may_write: bool,
     /// The serial of its credential. All who have none share zero.
     pub credential: u64,
 }
@@ -213,7 +212,7 @@ impl Gateway {
         block: BlockId,
         secret: SessionSecret,
     ) -> Result<(), StoreError> {
-        let why = match caller.rights.write {
+        let why = match caller.may_write {
             true if secret.session() == block.session => return Ok(()),
             true => format!("the session {} belongs to another client", block.session),
             false => "this takes a writer's credential".into(),

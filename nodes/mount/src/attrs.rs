@@ -7,10 +7,10 @@ use baton_fuse::{Caller, Errno, SetAttr, SetTime, Space};
 use baton_protocol::{AttrChange, Id, XattrMode};
 use bytes::Bytes;
 
-use crate::acl::{self, Acl};
 use crate::caller::Credentials;
 use crate::convert::{self, Result};
 use crate::kernel::Caches;
+use baton_protocol::acl::{self, Acl};
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;

@@ -12,14 +12,14 @@
 //! | `names` | lookups, listings and changes of names; long names; directories that another mount has moved |
 //! | `locks` | who holds locks through which descriptor, and the calls that wait for one |
 //! | `files` | open files, and the stores into their mappings |
+//! | `squash` | whom a caller counts as, when the credential may not act as root |
 //! | `attrs` | what a change of attributes implies, and extended attributes |
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
 //! | `lacks` | what the operator is told about this kernel |
-//! | `handles`, `acl`, `convert` | the kernel's numbers for open files, and its encodings |
+//! | `handles`, `convert` | the kernel's numbers for open files, and its encodings |
 
-mod acl;
 mod attrs;
 mod caller;
 mod convert;
@@ -33,6 +33,7 @@ mod locks;
 mod names;
 mod options;
 mod serve;
+mod squash;
 
 use std::io;
 use std::path::{Path, PathBuf};

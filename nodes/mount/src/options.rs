@@ -14,8 +14,6 @@ pub struct Options {
     pub sync_close: bool,
     /// The kernel keeps names until they are revoked, and not for a quarter of a second.
     pub long_names: bool,
-    /// What root creates belongs to `nobody`, as servers demand of a root-squashed credential.
-    pub squash_root: bool,
     /// The most memory for copies of pages that may be mapped for writing, and so for those pages.
     /// They get at least 64 MiB.
     pub mapped_bytes: u64,

@@ -6,8 +6,8 @@ use baton_layers::Sources;
 fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
-        "convert", "acl", "handles", "lacks", "file_handles", "options", "caller", "kernel",
-        "attrs", "files", "locks", "names", "expiry", "serve",
+        "convert", "handles", "lacks", "file_handles", "options", "caller", "kernel",
+        "attrs", "squash", "files", "locks", "names", "expiry", "serve",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

@@ -8,6 +8,7 @@ use baton_net::admin::{ClientReport, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
 use baton_net::{Cluster, Connection, Error};
+use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId, Timestamp};
 use futures::future::join_all;
 use tokio::net::TcpListener;
@@ -66,7 +67,7 @@ async fn admit(
 ) -> Result<(), Error> {
     match arrival {
         Arrival::Caller { connection, hello, rights, credential } => {
-            serve(&node, connection, hello, Caller { rights, credential }, place).await
+            serve(&node, connection, hello, (rights, credential), place).await
         }
         Arrival::Relay(relay) => {
             drop(place);
@@ -80,10 +81,10 @@ async fn serve(
     node: &Node,
     mut connection: Connection,
     hello: Hello,
-    caller: Caller,
+    (rights, credential): (Rights, u64),
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
-    let (cluster, rights) = (node.dialer.cluster(), caller.rights);
+    let cluster = node.dialer.cluster();
     let astray = hello.cluster.is_some_and(|id| id != cluster.id);
     match hello.purpose {
         _ if astray => direct(node, connection).await,
@@ -108,7 +109,7 @@ async fn serve(
         }
         Purpose::Blocks => {
             drop(place);
-            node.gateway.serve(connection, caller).await
+            node.gateway.serve(connection, Caller { may_write: rights.write, credential }).await
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;

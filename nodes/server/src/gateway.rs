@@ -108,7 +108,7 @@ impl GatewayProcess {
         match hello.purpose {
             Purpose::Blocks if is_ours => {
                 drop(place);
-                self.gateway.serve(connection, Caller { rights, credential }).await
+                self.gateway.serve(connection, Caller { may_write: rights.write, credential }).await
             }
             Purpose::Admin if is_ours => {
                 let exchange = async {

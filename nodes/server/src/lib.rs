@@ -38,6 +38,7 @@ pub use baton_gateway::Limits as GatewayLimits;
 use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
 use baton_net::{Cluster, Dialer, clock};
+use baton_protocol::permission::PermitKey;
 use baton_protocol::witness::WitnessId;
 use baton_protocol::{ShardId, Tick};
 pub use baton_shard::Limits;
@@ -90,6 +91,7 @@ pub struct Server(Arc<Node>);
 struct Node {
     me: baton_net::Server,
     limits: Limits,
+    permit_key: PermitKey,
     started: Tick,
     store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
@@ -142,6 +144,7 @@ impl Server {
         let bound = listener.local_addr()?;
         let establish = || security.clone().establish(&store, &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
+        let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
         let cluster =
             Cluster { id, leases, has_witnesses, data_url, keyless, ..Cluster::default() };
         let dialer = Dialer::knowing(cluster, &[], credential);
@@ -161,6 +164,7 @@ impl Server {
             witness: Mutex::new(witness),
             witness_callers,
             limits,
+            permit_key,
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), gateway_limits),
             store,

@@ -137,5 +137,12 @@ impl<'a> Load<'a> {
 
 fn request(id: Id, seq: u64) -> ToShard {
     let (seq, op) = (Seq(seq), Op::GetAttr { id, whole: false });
-    ToShard::Request(Request { seq, answered_below: Seq(1), age: 0, handled: Vec::new(), op })
+    ToShard::Request(Request {
+        seq,
+        answered_below: Seq(1),
+        age: 0,
+        handled: Vec::new(),
+        permit: None,
+        op,
+    })
 }

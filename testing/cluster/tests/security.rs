@@ -4,8 +4,8 @@ use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
-use std::path::PathBuf;
-use std::process::Stdio;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use baton_testing::{Cluster, command, eventually, refusal};
@@ -24,7 +24,11 @@ fn issue(cluster: &Cluster, name: &str, options: &[&str]) -> String {
 
 /// Starts `mount-1` again, with a credential that has this role and is named after it.
 fn mount_as(cluster: &Cluster, role: &str) -> PathBuf {
-    let credential = issue(cluster, role, &["--role", role]);
+    mount_with(cluster, role, &[])
+}
+
+fn mount_with(cluster: &Cluster, role: &str, options: &[&str]) -> PathBuf {
+    let credential = issue(cluster, role, &[&["--role", role], options].concat());
     fs::rename(credential, cluster.dir().join("credentials/mounts.pem")).unwrap();
     cluster.terminate("mount-1");
     cluster.up();
@@ -150,6 +154,103 @@ fn root_on_a_squashed_mount_is_nobody() {
         assert_eq!(attempt.map_err(|e| e.kind()), Err(ErrorKind::PermissionDenied), "{number}");
     }
     assert_eq!(fs::read(cluster.mount(0).join("tool")).unwrap(), b"#!/bin/sh");
+}
+
+/// Runs a script in `dir` as a user, whose group has the same number, and who is also in group 50.
+fn run_as(user: u32, dir: &Path, script: &str) -> Result<(), String> {
+    let ids = [format!("--reuid={user}"), format!("--regid={user}"), "--groups=50".into()];
+    let mut shell = Command::new("setpriv");
+    let output = shell.args(ids).args(["sh", "-ec", script]).current_dir(dir).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
+    if output.status.success() { Ok(()) } else { Err(complaint) }
+}
+
+#[track_caller]
+fn assert_refused(user: u32, dir: &Path, scripts: &[&str]) {
+    for script in scripts {
+        let complaint = run_as(user, dir, script).expect_err(script);
+        let is_refusal = ["Permission denied", "not permitted"].map(|it| complaint.contains(it));
+        assert!(is_refusal.contains(&true), "{script}: {complaint}");
+    }
+}
+
+#[test]
+fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
+    let cluster = secure_cluster();
+    let studio = "mkdir -m 700 home; mkdir -m 1777 tmp; mkdir -m 2777 open; mkdir open/bin
+        echo secret | tee home/scene tmp/scene open/scene; chmod 600 open/scene
+        chown -R 1000:1000 home tmp/scene open/scene";
+    run_as(0, &cluster.mount(0), studio).unwrap();
+    cluster.move_to("/tmp", "server-1");
+    let farm = mount_as(&cluster, "root-squashed");
+
+    let attacks = [
+        "cat open/scene",
+        "ls home",
+        "echo mine >> tmp/scene",
+        "truncate -s 0 tmp/scene",
+        "chmod 666 open/scene",
+        "chown 2000 open/scene",
+        "setfacl -m u:2000:r open/scene",
+        "touch tmp/scene",
+        "touch home/new",
+        "rm home/scene",
+        "rm -f tmp/scene",
+        "mv tmp/scene tmp/gone",
+        "echo mine > open/mine; mv -f open/mine tmp/scene",
+        "mv open/bin tmp/bin",
+        "cp /bin/true open/shell; chmod 2755 open/shell",
+    ];
+    assert_refused(0, &farm, &attacks);
+    let intact =
+        r#"[ "$(cat home/scene tmp/scene open/scene | uniq)" = secret ]; [ ! -g open/shell ]"#;
+    run_as(0, &cluster.mount(0), intact).unwrap();
+    run_as(0, &farm, "cat tmp/scene > tmp/copy; mv -f open/mine tmp/copy; rm tmp/copy").unwrap();
+}
+
+#[test]
+fn the_users_that_a_credential_lists_work_as_ever_and_others_change_nothing() {
+    let cluster = secure_cluster();
+    let studio = "mkdir -m 1777 tmp; mkdir -m 2770 show; mkdir -m 700 lent; chown 7:50 show
+        setfacl -m u:1000:rwx lent; echo 1 > tmp/tool; chmod 6777 tmp/tool";
+    run_as(0, &cluster.mount(0), studio).unwrap();
+    cluster.move_to("/tmp", "server-1");
+    let farm =
+        mount_with(&cluster, "root-squashed", &["--users=1000-1001", "--groups=50,1000-1001"]);
+
+    let work = "mkdir -p show/a/b; echo 1 > show/a/b/f; chmod 444 show/a/b/f; chmod 555 show/a/b
+        cp -a show/a lent/a; tar c show/a | tar xp -C tmp; chgrp 50 lent/a; chmod 2755 lent/a
+        echo 1 > tmp/out; echo 2 > lent/out; mv lent/out tmp/out; ln tmp/out show/out
+        (umask 777; exec 3> tmp/sealed; echo 1 >&3; sync -f tmp; echo 2 >&3)
+        echo 2 >> tmp/tool; [ ! -u tmp/tool ]; touch tmp/tool
+        git init -q show/repo; cd show/repo; echo 1 > f; git add f
+        git -c user.name=a -c user.email=a@example.com commit -qm one; cd ../..
+        chmod -R u+w show/a; rm -r show/a show/repo";
+    run_as(1000, &farm, &format!("export HOME=/nonexistent; {work}")).unwrap();
+    run_as(2000, &farm, "cat tmp/out").unwrap();
+    for stranger in [0, 2000] {
+        assert_refused(stranger, &farm, &["touch tmp/new", "echo 3 >> tmp/tool", "rm -f show/out"]);
+    }
+}
+
+#[test]
+fn a_descriptor_writes_on_after_its_file_is_taken_from_its_user() {
+    let cluster = secure_cluster();
+    run_as(0, &cluster.mount(0), "mkdir -m 777 logs; touch logs/old; chmod 666 logs/old").unwrap();
+    let farm = mount_as(&cluster, "root-squashed");
+    let open = |it| File::options().write(true).create(true).truncate(false).open(farm.join(it));
+    let files = ["logs/old", "logs/new"].map(|it| (it, open(it).unwrap()));
+
+    run_as(0, &cluster.mount(0), "chown 0:0 logs/*; chmod 400 logs/*").unwrap();
+    cluster.move_to("/logs", "server-1");
+    cluster.kill("server-1");
+    for (path, mut file) in files {
+        file.set_len(9).unwrap();
+        file.write_all(b"last line").unwrap();
+        file.sync_all().unwrap();
+        assert_eq!(fs::read(cluster.mount(0).join(path)).unwrap(), b"last line");
+        assert_eq!(open(path).unwrap_err().kind(), ErrorKind::PermissionDenied);
+    }
 }
 
 #[test]

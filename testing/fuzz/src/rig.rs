@@ -52,6 +52,7 @@ impl Rig {
         let shards = [0, 1].map(|id| {
             let (host, nonce) = (format!("server-{id}"), life);
             let config = Config {
+                permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
                 id: ShardId(id),
                 host,
                 nonce,
@@ -85,7 +86,14 @@ impl Rig {
     pub fn request(&mut self, client: usize, op: Op) -> ToShard {
         self.seqs[client].0 += 1;
         let seq = self.seqs[client];
-        ToShard::Request(Request { seq, answered_below: seq, age: 0, handled: Vec::new(), op })
+        ToShard::Request(Request {
+            seq,
+            answered_below: seq,
+            age: 0,
+            handled: Vec::new(),
+            permit: None,
+            op,
+        })
     }
 
     /// To both shards, which saves following redirects.

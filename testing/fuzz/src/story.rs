@@ -101,6 +101,7 @@ impl Teller {
             to_name: name(to.1),
             replaced: None,
             exchange: false,
+            into_sticky: false,
             ancestry: ancestry.to_vec(),
         })));
     }

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use baton_net::clock;
 use baton_net::security::{Issued, Role};
 use baton_protocol::Timestamp;
+use baton_protocol::permission::{Identities, Ids};
 use baton_server::credentials;
 use baton_store::Store;
 use serde_json::json;
@@ -36,6 +37,12 @@ enum Verb {
         /// read-only, root-squashed, read-write, admin or server
         #[arg(long)]
         role: Role,
+        /// The users that a root-squashed credential may act as, such as 1000-1999,65534 [default: all but root]
+        #[arg(long, value_name = "IDS")]
+        users: Option<Ids>,
+        /// The same for groups
+        #[arg(long, value_name = "IDS")]
+        groups: Option<Ids>,
         #[arg(long, default_value = "1year", value_parser = humantime::parse_duration)]
         valid_for: Duration,
         /// [default: NAME.pem]
@@ -75,7 +82,13 @@ impl StoreArg {
 
 pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
     match verb {
-        Verb::Issue { store, name, role, valid_for, output } => {
+        Verb::Issue { store, name, role, users, groups, valid_for, output } => {
+            ensure!(
+                role == Role::RootSquashed || users.is_none() && groups.is_none(),
+                "--users and --groups bind only a credential with --role root-squashed"
+            );
+            let [users, groups] = [users, groups].map(|it| it.unwrap_or_else(Ids::all_but_root));
+            let role = (role, Identities { users, groups });
             let file = output.unwrap_or_else(|| format!("{name}.pem").into());
             issue(&*store.open().await?, &name, role, valid_for, &file).await?;
             println!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
@@ -89,11 +102,12 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             let authority = credentials::read(&*store.open().await?).await?;
             let rows = || authority.issued().iter().map(row);
             let objects = authority.issued().iter().zip(rows()).map(|(issued, row)| {
-                let [_, name, role, expires, state] = row;
+                let [_, name, role, users, groups, expires, state] = row;
                 let serial = issued.serial;
-                json!({"serial": serial, "name": name, "role": role, "expires": expires, "state": state})
+                json!({"serial": serial, "name": name, "role": role, "users": users, "groups": groups,
+                    "expires": expires, "state": state})
             });
-            let heading = ["SERIAL", "NAME", "ROLE", "EXPIRES", "STATE"];
+            let heading = ["SERIAL", "NAME", "ROLE", "USERS", "GROUPS", "EXPIRES", "STATE"];
             let report = json!({"credentials": objects.collect::<Vec<_>>()});
             output.print(&report, || table(heading, rows()));
         }
@@ -104,7 +118,7 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
 pub async fn issue(
     store: &dyn Store,
     name: &str,
-    role: Role,
+    (role, identities): (Role, Identities),
     valid_for: Duration,
     path: &Path,
 ) -> anyhow::Result<()> {
@@ -118,20 +132,36 @@ pub async fn issue(
     // First, so that no credential is issued that could not be written down.
     let mut file = (File::options().write(true).create_new(true).mode(0o600).open(path))
         .with_context(|| format!("cannot create {}; choose another --output", path.display()))?;
-    let pem = credentials::update(store, |authority| authority.issue(name, role, expires)).await;
+    let pem = credentials::update(store, |authority| {
+        authority.issue(name, (role, identities.clone()), expires)
+    })
+    .await;
     let pem = pem.inspect_err(|_| drop(fs::remove_file(path)))?;
     write!(file, "batonfs credential: {name}, {role}, until {}\n{pem}", date(expires))?;
     Ok(file.sync_all()?)
 }
 
-fn row(issued: &Issued) -> [String; 5] {
-    let Issued { name, serial, role, expires, revoked } = issued;
+fn row(issued: &Issued) -> [String; 7] {
+    let Issued { name, serial, role, identities, expires, revoked } = issued;
+    let [users, groups] = [&identities.users, &identities.groups].map(|ids| match role {
+        Role::RootSquashed if *ids == Ids::all_but_root() => "not root".into(),
+        Role::RootSquashed => ids.to_string(),
+        _ => "any".into(),
+    });
     let state = match revoked {
         true => "revoked",
         false if *expires < clock::wall() => "expired",
         false => "valid",
     };
-    [serial.to_string(), name.clone(), role.to_string(), date(*expires), state.into()]
+    [
+        serial.to_string(),
+        name.clone(),
+        role.to_string(),
+        users,
+        groups,
+        date(*expires),
+        state.into(),
+    ]
 }
 
 fn date(Timestamp(nanoseconds): Timestamp) -> String {

@@ -8,6 +8,7 @@ use baton_net::admin::{ServerStatus, Status};
 use baton_net::security::Role;
 use baton_net::{Dialer, Gateway};
 use baton_protocol::Leases;
+use baton_protocol::permission::Identities;
 use baton_server::{Roster, Superblock, credentials};
 use bytesize::ByteSize;
 use tokio::time::sleep;
@@ -176,7 +177,14 @@ async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Resu
     for (name, role) in [(ADMIN, Role::Admin), (MOUNTS, Role::ReadWrite)] {
         if let Some(file) = local.credential(name).filter(|file| !file.exists()) {
             fs::create_dir_all(file.with_file_name(""))?;
-            credential::issue(&*store, name, role, CREDENTIAL_LIFETIME, &file).await?;
+            credential::issue(
+                &*store,
+                name,
+                (role, Identities::all_but_root()),
+                CREDENTIAL_LIFETIME,
+                &file,
+            )
+            .await?;
         }
     }
     // All at once and in order, so that server-0 has shard 0 and owns everything at first.

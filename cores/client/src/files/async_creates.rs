@@ -50,7 +50,7 @@ impl Core {
         let extras = new.xattrs.iter().map(|(name, value)| 1 + name.len() + value.len());
         let is_plain = (new.kind == Kind::File || new.kind == Kind::Symlink && !open)
             && new.target.len() + extras.sum::<usize>() <= EXTRAS_MAX;
-        if !is_plain || parent.nlink == 0 || !delegation.covers([parent.uid, new.uid]) {
+        if !is_plain || parent.nlink == 0 {
             return None;
         }
 
@@ -101,10 +101,8 @@ impl Core {
         let Core { session, files } = self;
         let Some(file) = files.files.get(&id) else { return false };
         let Session { turn, links, cache, .. } = session;
-        let Some((cached, _)) = cache.inode(turn, links, id) else { return false };
-        let owners = [cached.attr.uid, change.uid.unwrap_or(cached.attr.uid)];
-        let delegation = file.grant().and_then(|grant| grant.delegation);
-        let may = delegation.is_some_and(|delegation| delegation.covers(owners))
+        let may = cache.inode(turn, links, id).is_some()
+            && file.is_delegated()
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
             && file.jobs.is_empty();

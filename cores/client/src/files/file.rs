@@ -113,7 +113,8 @@ impl File {
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
     }
 
-    pub fn closed(&mut self, session: &Session, handle: Handle) {
+    pub fn closed(&mut self, session: &mut Session, handle: Handle) {
+        session.requests.drop_permit((self.id, handle));
         self.handles -= 1;
         if self.writers.contains(&handle) {
             // Rounded up, so that files which are closed together are committed together.

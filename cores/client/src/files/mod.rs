@@ -19,6 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_protocol::message::ToShard;
+use baton_protocol::permission::Permit;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     AttrChange, BlockHash, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id,
@@ -102,6 +103,11 @@ impl Core {
         let handle = self.files.reserve_handle(generation, access);
         self.files.bind(&mut self.session, handle, id);
         handle
+    }
+
+    /// Shows the permit with each request about the file, until the handle is closed.
+    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
+        self.session.requests.keep_permit(open, permit);
     }
 
     /// What is left is flushed and released in the background.

@@ -4,7 +4,7 @@
 mod data;
 mod draft;
 mod extents;
-mod squash;
+mod permission;
 mod steps;
 mod window;
 

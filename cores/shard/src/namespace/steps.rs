@@ -7,7 +7,7 @@ use baton_protocol::message::Cap;
 use baton_protocol::{ANCESTRY_MAX, Entry, Error, Id, Inode, Kind, Name, Op, Rename};
 
 use super::draft::Draft;
-use super::squash::only_root_may_write;
+use super::permission::open_to_its_owner;
 use crate::format::Key;
 use crate::state::{Edit, Step};
 use crate::waiting::Halt;
@@ -103,7 +103,7 @@ impl Draft<'_> {
     pub fn steps(&mut self, plan: &Plan) -> Result<(), Halt> {
         let all = || plan.iter().flat_map(|(id, steps)| steps.iter().map(move |step| (*id, step)));
         let rank = |step: &Step| match step {
-            Step::Verify(_) | Step::Unprivileged => 0,
+            Step::Verify(_) | Step::Needs(..) => 0,
             Step::Name { .. } => 1,
             _ => 2,
         };
@@ -128,10 +128,10 @@ impl Draft<'_> {
             Step::Verify(parent) if inode.parent == Some(*parent) => return Ok(()),
             Step::Verify(_) => return Err(Error::Raced.into()),
             // Once the intents are won, a later `chmod` comes after the rename.
-            Step::Unprivileged if self.heeds_intents && only_root_may_write(&inode) => {
-                return Err(Error::Denied.into());
+            Step::Needs(need, who) if self.heeds_intents => {
+                return Ok(who.meet(*need, &open_to_its_owner(inode))?);
             }
-            Step::Unprivileged => return Ok(()),
+            Step::Needs(..) => return Ok(()),
             Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
                 return Err(Error::Raced.into());
             }

@@ -1,6 +1,8 @@
 //! Requests that change something. Each is logged together with its completion record, so a repeat
 //! gets the first answer wherever the file has moved meanwhile.
 
+use std::sync::Arc;
+
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
     AttrChange, Delegation, Error, Flush, Ino, Kind, LockMode, Op, Outcome, Source, Token,
@@ -110,9 +112,7 @@ impl Handler<'_> {
         if self.cx.store_is_full() && op.properties().takes_room {
             return Err(Error::NoSpace.into());
         }
-        if !admitted.rights.root {
-            self.draft().check_without_root(op)?;
-        }
+        let (who, needs) = (admitted.rights.confined_to.as_ref(), self.judge(admitted)?);
         match *op {
             Op::SetAttr { id, ref change } => {
                 let buffer = self.cx.state.own.buffering(id);
@@ -141,7 +141,7 @@ impl Handler<'_> {
             }
             _ => {}
         }
-        let delegation = next_delegation(self.cx, admitted.rights.root);
+        let delegation = next_delegation(self.cx);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());
         match *op {
@@ -217,8 +217,8 @@ impl Handler<'_> {
             }
             _ => {
                 let mut plan = plan(op)?;
-                if let (Op::Rename(rename), false) = (op, admitted.rights.root) {
-                    plan.entry(rename.to_dir).or_default().push(Step::Unprivileged);
+                for ((id, need), who) in needs.into_iter().zip(who.iter().cycle()) {
+                    plan.entry(id).or_default().insert(0, Step::Needs(need, Arc::clone(who)));
                 }
                 if !plan.keys().all(|id| self.cx.owns(*id)) {
                     self.transactions.begin(self.cx, admitted, plan);
@@ -236,6 +236,9 @@ impl Handler<'_> {
                 draft = self.draft();
                 draft.steps(&plan)?;
             }
+        }
+        if let Some(who) = who.filter(|_| op.changes_bytes()) {
+            draft.drop_setid(op.target(), who)?;
         }
         draft.check_writable()?;
         self.check_room(op, &draft.change)?;

@@ -8,7 +8,8 @@ mod stranded;
 use std::time::Duration;
 
 use baton_protocol::message::{Fact, Reply, Request, ToClient};
-use baton_protocol::{Error, Needs, Outcome};
+use baton_protocol::permission::Need;
+use baton_protocol::{Error, Id, Needs, Outcome};
 
 pub use self::intake::Intake;
 use crate::caps::Facts;
@@ -127,6 +128,24 @@ impl Handler<'_> {
         }
         self.clients.sessions.reply(self.cx, admitted.client, reply, (keeper, after));
         Ok(())
+    }
+
+    /// Refuses a request for want of permission on its target. Returns what it needs of other inodes.
+    fn judge(&self, admitted: &Admitted) -> Result<Vec<(Id, Need)>, Halt> {
+        let (Request { permit, op, .. }, session) = (&admitted.request, admitted.session);
+        let who = admitted.rights.confined_to.as_ref().filter(|_| op.properties().is_judged);
+        let Some(who) = who else { return Ok(Vec::new()) };
+        let (id, key) = (op.target(), &self.cx.config.permit_key);
+        // A file's creator has no permit, but keeps its grant until it closes the file.
+        let hold = self.cx.state.own.holds.get(&(id, session));
+        let is_open = !id.is_directory()
+            && (hold.is_some_and(|hold| hold.grant.is_some())
+                || permit.is_some_and(|permit| key.verifies(permit, session, id)));
+        match self.draft().judge(op, who, is_open) {
+            // This is how a change of names reports that its directory is gone.
+            Err(Halt::Refuse(Error::Stale)) if op.changes_names() => Err(Error::NotFound.into()),
+            judged => judged,
+        }
     }
 
     /// A response that may depend on anything done so far.

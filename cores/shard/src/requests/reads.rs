@@ -30,6 +30,10 @@ impl Handler<'_> {
                 shard: self.cx.config.id,
                 subtree: self.cx.state.ownership.boundary(id),
             },
+            Op::OpenForWriting { id } => {
+                self.judge(admitted)?;
+                Outcome::Permitted(self.cx.config.permit_key.sign(session, id))
+            }
             Op::Sync { .. } => Outcome::Done,
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {

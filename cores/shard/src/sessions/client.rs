@@ -52,7 +52,7 @@ impl ClientSession {
         ClientSession {
             session,
             name: String::new(),
-            rights: Rights { write: false, root: false, admin: false },
+            rights: Rights::READ_ONLY,
             link: Link::Awaited(Vec::new()),
             heard: ServiceTime::default(),
             lease_until: Tick(0),
@@ -96,7 +96,7 @@ impl ClientSession {
     }
 
     pub fn rights(&self) -> Rights {
-        self.rights
+        self.rights.clone()
     }
 
     /// When the client last said anything, on any link, here or to a shard that a move came from.

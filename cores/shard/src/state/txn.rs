@@ -1,6 +1,9 @@
 //! What is logged of a transaction: the coordinator's record of it, and each participant's intent.
 
+use std::sync::Arc;
+
 use baton_protocol::message::Cap;
+use baton_protocol::permission::{Identities, Need};
 use baton_protocol::{Entry, Error, Id, Name};
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +36,8 @@ pub enum Step {
     Retire,
     /// This directory is still named in that one.
     Verify(Id),
-    /// Somebody other than root may write to this directory.
-    Unprivileged,
+    /// One of these users has this permission here.
+    Needs(Need, Arc<Identities>),
 }
 
 impl Step {
@@ -43,7 +46,7 @@ impl Step {
         match self {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
-            Step::Verify(_) | Step::Unprivileged => None,
+            Step::Verify(_) | Step::Needs(..) => None,
         }
     }
 }

@@ -170,7 +170,7 @@ fn prepare(
     let mut draft = Draft::of(cx, cache);
     match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
         // If the file is gone, so is its name. Let that part refuse, as it also queues the loser.
-        (Err(Halt::Refuse(Error::Raced)), [Step::Relink { by: -1, .. }]) => return Ok(()),
+        (Err(Halt::Refuse(Error::Raced)), [.., Step::Relink { by: -1, .. }]) => return Ok(()),
         (tried, _) => tried?,
     }
     draft.check_writable()?;

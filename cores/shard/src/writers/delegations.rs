@@ -61,6 +61,6 @@ impl Draft<'_> {
 
 /// The delegation that a request would be given now. Its inode numbers follow the one that a create
 /// in the same request would draw.
-pub fn next_delegation(cx: &Context, root: bool) -> Delegation {
-    Delegation { first_ino: Ino::drawn(cx.config.id, cx.state.inos_drawn + 2), root }
+pub fn next_delegation(cx: &Context) -> Delegation {
+    Delegation { first_ino: Ino::drawn(cx.config.id, cx.state.inos_drawn + 2) }
 }

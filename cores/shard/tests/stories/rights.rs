@@ -1,20 +1,25 @@
-use baton_protocol::message::Rights;
+use baton_protocol::message::{Fact, Rights};
+use baton_protocol::permission::Identities;
 use baton_protocol::*;
 
 use crate::stage::*;
 
 const SQUASHED: Client = Client(7);
 const READER: Client = Client(8);
+/// It may act only as the user 1000 and the group 50.
+const ARTIST: Client = Client(9);
 
 fn stage() -> Stage {
     let mut stage = Stage::new();
-    stage.rights.insert(SQUASHED, Rights { write: true, root: false, admin: false });
-    stage.rights.insert(READER, Rights { write: false, root: false, admin: false });
+    stage.rights.insert(SQUASHED, Rights::confined_to(Identities::all_but_root()));
+    stage.rights.insert(READER, Rights::READ_ONLY);
+    let (users, groups) = ("1000".parse().unwrap(), "50".parse().unwrap());
+    stage.rights.insert(ARTIST, Rights::confined_to(Identities { users, groups }));
     stage
 }
 
 fn create_as(uid: u32, dir: Id, kind: Kind) -> Op {
-    let new = NewInode { kind, uid, mode: 0o644, ..NewInode::default() };
+    let new = NewInode { kind, uid, gid: 50, mode: 0o644, ..NewInode::default() };
     Op::Create { dir, name: name("new"), new, write: false }
 }
 
@@ -35,26 +40,33 @@ fn a_squashed_client_can_plant_nothing_that_acts_as_root() {
     let own = created(stage.call(SQUASHED, A, create_as(1000, scratch, Kind::File)));
 
     let powers = (FILE_CAPABILITIES.into(), bytes::Bytes::from("cap_setuid"));
-    let new = NewInode { uid: 1000, xattrs: vec![powers.clone()], ..NewInode::default() };
+    let new = NewInode { uid: 1000, gid: 50, xattrs: vec![powers.clone()], ..NewInode::default() };
     let xattr = Some((powers.0, Some(powers.1), XattrMode::Any));
     let attempts = [
         Op::Create { dir: scratch, name: name("potent"), new, write: false },
         set(own.id, AttrChange { xattr, ..AttrChange::default() }),
         create_as(0, scratch, Kind::File),
         create_as(1000, scratch, Kind::BlockDevice),
-        create_as(1000, Id::ROOT, Kind::File),
         set(own.id, AttrChange { uid: Some(0), ..AttrChange::default() }),
         set(tool.id, AttrChange { uid: Some(1000), ..AttrChange::default() }),
-        set(tool.id, AttrChange { size: Some(0), ..AttrChange::default() }),
+        set(own.id, AttrChange { gid: Some(0), ..AttrChange::default() }),
         chmod(tool.id, 0o4777),
         chmod(scratch, 0o700),
-        write(tool.id),
-        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool },
-        Op::Link { dir: Id::ROOT, name: name("other"), entry: own },
         Op::Move { dir: scratch, to: ShardId(1) },
     ];
     for op in attempts {
         assert_eq!(stage.call(SQUASHED, A, op.clone()).outcome, Err(Error::Denied), "{op:?}");
+    }
+    let attempts = [
+        create_as(1000, Id::ROOT, Kind::File),
+        set(tool.id, AttrChange { size: Some(0), ..AttrChange::default() }),
+        write(tool.id),
+        Op::OpenForWriting { id: tool.id },
+        Op::Unlink { dir: Id::ROOT, name: name("tool"), entry: tool },
+        Op::Link { dir: Id::ROOT, name: name("other"), entry: own },
+    ];
+    for op in attempts {
+        assert_eq!(stage.call(SQUASHED, A, op.clone()).outcome, Err(Error::NoAccess), "{op:?}");
     }
     assert!(stage.call(SQUASHED, A, write(own.id)).outcome.is_ok());
 }
@@ -74,10 +86,11 @@ fn a_squashed_client_cannot_rename_into_a_directory_of_roots_on_another_shard() 
         to_name: name("ls"),
         replaced: None,
         exchange: false,
+        into_sticky: false,
         ancestry: Vec::new(),
     }));
 
-    assert_eq!(stage.call(SQUASHED, A, rename.clone()).outcome, Err(Error::Denied));
+    assert_eq!(stage.call(SQUASHED, A, rename.clone()).outcome, Err(Error::NoAccess));
     stage.call_once(B, chmod(bin, 0o777));
     assert_eq!(stage.call(SQUASHED, A, rename).outcome, Ok(Outcome::Done));
 }
@@ -92,4 +105,128 @@ fn a_read_only_client_can_hold_a_file_and_change_nothing() {
     }
     let hold = Op::Acquire { id: file.id, token: None, write_to: None };
     assert!(stage.call(READER, A, hold).outcome.is_ok());
+}
+
+/// Makes something as root, and gives it away.
+fn owned_by(stage: &mut Stage, uid: u32, (dir, it): (Id, &str), kind: Kind, mode: u16) -> Entry {
+    let entry = stage.make(A, dir, it, kind);
+    let change =
+        AttrChange { uid: Some(uid), gid: Some(uid), mode: Some(mode), ..Default::default() };
+    stage.call_once(A, set(entry.id, change));
+    entry
+}
+
+fn rename(from: (Id, &str, Entry), to: (Id, &str, Option<Entry>), into_sticky: bool) -> Op {
+    let ((from_dir, from_name, entry), (to_dir, to_name, replaced)) = (from, to);
+    let (from_name, to_name) = (name(from_name), name(to_name));
+    let ancestry = vec![(from_dir, Id::ROOT), (to_dir, Id::ROOT)];
+    let exchange = false;
+    let rename = Rename {
+        from_dir,
+        from_name,
+        entry,
+        to_dir,
+        to_name,
+        replaced,
+        exchange,
+        into_sticky,
+        ancestry,
+    };
+    Op::Rename(Box::new(rename))
+}
+
+#[test]
+fn a_client_can_do_only_what_its_listed_users_could() {
+    let mut stage = stage();
+    let home = owned_by(&mut stage, 2000, (Id::ROOT, "home"), Kind::Directory, 0o700).id;
+    let scene = owned_by(&mut stage, 2000, (home, "scene"), Kind::File, 0o644);
+    let scratch = owned_by(&mut stage, 0, (Id::ROOT, "scratch"), Kind::Directory, 0o2777).id;
+    let create = |uid, gid, mode| {
+        let new = NewInode { uid, gid, mode, ..NewInode::default() };
+        Op::Create { dir: scratch, name: name("new"), new, write: false }
+    };
+    let attempts = [
+        (Op::Unlink { dir: home, name: name("scene"), entry: scene }, Error::NoAccess),
+        (create_as(1000, home, Kind::File), Error::NoAccess),
+        (write(home), Error::NoAccess),
+        (write(scene.id), Error::NoAccess),
+        (chmod(scene.id, 0o666), Error::Denied),
+        (create(2000, 50, 0o644), Error::Denied),
+        (create(1000, 51, 0o644), Error::Denied),
+        // It would inherit the group of root, and run as that.
+        (create(1000, 0, 0o2755), Error::Denied),
+    ];
+    for (op, error) in attempts {
+        assert_eq!(stage.call(ARTIST, A, op.clone()).outcome, Err(error), "{op:?}");
+    }
+    let own = created(stage.call(ARTIST, A, create(1000, 0, 0o755)));
+    assert_eq!(stage.call(ARTIST, A, chmod(own.id, 0o2755)).outcome, Err(Error::Denied));
+    assert!(stage.call(SQUASHED, A, write(scene.id)).outcome.is_ok());
+}
+
+#[test]
+fn a_sticky_directory_protects_others_files_on_whichever_shards_they_are() {
+    for moves in 0..4 {
+        let mut stage = stage();
+        let tmp = owned_by(&mut stage, 0, (Id::ROOT, "tmp"), Kind::Directory, 0o1777).id;
+        let open = owned_by(&mut stage, 0, (Id::ROOT, "open"), Kind::Directory, 0o777).id;
+        let [theirs, ours, new] = [(2000, "theirs"), (1000, "ours"), (1000, "new")]
+            .map(|(uid, it)| owned_by(&mut stage, uid, (open, it), Kind::File, 0o666));
+        let roots = owned_by(&mut stage, 0, (open, "roots"), Kind::Directory, 0o755);
+        for (it, entry) in [("theirs", theirs), ("ours", ours)] {
+            stage.call_once(A, rename((open, it, entry), (tmp, it, None), false));
+        }
+        let [at_tmp, at_open] = [(tmp, 1), (open, 2)].map(|(dir, bit)| {
+            if moves & bit == 0 {
+                return A;
+            }
+            stage.hand_over(dir, A, B);
+            B
+        });
+        let replace = |it, old, sticky| rename((open, "new", new), (tmp, it, Some(old)), sticky);
+        let unlink = Op::Unlink { dir: tmp, name: name("theirs"), entry: theirs };
+        let attempts = [
+            (at_tmp, unlink, Err(Error::Denied)),
+            (at_tmp, rename((tmp, "theirs", theirs), (open, "x", None), false), Err(Error::Denied)),
+            (
+                at_open,
+                rename((open, "roots", roots), (tmp, "x", None), false),
+                Err(Error::NoAccess),
+            ),
+            (at_open, replace("theirs", theirs, true), Err(Error::Denied)),
+            (at_open, replace("theirs", theirs, false), Err(Error::Raced)),
+            (at_open, replace("ours", ours, true), Ok(Outcome::Done)),
+        ];
+        for (at, op, outcome) in attempts {
+            assert_eq!(stage.call(ARTIST, at, op.clone()).outcome, outcome, "{moves}: {op:?}");
+        }
+    }
+}
+
+#[test]
+fn a_permit_outlasts_a_change_of_mode_and_a_move_and_serves_one_session_and_one_file() {
+    let mut stage = stage();
+    let dir = stage.make(A, Id::ROOT, "logs", Kind::Directory).id;
+    let [log, other] =
+        ["log", "other"].map(|it| owned_by(&mut stage, 0, (dir, it), Kind::File, 0o666).id);
+    let opened = stage.call(ARTIST, A, Op::OpenForWriting { id: log }).outcome;
+    let Ok(Outcome::Permitted(permit)) = opened else { panic!("{opened:?}") };
+    [log, other].into_iter().for_each(|id| _ = stage.call_once(A, chmod(id, 0o444)));
+    stage.hand_over(dir, A, B);
+
+    assert_eq!(stage.call(ARTIST, B, write(log)).outcome, Err(Error::NoAccess));
+    stage.permit = Some(permit);
+    assert_eq!(stage.call(SQUASHED, B, write(log)).outcome, Err(Error::NoAccess));
+    assert_eq!(stage.call(ARTIST, B, write(other)).outcome, Err(Error::NoAccess));
+    assert!(stage.call(ARTIST, B, write(log)).outcome.is_ok());
+}
+
+#[test]
+fn a_client_cannot_change_a_program_of_roots_and_leave_it_setuid() {
+    let mut stage = stage();
+    let tool = owned_by(&mut stage, 0, (Id::ROOT, "tool"), Kind::File, 0o6777).id;
+    let reply =
+        stage.call(SQUASHED, A, set(tool, AttrChange { size: Some(9), ..Default::default() }));
+    let is_plain = |fact: &Fact| matches!(fact, Fact::Inode { inode, .. } if inode.mode == 0o777);
+    assert!(reply.facts.iter().any(is_plain), "{reply:?}");
 }

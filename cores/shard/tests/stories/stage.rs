@@ -38,6 +38,8 @@ pub struct Stage {
     pub limits: Limits,
     /// Any other client has all of them.
     pub rights: BTreeMap<Client, Rights>,
+    /// Shown with every request.
+    pub permit: Option<baton_protocol::permission::Permit>,
     now: Now,
     /// Every start of a shard, and which shard it is. The last start of each gets its mail.
     starts: Vec<(ShardId, Shard)>,
@@ -66,6 +68,7 @@ impl Stage {
         let nonce = self.starts.len() as u64;
         let (host, limits) = (format!("server-{nonce}"), self.limits);
         let mut shard = Shard::new(Config {
+            permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             id,
             host,
             nonce,
@@ -200,7 +203,7 @@ impl Stage {
         if known.is_none() {
             self.links.push((client, to));
             let (session, name) = (SessionId(client.0), String::new());
-            let rights = self.rights.get(&client).copied().unwrap_or(Rights::ALL);
+            let rights = self.rights.get(&client).cloned().unwrap_or(Rights::ALL);
             self.queue.push_back((to, Input::Linked { link, session, name, rights }));
             // A test that begins a link with either of these decides on its deadlines itself.
             if !matches!(message, ToShard::Visiting | ToShard::Deadline(_)) {
@@ -226,7 +229,8 @@ impl Stage {
     ) -> Request {
         self.counter += 1;
         let seq = Seq(self.counter);
-        let request = Request { seq, answered_below: Seq(0), age: 0, handled, op };
+        let request =
+            Request { seq, answered_below: Seq(0), age: 0, handled, permit: self.permit, op };
         self.send(client, to, ToShard::Request(request.clone()));
         request
     }

@@ -17,6 +17,7 @@ fn rename(from: (Id, &str), entry: Entry, to: (Id, &str), ancestry: Vec<(Id, Id)
         to_name: name(to.1),
         replaced: None,
         exchange: false,
+        into_sticky: false,
         ancestry,
     }))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_protocol::Timestamp;
+use baton_protocol::permission::{Identities, PermitKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -31,6 +32,7 @@ pub struct Issued {
     pub name: String,
     pub serial: u64,
     pub role: Role,
+    pub identities: Identities,
     pub expires: Timestamp,
     pub revoked: bool,
 }
@@ -54,23 +56,36 @@ impl Authority {
         self.cluster
     }
 
+    pub fn permit_key(&self) -> PermitKey {
+        PermitKey::derived_from(self.key.as_bytes())
+    }
+
     /// Returns the credential as PEM. Store the authority before handing that out, or it could not
     /// be revoked. A name may be used again, to replace a credential before it expires.
     pub fn issue(
         &mut self,
         name: &str,
-        role: Role,
+        (role, identities): (Role, Identities),
         expires: Timestamp,
     ) -> Result<String, AuthorityError> {
         let serial = self.issued.len() as u64 + 1;
-        let pem = self.sign(name, Holder { role, serial, expires })?;
-        self.issued.push(Issued { name: name.into(), serial, role, expires, revoked: false });
+        let pem =
+            self.sign(name, Holder { role, serial, expires, identities: identities.clone() })?;
+        self.issued.push(Issued {
+            name: name.into(),
+            serial,
+            role,
+            identities,
+            expires,
+            revoked: false,
+        });
         Ok(pem)
     }
 
     /// A credential for a server that has read this authority, to last as long as its process.
     pub fn for_own_use(&self, server: &str) -> Result<Credential, AuthorityError> {
-        let holder = Holder { role: Role::Server, serial: UNLISTED, expires: Timestamp(i64::MAX) };
+        let (expires, identities) = (Timestamp(i64::MAX), Identities::all_but_root());
+        let holder = Holder { role: Role::Server, serial: UNLISTED, expires, identities };
         Ok(Credential::from_pem(&self.sign(server, holder)?).expect("we have just made it"))
     }
 
@@ -94,7 +109,7 @@ impl Authority {
     }
 
     fn sign(&self, name: &str, holder: Holder) -> Result<String, rcgen::Error> {
-        let mut parameters = CertificateParams::new([holder.dns_name()])?;
+        let mut parameters = CertificateParams::new(holder.dns_names())?;
         parameters.distinguished_name = common_name(name);
         let seconds = u64::try_from(holder.expires.0 / SECOND).unwrap_or(0);
         parameters.not_after = (UNIX_EPOCH + Duration::from_secs(seconds)).into();

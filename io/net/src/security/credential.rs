@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use baton_protocol::message::Rights;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -28,7 +29,7 @@ const FOREIGN: &str = "the credential was not issued by this cluster; check the 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Credential {
-    role: Role,
+    holder: Holder,
     connector: TlsConnector,
     /// No caller will accept it unless the role is that of a server.
     pub(super) acceptor: TlsAcceptor,
@@ -51,7 +52,7 @@ impl Credential {
         let [own, authority]: [_; 2] = (certificates.collect::<Result<Vec<_>, _>>()?.try_into())
             .map_err(|_| "it does not hold two certificates")?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
-        let role = Holder::of(&own).ok_or("its certificate names no role")?.role;
+        let holder = Holder::of(&own).ok_or("its certificate names no role")?;
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);
@@ -70,11 +71,15 @@ impl Credential {
             .with_single_cert(vec![own], key)?;
         server.send_tls13_tickets = 0;
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Credential { role, connector, acceptor })
+        Ok(Credential { holder, connector, acceptor })
     }
 
     pub fn role(&self) -> Role {
-        self.role
+        self.holder.role
+    }
+
+    pub fn rights(&self) -> Rights {
+        self.holder.rights()
     }
 
     pub(crate) async fn connect(&self, socket: Socket) -> Result<Box<dyn Transport>, Error> {

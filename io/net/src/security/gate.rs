@@ -77,7 +77,7 @@ impl Gate {
         let mut connection = Connection::new(transport);
         let hello = connection.recv().await?;
         let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
-        match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(it.role, &hello))) {
+        match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {
             Ok(rights) => Ok(Arrival::Caller { connection, hello, rights, credential }),
             Err(refusal) => {
                 let welcome = match &refusal {
@@ -104,14 +104,14 @@ impl Gate {
         };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let holder = certificate.and_then(Holder::of).ok_or(Error::Junk)?;
-        let admitted = self.pass_for(holder).map(|withdrawn| {
+        let admitted = self.pass_for(&holder).map(|withdrawn| {
             stream.socket().end_when(withdrawn);
             Some(holder)
         });
         Ok((Box::new(stream), admitted))
     }
 
-    fn pass_for(&self, holder: Holder) -> Result<Arc<AtomicBool>, Error> {
+    fn pass_for(&self, holder: &Holder) -> Result<Arc<AtomicBool>, Error> {
         let mut known = self.known.lock();
         if known.revoked.contains(&holder.serial) {
             return Err(Error::Revoked);
@@ -124,8 +124,8 @@ impl Gate {
     }
 }
 
-fn permit(role: Role, hello: &Hello) -> Result<Rights, Error> {
-    let rights = role.rights();
+fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
+    let (role, rights) = (holder.role, holder.rights());
     let needs =
         |what| Err(Error::Refused(format!("this takes {what} credential, and yours is {role}")));
     match hello.purpose {

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use baton_protocol::Timestamp;
 use baton_protocol::message::Rights;
+use baton_protocol::permission::{Identities, Ids};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ pub enum Role {
     Server,
     Admin,
     ReadWrite,
-    /// Like `ReadWrite`, but not as root.
+    /// Like `ReadWrite`, but not as root, and perhaps only as some users and groups.
     RootSquashed,
     ReadOnly,
 }
@@ -29,17 +30,6 @@ const NAMES: [(Role, &str); 5] = [
     (Role::RootSquashed, "root-squashed"),
     (Role::ReadOnly, "read-only"),
 ];
-
-impl Role {
-    pub fn rights(self) -> Rights {
-        match self {
-            Role::Server | Role::Admin => Rights::ALL,
-            Role::ReadWrite => Rights { write: true, root: true, admin: false },
-            Role::RootSquashed => Rights { write: true, root: false, admin: false },
-            Role::ReadOnly => Rights { write: false, root: false, admin: false },
-        }
-    }
-}
 
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -58,27 +48,56 @@ impl FromStr for Role {
 
 /// Signed as a DNS name such as `read-only.7.1830297600.batonfs`, which is the one part of a
 /// certificate that the library that verifies it will also read out. So we need no second parser.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Each range of its users and groups has a name too, such as `users.1000-1999.batonfs`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
     pub role: Role,
     pub serial: u64,
     pub expires: Timestamp,
+    /// These bind only a root-squashed credential.
+    pub identities: Identities,
 }
 
 pub const SECOND: i64 = 1_000_000_000;
 
 impl Holder {
-    pub fn dns_name(&self) -> String {
-        format!("{}.{}.{}.batonfs", self.role, self.serial, self.expires.0 / SECOND)
+    pub fn rights(&self) -> Rights {
+        match self.role {
+            Role::Server | Role::Admin => Rights::ALL,
+            Role::ReadWrite => Rights { admin: false, ..Rights::ALL },
+            Role::RootSquashed => Rights::confined_to(self.identities.clone()),
+            Role::ReadOnly => Rights::READ_ONLY,
+        }
+    }
+
+    pub fn dns_names(&self) -> Vec<String> {
+        let Holder { role, serial, expires, identities: Identities { users, groups } } = self;
+        let mut names = vec![format!("{role}.{serial}.{}.batonfs", expires.0 / SECOND)];
+        for (kind, ids) in [("users", users), ("groups", groups)] {
+            let ranges = ids.to_string();
+            names.extend(ranges.split(',').map(|range| format!("{kind}.{range}.batonfs")));
+        }
+        names
     }
 
     pub fn of(certificate: &CertificateDer) -> Option<Holder> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        certificate.valid_dns_names().find_map(|name| {
+        let ids = |kind: &str| {
+            let names = certificate.valid_dns_names();
+            let ranges = names.filter_map(|name| name.strip_prefix(kind)?.strip_suffix(".batonfs"));
+            ranges.collect::<Vec<_>>().join(",").parse::<Ids>().ok()
+        };
+        let identities = Identities { users: ids("users.")?, groups: ids("groups.")? };
+        let (role, serial, seconds) = certificate.valid_dns_names().find_map(|name| {
             let mut labels = name.split('.');
             let (role, serial) = (labels.next()?.parse().ok()?, labels.next()?.parse().ok()?);
-            let seconds: i64 = labels.next()?.parse().ok()?;
-            Some(Holder { role, serial, expires: Timestamp(seconds.saturating_mul(SECOND)) })
+            Some((role, serial, labels.next()?.parse::<i64>().ok()?))
+        })?;
+        Some(Holder {
+            role,
+            serial,
+            expires: Timestamp(seconds.saturating_mul(SECOND)),
+            identities,
         })
     }
 }

@@ -19,7 +19,7 @@ use bytes::Bytes;
 pub use self::descriptor::Descriptor;
 pub use self::signals::{Listener, Signals};
 pub use self::threads::is_dying;
-use crate::acl::{SETGID, SETUID};
+use baton_protocol::acl::{SETGID, SETUID};
 
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]

@@ -25,6 +25,7 @@ use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource
 use baton_kernel_cache::{Ledger, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
+use baton_protocol::permission::Need;
 
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
@@ -124,6 +125,12 @@ impl Files {
 
     pub async fn open(&self, node: NodeId, id: Id, flags: i32) -> Result<OpenFile> {
         let open = self.opened(self.client.open(id, access(flags)), node, flags);
+        if open.uses_pages() {
+            self.client.check_access(id, Need::Read).await?;
+        }
+        if open.is_writable() {
+            open.file.get_permit().await?;
+        }
         // An asynchronous write with `RWF_APPEND` lands at the size that the kernel believes.
         if open.uses_pages() || flags & libc::O_APPEND == 0 {
             let mut attr = open.file.attr().await?;

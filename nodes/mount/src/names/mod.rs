@@ -22,11 +22,11 @@ use self::changes::{Change, SecondTries};
 pub use self::found::{Found, Listed, LookedUp};
 use self::listing::OpenDirectory;
 use self::long_names::LOOKS_FOR_A_WALK;
-use crate::acl;
 use crate::convert::{self, Failure, Result};
 use crate::files::{Files, OpenFile, access};
 use crate::handles::Handles;
 use crate::kernel::{Caches, Changing};
+use baton_protocol::acl;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;

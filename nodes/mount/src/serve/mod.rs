@@ -16,6 +16,7 @@ use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, Session, Writ
 use baton_kernel_cache::RequestContext;
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
+use baton_protocol::permission::Need;
 use baton_protocol::{Kind, NewInode};
 use futures::future::OptionFuture;
 use tracing::Instrument;
@@ -33,9 +34,7 @@ use crate::kernel::Caches;
 use crate::locks::Locks;
 use crate::names::Names;
 use crate::options::Options;
-
-/// The user, and its group.
-const NOBODY: u32 = 65534;
+use crate::squash::Squash;
 
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
 const FACTS_FOR_LONG_NAMES: usize = 1_000_000;
@@ -55,7 +54,7 @@ pub struct FileSystem {
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
     long_names: bool,
-    squash_root: bool,
+    squash: Option<Squash>,
 }
 
 impl FileSystem {
@@ -66,7 +65,7 @@ impl FileSystem {
         mountpoint: &Path,
         mut options: Options,
     ) -> Arc<FileSystem> {
-        let Options { long_names, sync_close, squash_root, .. } = options;
+        let Options { long_names, sync_close, .. } = options;
         let caches = Caches::new(session.kernel(), session.inode_probe());
         let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
         let arrivals = Arrivals::new(session.kernel(), caches.clone(), mountpoint);
@@ -96,6 +95,7 @@ impl FileSystem {
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             waits: Arc::default(),
+            squash: Squash::of(&client),
             client,
             caches,
             attrs,
@@ -103,7 +103,6 @@ impl FileSystem {
             names,
             arrivals,
             long_names,
-            squash_root,
         });
         kernel_cache.serve(&file_system);
         file_system
@@ -172,7 +171,9 @@ impl FileSystem {
         let mut answer = Box::pin(Client::began_in(began, async move {
             let admitted = this.expiry.admit(node, &operation, began).await?;
             let rewritten = this.rewritten_by(node, &operation);
-            let answer = this.answer(context, caller, operation, for_a_lock.as_deref()).await;
+            let who = this.squash.as_ref().and_then(|it| it.identities(caller, &operation));
+            let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
+            let answer = Client::acting_as(who, answer).await;
             OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
             this.expiry.review(admitted, answer).await
         }));
@@ -248,12 +249,12 @@ impl FileSystem {
     ) -> Result<Answer> {
         use Operation::*;
         let RequestContext { node, id, .. } = context;
-        let owner = |id| if id == 0 && self.squash_root { NOBODY } else { id };
+        let caller = if self.squash.is_some() { Squash::owner(caller) } else { caller };
         let new = |mode, rdev| NewInode {
             kind: convert::kind(mode),
             mode: convert::permissions(mode),
-            uid: owner(caller.uid),
-            gid: owner(caller.gid),
+            uid: caller.uid,
+            gid: caller.gid,
             rdev,
             ..NewInode::default()
         };
@@ -286,7 +287,10 @@ impl FileSystem {
             Rename { name: it, to_dir, to_name, flags } => {
                 done(names.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await)
             }
-            OpenDir => Ok(Answer::Directory),
+            OpenDir => {
+                client.check_access(id, Need::Read).await?;
+                Ok(Answer::Directory)
+            }
             ReadDir { handle, cookie, size, with_entries } => names
                 .read_dir(&context, handle, cookie, size, with_entries)
                 .await

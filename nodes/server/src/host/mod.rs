@@ -68,6 +68,7 @@ impl Hosted {
             sighting,
             leases: node.dialer.cluster().leases,
             limits: node.limits,
+            permit_key: node.permit_key,
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });

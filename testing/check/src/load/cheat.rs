@@ -107,8 +107,14 @@ impl Bare<'_> {
     async fn ask(&mut self, op: Op) -> Option<Result<Outcome, Error>> {
         self.asked += 1;
         let seq = Seq(self.asked);
-        let request =
-            ToShard::Request(Request { seq, answered_below: seq, age: 0, handled: Vec::new(), op });
+        let request = ToShard::Request(Request {
+            seq,
+            answered_below: seq,
+            age: 0,
+            handled: Vec::new(),
+            permit: None,
+            op,
+        });
         self.send(&request);
         loop {
             match self.link.receive.next().await? {

@@ -226,6 +226,7 @@ impl Driver {
     fn start(&mut self, shard: ShardId, succeeds: u64, sighting: Option<Sighting>) {
         let settings = &self.cluster.settings;
         let config = baton_shard::Config {
+            permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
             id: shard,
             host: self.number.to_string(),
             nonce: world().dice.any(),

@@ -57,7 +57,14 @@ pub async fn check(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {
 
 async fn owns((sender, receiver): &mut Link, seq: Seq, id: Id) -> Result<bool> {
     let (handled, op) = (Vec::new(), Op::Locate { id });
-    sender.send(&ToShard::Request(Request { seq, answered_below: seq, age: 0, handled, op }));
+    sender.send(&ToShard::Request(Request {
+        seq,
+        answered_below: seq,
+        age: 0,
+        handled,
+        permit: None,
+        op,
+    }));
     loop {
         match receiver.recv().await? {
             ToClient::Reply(reply) if reply.seq == seq => return Ok(true),

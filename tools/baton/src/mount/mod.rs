@@ -220,7 +220,6 @@ impl Args {
             mapped_bytes: self.memory_cache.as_u64(),
             sync_close: self.sync_close,
             long_names: self.long_names,
-            squash_root: !rights.root,
         })
     }
 }

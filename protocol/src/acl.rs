@@ -1,20 +1,24 @@
-//! POSIX ACLs, as the kernel encodes them in extended attributes. The kernel checks them; we
-//! inherit them and keep them in step with the mode.
+//! POSIX ACLs, as the kernel encodes them in extended attributes. Mounts inherit them and keep
+//! them in step with the mode, and [`permission`](crate::permission) checks them.
 
-use baton_protocol::{Inode, Kind, NewInode};
 use bytes::Bytes;
+
+use crate::{Inode, Kind, NewInode};
 
 pub const ACCESS: &[u8] = b"system.posix_acl_access";
 pub const DEFAULT: &[u8] = b"system.posix_acl_default";
 
 pub const SETUID: u16 = 0o4000;
 pub const SETGID: u16 = 0o2000;
+pub const STICKY: u16 = 0o1000;
 
 const HEADER: usize = 4;
 /// A tag and permissions of two bytes each, then a user or group id.
 const ENTRY: usize = 8;
 const OWNER: u8 = 0x01;
+const NAMED_USER: u8 = 0x02;
 const GROUP: u8 = 0x04;
+const NAMED_GROUP: u8 = 0x08;
 const MASK: u8 = 0x10;
 const OTHERS: u8 = 0x20;
 
@@ -37,6 +41,22 @@ impl Acl {
 
     pub fn of(inode: &Inode, name: &[u8]) -> Option<Acl> {
         Acl::parse(xattr(inode, name)?)
+    }
+
+    /// The users that it names, each with its permission bits before the mask.
+    pub fn users(&self) -> impl Iterator<Item = (u32, u16)> {
+        self.entries(NAMED_USER)
+    }
+
+    /// The same for groups, with the file's own.
+    pub fn groups(&self, own: u32) -> impl Iterator<Item = (u32, u16)> {
+        self.entries(GROUP).map(move |(_, bits)| (own, bits)).chain(self.entries(NAMED_GROUP))
+    }
+
+    fn entries(&self, tag: u8) -> impl Iterator<Item = (u32, u16)> {
+        let (entries, _) = self.bytes[HEADER..].as_chunks::<ENTRY>();
+        let tagged = entries.iter().filter(move |entry| entry[0] == tag);
+        tagged.map(|&[_, _, bits, _, id @ ..]| (u32::from_le_bytes(id), u16::from(bits & 7)))
     }
 
     pub fn permissions(&self) -> u16 {
@@ -89,7 +109,7 @@ mod tests {
 
     /// `u::rwx,u:1000:rwx,g::r-x,m::rwx,o::r-x`
     fn shared_with_one_user() -> Bytes {
-        let entries = [(OWNER, 7), (0x02, 7), (GROUP, 5), (MASK, 7), (OTHERS, 5)];
+        let entries = [(OWNER, 7), (NAMED_USER, 7), (GROUP, 5), (MASK, 7), (OTHERS, 5)];
         let entries = entries.map(|(tag, allowed)| [tag, 0, allowed, 0, 0xe8, 3, 0, 0]);
         [&[2, 0, 0, 0], entries.as_flattened()].concat().into()
     }

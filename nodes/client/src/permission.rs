@@ -1,0 +1,87 @@
+//! The checks of permission that a client makes itself, when its credential may not act as root.
+//!
+//! Shards hold such a client to what *any* user of its credential could do. A call can be held to
+//! fewer, which is how a mount turns root into `nobody`.
+
+use std::sync::Arc;
+
+use baton_protocol::permission::{Identities, Need};
+use baton_protocol::{Id, Op, Outcome};
+
+use crate::{Client, Error, File, Result};
+
+tokio::task_local! {
+    static ACTING_AS: Option<Arc<Identities>>;
+}
+
+fn of_the_call() -> Option<Arc<Identities>> {
+    ACTING_AS.try_with(Clone::clone).ok().flatten()
+}
+
+impl Client {
+    /// Whom the credential may act as. `None` if that includes root.
+    pub fn confined_to(&self) -> Option<&Arc<Identities>> {
+        self.driver().rights.confined_to.as_ref()
+    }
+
+    /// Runs `call` with the permissions of `who`, who must be among the credential's identities.
+    /// With `None` it has those of the credential.
+    pub fn acting_as<F: Future>(
+        who: Option<Arc<Identities>>,
+        call: F,
+    ) -> impl Future<Output = F::Output> {
+        ACTING_AS.scope(who, call)
+    }
+
+    /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.
+    pub async fn check_access(&self, id: Id, need: Need) -> Result<()> {
+        match of_the_call() {
+            Some(who) => Ok(who.meet(need, &self.getattr(id).await?.value)?),
+            None => Ok(()),
+        }
+    }
+
+    /// The same for all that an operation needs.
+    pub(crate) async fn check_permission(&self, op: &Op) -> Result<()> {
+        let Some(who) = of_the_call() else { return Ok(()) };
+        for (id, need) in who.judge(op, &self.getattr(op.target()).await?.value, false)? {
+            self.check_access(id, need).await.map_err(|error| match error {
+                Error::Refused(baton_protocol::Error::Stale) => baton_protocol::Error::Raced.into(),
+                error => error,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A change may be buffered only if its shard is sure to allow it.
+    pub(crate) fn is_sure_of_permission(&self, op: &Op) -> bool {
+        self.confined_to().is_none_or(|who| {
+            self.cached_attr(op.target()).is_some_and(|it| who.judge(op, &it.value, false).is_ok())
+        })
+    }
+
+    /// For [`Rename::into_sticky`](baton_protocol::Rename::into_sticky).
+    pub(crate) async fn finds_sticky(&self, dir: Id) -> Result<bool> {
+        match of_the_call().or_else(|| self.confined_to().cloned()) {
+            Some(who) => Ok(who.find_sticky(&self.getattr(dir).await?.value)),
+            None => Ok(false),
+        }
+    }
+}
+
+impl File {
+    /// Has the file's shard check now that it may be written, so that no later change of its mode
+    /// or owner can refuse a write. A credential that may act as root asks nobody.
+    pub async fn get_permit(&self) -> Result<()> {
+        if self.client.confined_to().is_none() {
+            return Ok(());
+        }
+        let op = Op::OpenForWriting { id: self.id };
+        self.client.check_permission(&op).await?;
+        let Outcome::Permitted(permit) = self.client.driver().ask(op).await?.outcome else {
+            return Err(Error::BadAnswer);
+        };
+        self.client.driver().with(|core| core.keep_permit((self.id, self.handle), permit));
+        Ok(())
+    }
+}
