@@ -53,6 +53,8 @@ pub struct Context {
     pub budget: Budget,
     configured: Limits,
     store_is_full: bool,
+    /// This shard's share of the room that is left in the store, in bytes.
+    share_of_room: usize,
     stranded_bytes: usize,
     now: Now,
     served: ServiceTime,
@@ -75,6 +77,7 @@ impl Context {
             waiting: Waiting::default(),
             quarantine: Quarantine::default(),
             store_is_full: false,
+            share_of_room: usize::MAX,
             stranded_bytes: 0,
             now: Now::default(),
             served: ServiceTime::START,
@@ -139,6 +142,11 @@ impl Context {
             Purpose::Log(_) => is_recovering,
             _ => false,
         })
+    }
+
+    /// How many pages the store has room to hold twice, as it must while they are written back.
+    pub fn pages_to_copy(&self) -> usize {
+        (self.share_of_room / self.config.limits.page_bytes).max(1)
     }
 
     /// Whether changes that take room in the store are to be refused.
@@ -241,6 +249,7 @@ impl Context {
     pub fn set_room(&mut self, room: u64, shards: usize) {
         let share = room / (4 * shards as u64 + 4);
         let share = usize::try_from(share).unwrap_or(usize::MAX).max(DIRTY_BYTES_MIN);
+        self.share_of_room = share;
         let limits = &mut self.config.0.limits;
         limits.dirty_bytes = share.min(self.configured.dirty_bytes);
         limits.log_records = (share as u64 / RECORD_ROOM).min(self.configured.log_records);

@@ -54,8 +54,7 @@ impl Maintenance {
         // those with less than their share wait for more.
         let is_hurried = cx.writable_bytes() > limits.dirty_bytes / 2;
         let share = if is_hurried { cx.writable_bytes() / dirty.homes.len() } else { usize::MAX };
-        let mut room =
-            MaintenanceJob::WriteBack(Id::ROOT).limit().saturating_sub(write_back.in_flight());
+        let mut room = write_back.vacancies(cx);
         let mut round = dirty.homes.range(self.next_dirty.unwrap_or(Id::ROOT)..);
         let mut due = Vec::new();
         for (home, dirty) in round.by_ref().take(if room > 0 { ROUND } else { 0 }) {

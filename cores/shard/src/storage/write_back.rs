@@ -62,7 +62,7 @@ impl WriteBack {
         let (own_bytes, limit) =
             (dirty.homes.get(&home).map_or(0, |it| it.bytes), cx.config.limits.dirty_bytes);
         let is_crowded = own_bytes >= limit / 8 || dirty.bytes() >= limit / 4 * 3;
-        if own_bytes >= limit / 16 && self.in_flight() < MaintenanceJob::WriteBack(home).limit() {
+        if own_bytes >= limit / 16 && self.vacancies(cx) > 0 {
             cx.waiting.start_jobs([MaintenanceJob::WriteBack(home)].into_iter());
         }
         let is_log_behind = cx.log.latest.0 - cx.log.durable.0 > BULK_EDITS_UNLOGGED
@@ -75,8 +75,16 @@ impl WriteBack {
         Ok(())
     }
 
-    pub fn in_flight(&self) -> usize {
-        self.jobs.len()
+    /// How many more directories may be written back now.
+    pub fn vacancies(&self, cx: &Context) -> usize {
+        let limit = MaintenanceJob::WriteBack(Id::ROOT).limit();
+        limit.saturating_sub(self.jobs.len()).min(self.pages_to_spare(cx))
+    }
+
+    /// An old page goes only when its copy is in place. Without a bound, removals would have the
+    /// shards fill a full store's reserve with copies, and none might find room to finish.
+    fn pages_to_spare(&self, cx: &Context) -> usize {
+        cx.pages_to_copy().saturating_sub(self.jobs.values().map(|job| job.new.len().max(1)).sum())
     }
 
     pub fn is_writing(&self, home: Id) -> bool {
@@ -127,7 +135,7 @@ impl WriteBack {
             let leaf_from = |key| first_from(key).map(|key| head.leaf_of(key));
             let changed = std::iter::successors(leaf_from(key), |at| leaf_from(keys_of(*at).end));
             let sound = changed.skip_while(is_damaged).take_while(|at| !is_damaged(at));
-            sound.take(LEAVES_PER_TURN).collect()
+            sound.take(self.pages_to_spare(cx).clamp(1, LEAVES_PER_TURN)).collect()
         };
         let mut turns = [dirty.resume, Key::default()].into_iter().map(changed_from);
         let mut changed = turns.find(|changed| !changed.is_empty()).ok_or(Error::Corrupt)?;

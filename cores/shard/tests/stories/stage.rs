@@ -189,6 +189,10 @@ impl Stage {
         self.tell(to, Input::Unlinked(LinkId(link as u64)));
     }
 
+    pub fn set_room(&mut self, at: usize, room: u64) {
+        self.starts[at].1.set_room(room);
+    }
+
     pub fn status(&self, at: usize) -> baton_shard::Status {
         self.starts[at].1.status(self.now)
     }

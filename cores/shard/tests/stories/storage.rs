@@ -146,3 +146,65 @@ fn a_page_of_names_fits_in_a_message_whatever_attributes_their_files_have() {
     let page = stage.call_once(A, Op::ReadDir { dir, after: NameHash(3) });
     assert!(codec::encode(&page).len() < message::MESSAGE_MAX);
 }
+
+/// Returns a new file, and the token of the writer's hold on it.
+fn open_new(stage: &mut Stage, called: &str) -> (Id, Token) {
+    let reply = stage.call(WRITER, A, create(Id::ROOT, called, Kind::File, true));
+    let token = Token(reply.seq.0);
+    (created(reply).id, token)
+}
+
+#[test]
+fn a_shard_on_a_full_store_copies_only_a_page_at_a_time() {
+    let mut stage = Stage::with(Limits { dirty_age: Duration::from_secs(1), ..Limits::default() });
+    let mut files = Vec::new();
+    for number in 0..100 {
+        let (id, token) = open_new(&mut stage, &number.to_string());
+        let extents = vec![Extent::inline(0, vec![7; 15_000].into())];
+        let then = Some(Release::Hold);
+        stage
+            .call(WRITER, A, Op::Flush(Flush { then, ..flush(id, token, extents) }))
+            .outcome
+            .unwrap();
+        files.push(id);
+    }
+    stage.pass(Duration::from_secs(5));
+    let before = stage.keys("leaf/");
+    assert!(before > 10);
+
+    stage.set_room(A, 0);
+    for id in files.into_iter().step_by(3) {
+        stage.call(WRITER, A, chmod(id, 0o600)).outcome.unwrap();
+    }
+    stage.is_store_slow = true;
+    for _ in 0..500 {
+        stage.pass(Duration::from_millis(10));
+        assert!(stage.keys("leaf/") <= before + 2, "{} of {before}", stage.keys("leaf/"));
+    }
+    assert_eq!(stage.status(A).dirty_bytes, 0);
+}
+
+#[test]
+fn a_block_that_its_hold_has_passed_over_is_garbage_and_can_never_be_committed() {
+    let mut stage = Stage::new();
+    let (id, token) = open_new(&mut stage, "frame");
+    let block = |number| BlockId { session: SessionId(WRITER.0), token, number };
+    let commit = |stage: &mut Stage, at, number| {
+        let hash = BlockHash::default();
+        let source = Source::Block { block: block(number), at: 0, block_len: 9, hash };
+        let extents = vec![Extent { offset: 0, len: 9, source }];
+        stage.call(WRITER, at, Op::Flush(flush(id, token, extents))).outcome.map(drop)
+    };
+    assert_eq!([1, 3].map(|number| commit(&mut stage, A, number)), [Ok(()), Ok(())]);
+
+    stage.paused = vec![A];
+    let successor = stage.start(ShardId(0));
+    assert_eq!(commit(&mut stage, successor, 2), Err(Error::Invalid));
+    let blocks = (1..=4).map(block).collect();
+    let found =
+        stage.call_once(successor, Op::FindGarbage { id, blocks, offset: 0, ignore_holds: false });
+    assert_eq!(
+        found.outcome,
+        Ok(Outcome::Garbage { blocks: vec![block(1), block(2)], resume_at: None })
+    );
+}
