@@ -327,6 +327,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_upload_blames_its_route_when_another_overtakes_it_but_not_when_a_read_does() {
+        let is_hedged = |overtaker| {
+            let (store, mut router) = (RouteId::of("store"), Router::new(Leases::default()));
+            router.set_routes([(store, Tier::Store), (RouteId::of("server"), Tier::Server)]);
+            let mut upload = router.begin("data/a", Weight::LargeUpload);
+            assert_eq!(router.next(Tick(1), &mut upload), Step::Send(store));
+            let (mut now, mut later) = (Tick(1) + RECOVERY_GAP, router.begin("data/b", overtaker));
+            assert_eq!(router.next(now, &mut later), Step::Send(store));
+            router.ended(now, &mut later, store, Ending::Answered);
+            while now < Tick(0) + Duration::from_secs(60) {
+                router.heard(now, store);
+                match router.next(now, &mut upload) {
+                    Step::Probe(route) => router.probed(now, route, true),
+                    Step::Wait(until) => now = until,
+                    Step::Send(_) | Step::GiveUp => return true,
+                }
+            }
+            false
+        };
+        let overtakers = [Weight::Light, Weight::SmallUpload, Weight::LargeUpload];
+        assert_eq!(overtakers.map(is_hedged), [false, false, true]);
+    }
+
+    #[test]
     fn a_client_with_keys_goes_straight_back_to_the_store_after_an_outage() {
         let (store, mut router) = (RouteId::of("store"), Router::new(Leases::default()));
         let servers = (0..24).map(|number| (RouteId::of(&number.to_string()), Tier::Server));

@@ -255,3 +255,28 @@ fn a_client_that_asks_and_never_listens_holds_only_its_share_of_a_gateway() {
         cluster.status().gateways[0].blocks.buffer_bytes == 0
     });
 }
+
+/// Each batch is larger than the allowances, and the writers share one credential.
+#[test]
+fn honest_writers_finish_however_little_they_may_leave_uncommitted() {
+    let cluster = Cluster::builder().servers(1).gateways(2).mounts(3).tls();
+    let cluster = cluster.env("BATON_UNCOMMITTED_PER_SESSION", "512KiB");
+    let cluster = cluster.env("BATON_UNCOMMITTED_PER_CREDENTIAL", "1MiB").start();
+    let (piece, offsets) = (vec![7; 100_000], || (0..12).map(|window| window << 22));
+    std::thread::scope(|scope| {
+        for number in 0..6 {
+            let (path, piece) = (cluster.mount(number % 3).join(number.to_string()), &piece);
+            scope.spawn(move || {
+                let file = File::create(path).unwrap();
+                offsets().for_each(|offset| file.write_all_at(piece, offset).unwrap());
+                file.sync_all().unwrap();
+            });
+        }
+    });
+    assert!(cluster.status().gateways.iter().any(|gateway| gateway.blocks.throttled > 0));
+    for (number, offset) in (0..6).flat_map(|number| offsets().map(move |it| (number, it))) {
+        let (path, mut read) = (cluster.mount(0).join(number.to_string()), vec![0; piece.len()]);
+        File::open(path).unwrap().read_exact_at(&mut read, offset).unwrap();
+        assert!(read == piece);
+    }
+}
