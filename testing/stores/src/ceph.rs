@@ -19,15 +19,22 @@ pub struct LocalCeph {
 
 impl LocalCeph {
     pub fn start() -> Self {
-        Self::start_with("3", "none")
+        Self::start_with("3", &[])
     }
 
     /// With cephx, and only one daemon. [`LocalCeph::new_user`] makes keys.
     pub fn with_authentication() -> Self {
-        Self::start_with("1", "cephx")
+        Self::start_with("1", &[("CEPH_AUTH", "cephx")])
     }
 
-    fn start_with(daemons: &str, authentication: &str) -> Self {
+    /// Each daemon has a disk of under 3 GB, and a manager tells how full they are.
+    pub fn with_small_disks() -> Self {
+        let ceph = Self::start_with("3", &[("CEPH_OSD_BYTES", "2900000000")]);
+        ceph.script("mgr", &[]);
+        ceph
+    }
+
+    fn start_with(daemons: &str, settings: &[(&str, &str)]) -> Self {
         let dir = tempfile::Builder::new().prefix("baton-ceph-").tempdir().unwrap().keep();
         let mut guard = Command::new(SCRIPT);
         guard.arg("guard").arg(&dir);
@@ -35,7 +42,7 @@ impl LocalCeph {
         let ceph = Self { guard: guard.spawn().unwrap(), dir, gateway: Once::new() };
         let mut up = Command::new("timeout");
         up.args(["300", SCRIPT, "up"]).arg(&ceph.dir).args([daemons, &free_port()]);
-        run(up.env("CEPH_AUTH", authentication));
+        run(up.env("CEPH_AUTH", "none").envs(settings.iter().copied()));
         std::thread::scope(|scope| {
             scope.spawn(|| ceph.script("pool", &["metadata"]));
             scope.spawn(|| ceph.script("pool", &["blocks"]));

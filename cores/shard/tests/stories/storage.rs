@@ -174,7 +174,8 @@ fn a_shard_on_a_full_store_copies_only_a_page_at_a_time() {
 
     stage.set_room(A, 0);
     for id in files.into_iter().step_by(3) {
-        stage.call(WRITER, A, chmod(id, 0o600)).outcome.unwrap();
+        let change = AttrChange { size: Some(0), ..AttrChange::default() };
+        stage.call_once(A, Op::SetAttr { id, change }).outcome.unwrap();
     }
     stage.is_store_slow = true;
     for _ in 0..500 {

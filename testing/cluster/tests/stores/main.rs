@@ -22,7 +22,7 @@ const WRITE_LEASE: Duration = Duration::from_secs(4);
 
 static CEPH: LazyLock<LocalCeph> = LazyLock::new(LocalCeph::start);
 
-/// Garbage is kept, and a failing store is waited for, for some write leases.
+/// Garbage is kept for some write leases.
 fn on(store: &str) -> Builder {
     Cluster::builder().option("--store", store).leases(READ_LEASE, WRITE_LEASE)
 }

@@ -101,6 +101,20 @@ fn a_bucket_that_somebody_else_fills_to_the_last_byte_can_still_be_emptied() {
     await_recovery(&cluster);
 }
 
+/// Unless uploads are paced, the disks run out before Ceph notices, and all of its daemons abort.
+#[test]
+#[ignore = "it needs 9 GB in the directory for temporary files"]
+fn a_fast_writer_that_fills_a_small_pool_is_told_so_and_kills_no_daemon() {
+    let ceph = LocalCeph::with_small_disks();
+    let cluster = on(&ceph.rados_url("metadata")).start();
+    let (frame, file) =
+        (noise(1, 64 * MIB), |mount, n: u64| cluster.mount(mount).join(n.to_string()));
+    let error = (0..).find_map(|number| publish(&file(0, number), &frame).err()).unwrap();
+    assert_eq!(error.raw_os_error(), Some(libc::ENOSPC));
+    assert_holds(&file(1, 0), &frame);
+    fs::remove_file(file(1, 0)).unwrap();
+}
+
 /// Blocks can take a daemon past its fail-safe ratio before the monitors have marked it full.
 #[test]
 fn rados_past_its_full_and_fail_safe_ratios_says_so_and_lets_files_be_read_and_removed() {
