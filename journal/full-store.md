@@ -74,5 +74,19 @@ refused, which is how shards keep the reserve. The test now leaves out that one 
 The same logs showed `store_full` and `store_nearly_full` taking turns up to ten times a second, as logs grew and were trimmed. The metadata store is now reported as full
 until it has had room for 5 s. What the shards are told is not delayed.
 
-One weakness is open. That test reads the logs before it removes the files. In two of twelve runs on a heavily loaded machine, the removals themselves, on twelve shards at once, used up the
-reserve of 11 MiB for a few seconds, and the store refused the shards' writes. The removals waited and then succeeded. We have not found what took the room, nor shown that it always comes back.
+## What used up the reserve
+That test reads the logs before it removes the files. In two of twelve runs on a heavily loaded machine, the removals themselves, on twelve shards at once, used up the
+reserve of 11 MiB for a few seconds, and the store refused the shards' writes. The removals waited and then succeeded.
+
+Watching the store's folders showed that it was the leaves, which grew by 3 to 11 MiB. A write-back stores new leaves before it deletes the old ones, and a shard could be copying 16 leaves of each of 16 directories, however little room there was.
+Shards that had each stored half of their copies could have waited for each other for ever. A shard now copies no more pages at once than its share of the room holds, and at least one.
+
+| | The least that was free during the removals, in KiB | They took |
+|---|---|---|
+| Before | 8,124, 20 and 0 | 4 to 5 s |
+| After | 10,248 to 12,916, in six runs | 3 to 7 s, and 18 s in the two runs during which the machine's load rose to 140 |
+
+## Are ballast and pacing needed?
+We switched each off, on real Ceph. Without ballast, the `rm` in `a_bucket_that_somebody_else_fills_to_the_last_byte_can_still_be_emptied` hung until the test was killed. Without pacing, one `dd` again
+made all three daemons abort, at the 39th file of 64 MiB. With it, the 35th file got `ENOSPC` and all three lived. So both stay. The second is now a test too, `a_fast_writer_that_fills_a_small_pool_is_told_so_and_kills_no_daemon`, which
+runs only with `--ignored` because it needs 9 GB.

@@ -189,7 +189,7 @@ pub struct BlockTraffic {
     pub written_bytes: u64,
     /// Calls that the caller had no right to make.
     pub denied: u64,
-    /// Calls that met a limit.
+    /// Calls that met a limit, and were turned away or had to wait.
     pub throttled: u64,
     pub links: u64,
     pub cache_bytes: u64,
