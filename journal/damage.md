@@ -60,6 +60,11 @@ while a replay still has all of its keys is made again, which began its count af
 
 The previous owner may write both between our two reads. So a head is condemned only when a second read finds it still behind.
 
+## A lost fence
+A server that was frozen through a takeover used to be stopped only by the fence, or by its next look at the claim. If the store had lost the fence, its append won, and
+it could give out a name that its successor had given out too. Now an append that ends outside the shard's own leases counts only once the claim has been read again. A healthy shard is
+never outside them, so this costs one read, after a stall of the store that has lasted for a read lease.
+
 ## Dirty keys that cannot be written
 They were acknowledged, so they stay in the log and its checkpoints, and move with their directory. They no longer count toward the
 limit at which changes wait, and further changes to a damaged page are refused. Rewriting the head from the cache would often heal it,

@@ -38,7 +38,8 @@ pub fn context() -> Context {
         limits,
     };
     let mut cx = Context::new(config);
-    let (state, log, took) = (State::new(id), Log::default(), Duration::ZERO);
+    let (state, mut log, took) = (State::new(id), Log::default(), Duration::ZERO);
+    log.promised_until = cx.now() + LEASE;
     cx.recovered(Recovered { state, log, leases_end: None, replayed: 0, took });
     make_durable(&mut cx);
     cx.io.effects.clear();

@@ -75,13 +75,20 @@ impl Checkpoints {
     }
 
     /// A busy owner would win every race for the next position, so it looks at the claim now and
-    /// then, and makes way for a successor. It looks twice as often once its leases depend on that.
-    pub fn poll(&mut self, now: Tick, stalled_for: Duration, config: &Config, io: &mut Io) {
+    /// then, and makes way for a successor. It looks twice as often once its leases depend on that,
+    /// and at once if an append does.
+    pub fn poll(
+        &mut self,
+        now: Tick,
+        (stalled_for, is_awaited): (Duration, bool),
+        config: &Config,
+        io: &mut Io,
+    ) {
         let pause = config.timing().claim_poll();
         let pause = if stalled_for > pause { pause / 2 } else { pause };
         match self.claim_read_due {
-            Some(Tick(0)) => self.claim_read_due = Some(now + pause),
-            Some(due) if due <= now => {
+            Some(Tick(0)) if !is_awaited => self.claim_read_due = Some(now + pause),
+            Some(due) if due <= now || is_awaited => {
                 (self.claim_read_due, self.claim_read_began) = (None, now);
                 io.get(Purpose::Log(LogIo::ReadClaim), Claim::key(config.id));
             }

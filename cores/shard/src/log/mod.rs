@@ -11,6 +11,8 @@
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
+//! An append that ends outside both leases counts only once the claim has been read again. So an owner
+//! that was frozen answers nothing when it wakes, even if the store has lost its successor's fence.
 //!
 //! A shard with witnesses appends lazily: when something needs the store, when a witness is late, or
 //! shortly after the oldest edit.
@@ -116,7 +118,8 @@ struct Append {
     dated: Tick,
     /// The last edit and the epoch of the group that it completes, if it completes one.
     completes: Option<(Lsn, u64)>,
-    is_won: bool,
+    /// When it was known to be in the store.
+    won: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -137,6 +140,8 @@ pub struct Log {
     dated: Tick,
     /// No lease may reach beyond this. It is set when the shard resigns.
     last_promise: Option<Tick>,
+    /// The shard has been deposed, and has no clients any more.
+    is_winding_up: bool,
     open: Vec<Edit>,
     open_bytes: usize,
     /// When the first of the open edits was seen.
@@ -183,7 +188,7 @@ impl Log {
 
     /// From now on the log promises nothing, and only stores what has been answered.
     pub fn depose(&mut self, now: Tick) {
-        self.checkpoints.is_deposed = true;
+        (self.checkpoints.is_deposed, self.is_winding_up) = (true, true);
         self.promise_no_more_than(self.last_promise.map_or(now, |last| last.min(now)));
         self.need(self.witnesses.witnessed());
     }
@@ -294,7 +299,7 @@ impl Log {
 
     pub fn check_invariants(&self) {
         assert!(self.in_flight.len() as u64 <= PIPELINE);
-        assert!(self.in_flight.front().is_none_or(|first| !first.is_won));
+        assert!(self.is_winding_up || !self.first_append_counts());
         let appended = self.in_flight.iter().filter_map(|append| Some(append.completes?.0));
         assert!([self.durable].into_iter().chain(appended).chain([self.latest]).is_sorted());
         self.witnesses.check_invariants(self.latest);
@@ -303,8 +308,11 @@ impl Log {
 
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
-        if !self.is_deposed() {
-            self.checkpoints.poll(now, self.stalled_for(now), config, io);
+        if self.is_deposed() {
+            self.count_appends(config);
+        } else {
+            let awaits_claim = self.in_flight.front().is_some_and(|first| first.won.is_some());
+            self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
             self.anchor.poll(now, (self.position, self.durable), config, io);
         }
         if !self.open.is_empty() {
@@ -343,7 +351,7 @@ impl Log {
         io.put(Purpose::Log(LogIo::Append(position)), key, body, when);
         self.heartbeat_due = now + config.timing().heartbeat();
         let completes = group.parts.is_empty().then_some((group.through, group.epoch));
-        self.in_flight.push_back(Append { started: now, dated, completes, is_won: false });
+        self.in_flight.push_back(Append { started: now, dated, completes, won: None });
         self.unfinished = completes.is_none().then_some(group);
         // A successor learns of a resignation only by replaying it, so no checkpoint may cover it.
         if is_new && !self.is_deposed() && self.last_promise.is_none() {
@@ -383,19 +391,10 @@ impl Log {
         match (what, answer) {
             (LogIo::Append(position), Answer::Won(_)) => {
                 let append = &mut self.in_flight[(position - self.position) as usize];
-                append.is_won = true;
+                append.won = Some(now);
                 // One stall must not space the next appends far apart.
                 let took = (now - append.started).min(2 * self.latency + SPACING_MIN);
                 self.latency = (self.latency * 7 + took) / 8;
-                while let Some(append) = self.in_flight.pop_front_if(|append| append.is_won) {
-                    self.position += 1;
-                    if let Some((through, epoch)) = append.completes {
-                        (self.durable, self.durable_epoch) = (through, epoch);
-                        self.witnesses.stored(through);
-                    }
-                    let until = append.dated + config.leases.read;
-                    self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
-                }
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
             (LogIo::WriteAnchor, _) => self.anchor.written(),
@@ -406,8 +405,35 @@ impl Log {
             }
             (what, answer) => self.checkpoints.answered(what, answer, io),
         }
+        self.count_appends(config);
         if !self.is_deposed() {
             self.checkpoints.advance(self.position, config, io);
+        }
+    }
+
+    /// While the claim is damaged, only the fence can tell of a successor.
+    fn first_append_counts(&self) -> bool {
+        self.in_flight.front().and_then(|first| first.won).is_some_and(|won| {
+            won < self.promised_until.max(self.unclaimed_until)
+                || self.is_winding_up
+                || self.claim_damage().is_some()
+                // A story that shows the fence to be needed must not be saved by this.
+                || is_off(Defence::Fence)
+                || is_off(Defence::FencesAreKept)
+        })
+    }
+
+    fn count_appends(&mut self, config: &Config) {
+        while self.first_append_counts()
+            && let Some(append) = self.in_flight.pop_front()
+        {
+            self.position += 1;
+            if let Some((through, epoch)) = append.completes {
+                (self.durable, self.durable_epoch) = (through, epoch);
+                self.witnesses.stored(through);
+            }
+            let until = append.dated + config.leases.read;
+            self.promised_until = self.last_promise.map_or(until, |last| last.min(until));
         }
     }
 }

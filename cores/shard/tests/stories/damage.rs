@@ -260,6 +260,28 @@ fn a_shard_whose_objects_are_lost_or_older_never_starts_as_if_they_were_whole() 
 }
 
 #[test]
+fn an_owner_that_wakes_up_answers_nothing_even_if_its_successors_fence_has_been_lost() {
+    let mut stage = Stage::new();
+    stage.pass(SECOND);
+    stage.stalled = vec![A];
+    let request = stage.ask(WRITER, A, create(Id::ROOT, "frame", Kind::File, false));
+    stage.pass(Duration::from_millis(10));
+    stage.paused = vec![A];
+    let before = stage.store.clone();
+    let successor = stage.start(ShardId(0));
+    stage.pass(3 * SECOND);
+    stage.make(successor, Id::ROOT, "frame", Kind::File);
+    let is_new = |key: &&String| key.starts_with("log/0/") && !before.contains_key(*key);
+    let fence = stage.store.keys().find(is_new).unwrap().clone();
+    stage.store.remove(&fence);
+
+    (stage.stalled, stage.paused) = (Vec::new(), Vec::new());
+    stage.pass(SECOND);
+    assert!(stage.reply(WRITER, A, &request).is_none(), "one name was won twice");
+    assert_eq!(stage.stops, [(A, Stop::Deposed)]);
+}
+
+#[test]
 fn a_running_shard_reports_its_lost_claim_and_serves_on() {
     let mut stage = Stage::with(forgetful());
     stage.pass(SECOND);
