@@ -328,6 +328,21 @@ fn a_lost_name_fails_every_sync_of_its_directory_until_it_is_made_again() {
 }
 
 #[test]
+fn a_buffered_create_that_rests_on_a_lost_removal_is_reported_as_lost() {
+    tell_with(Settings { buffer_names: true, ..five_servers() }, async |stage| {
+        let (client, new) = (client(&stage).await, name("new"));
+        let dir = client.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+        client.create(dir, &new, Kind::File).await.unwrap();
+        client.sync_all().await.unwrap();
+        let no_appends = Rule::lose(is_append_by(OWNER));
+        within(ms(10), client.unlink(dir, &new)).await.expect("it is answered early").unwrap();
+        client.create(dir, &new, Kind::File).await.unwrap();
+        lose_all_three(&stage, no_appends).await;
+        assert_eq!(client.sync_all().await, Err(Error::Lost));
+    });
+}
+
+#[test]
 fn a_client_that_cannot_be_told_to_sync_gets_no_early_answer() {
     tell_with(five_servers(), async |stage| {
         let client = stage.cluster.client_with(0, |options| options.write_through = true);
