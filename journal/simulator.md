@@ -82,3 +82,19 @@ There is no kernel (only a cache that behaves like one), no real socket, no rela
 no time. So its latencies show what waits for what and nothing of CPU. [The independent check](independent-check.md)
 covers those, and found a stale read behind a silent relay that no seed could have. It also found that the margin for
 drift, added again by every move, compounded. Seeds could have found that, but none moves a lease a hundred times within it.
+
+## Judging a history that loses an answer
+A run in which three servers took an early answer with them used to skip every other checker. Teaching each checker about lost answers would have given
+each a new excuse. Instead the history is judged twice by the checkers as they are: as it stood before the first such fence, and whole, without the
+changes after each fence's last edit and without the reads that may have shown them. So a lost change must be gone, and every other must stay. The price
+is that a client which was shown a lost change counts as evicted from then on, although it expires only if it lost a hold.
+
+That found one defect at once. A buffered create that rested on a lost removal was refused, and `syncfs` then failed with `EEXIST`. It now reports a loss like any other.
+
+## A search that did not end
+Seed 2042 with `--buffer-names` stalled the checker of names. A change that never returned may take effect at any time or never, so each dead end was tried again with every subset
+of those. We had pruned only buffered creates. The search now tries only the changes that bear, directly or through others, on the call that must end first. That can only leave
+orders out, so a mistake in it would fail a right history and never pass a wrong one. The whole seed took 3 s.
+
+It is still exponential among changes that do bear on each other. One seed between 2450 and 2800 did not end with this search either, and stopped showing that when the next
+change to the shard altered its trace. So a search now fails its run after 200,000 states, and names the calls.

@@ -95,3 +95,9 @@ The same happened as the network healed. Our stories had always cut every link i
 
 Now a majority camp deposes a server only if more than half of *all* servers have lost touch with it, which a minority can never bring about. The price is that a
 bare majority must be unanimous, so it goes at the pace of its slowest heartbeat.
+
+## A shard that was handed round
+After a partition on separate machines had healed, a server took 15 s to get its shard back, and a move to that shard hung for over 10 s. We have no log of it, so the cause is inferred.
+A shard refuses moves while it resigns. A returning server asks the host to resign, and then reads the claim. If that one read hangs, as on a connection to the store that has yet to
+recover, another server takes the shard, and is asked to resign in its turn, until the read times out after 10 s. The monitor's tests, where resigning takes no time, counted 17 resignations in those 10 s.
+A server now asks for nothing while its read is outstanding, which leaves one. The shard serves and takes moves meanwhile, but still comes back only once the store answers.

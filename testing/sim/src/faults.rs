@@ -170,8 +170,8 @@ impl Cluster {
         })
     }
 
-    /// A [`cut`](Self::cut) around one server. That server counts as lost if it is parted from
-    /// another server or from the store. The servers at the other ends of the cut do not.
+    /// A [`cut`](Self::cut) around one server. That server counts as lost only if it is parted from
+    /// the store.
     pub fn cut_off_server(
         &self,
         what: &'static str,
@@ -179,8 +179,7 @@ impl Cluster {
         number: usize,
         pairs: Vec<(Machine, Machine)>,
     ) -> Fault {
-        let is_needed = |it| it != Machine::Server(number) && !matches!(it, Machine::Client(_));
-        let is_lost = pairs.iter().any(|&(from, to)| is_needed(from) || is_needed(to));
+        let is_lost = pairs.iter().any(|&(from, to)| [from, to].contains(&Machine::Store));
         let outage = is_lost.then(|| Fault(Box::new(self.outage(number))));
         Fault::all(outage.into_iter().chain([self.cut(what, victim, pairs)]))
     }

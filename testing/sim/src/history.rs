@@ -135,7 +135,7 @@ pub struct History {
     pub early_answers: Vec<EarlyAnswer>,
     /// Each blind fence: when it was reported, and the last edit that it kept.
     pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
-    /// When each server was dead, paused, or cut off from another or from the store.
+    /// When each server was dead, paused, or cut off from the store.
     pub outages: Vec<(usize, Range<Duration>)>,
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
