@@ -14,7 +14,8 @@ pub fn report(abilities: Abilities) {
         (
             abilities.maps_direct_files,
             "this kernel cannot map a file that bypasses its page cache, so files that are open \
-             for reading and writing go through that cache, which is slower when they are shared",
+             for reading and writing go through that cache, which is slower when they are shared, \
+             and a file that is open for appending cannot be mapped shared",
         ),
         (
             abilities.expires_names,

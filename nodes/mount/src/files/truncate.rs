@@ -1,15 +1,18 @@
 //! Changes of attributes, which concern open files when they set the size.
 
+use std::time::Duration;
+
 use baton_client::{Attr, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr};
-use baton_kernel_cache::Size;
 use baton_protocol::Id;
 use tokio::time::timeout;
 
 use super::Files;
 use crate::caller;
 use crate::convert::Result;
-use crate::kernel::{LOCK_PATIENCE, Transfer};
+use crate::kernel::Transfer;
+
+const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Files {
     pub async fn setattr(
@@ -42,11 +45,26 @@ impl Files {
         if attr.value.size == size {
             return Ok(attr);
         }
-        // This is what lets the next try succeed. A dirty page holds it up until we have answered.
-        let (caches, inode) = (self.caches.clone(), attr.value);
-        let correcting = tokio::spawn(async move { caches.show_new_bytes(node, &inode).await });
-        let _ = timeout(LOCK_PATIENCE * 5, correcting).await;
-        self.caches.size(node, Size::forget_doubts);
-        Err(Errno::AGAIN.into())
+        // We set the kernel's size right, so that the next try cannot be a rollback. It hears of a
+        // smaller size only after we have answered, and so it is if a dirty page is in the way.
+        let (caches, inode, has_grown) =
+            (self.caches.clone(), attr.value.clone(), attr.value.size > size);
+        let correcting = tokio::spawn(async move {
+            if has_grown {
+                caches.show_new_bytes(node, &inode).await;
+            } else {
+                caches.prepare_to_read(node, &inode).await;
+                caches.rule_out_old_sizes(node, Duration::ZERO).await;
+            }
+        });
+        if has_grown {
+            let _ = timeout(CORRECTION_PATIENCE, correcting).await;
+        }
+        let may_recur = self.caches.size(node, |believed| {
+            believed.forget_doubts();
+            believed.may_be_believed(size)
+        });
+        // Most languages make a call again by themselves after `EINTR`.
+        Err(if may_recur { Errno::AGAIN } else { Errno::INTR }.into())
     }
 }
