@@ -85,7 +85,7 @@ Each sync also asks each reader to catch up. `baton bench fanout` shows none of 
 **The rollback.** When an asynchronous write beyond `i_size` fails, `fuse_do_truncate` sets the size to `i_size`. Our first idea was to
 know it by its missing mtime, but `ftruncate` sends none either. The second was to ignore a truncate that follows a failed write. But
 programs do cut a file back after `ENOSPC`, and a write from a bad address fails before we hear of it. So we read the caller's system
-call in `/proc`, and for a worker of io_uring its stack. If we may not, a truncate after a failed write is refused.
+call in `/proc`, and for a worker of io_uring its stack. If we may not, a truncate after a failed write is refused. [We have since replaced that](late-sizes.md#the-rollback).
 
 **`RWF_APPEND`** is not among the flags in a request, and the write lands at `i_size`, on top of other mounts' data. We look in `/proc`
 only if the offset is a size that the kernel may believe, and we are not the file's only writer with that very size.
@@ -108,7 +108,7 @@ the requests as they are read and to apply each file's appends in that order. It
 The kernel drops the pages before a write that bypasses them, but nothing stops a mapping from fetching one again before we have applied
 the write. That page is dirtied, and when we drop it, it is written back with the old bytes. Holding back the fetch would deadlock, since
 dropping a page waits for its fetch. So a change stays on record until its pages are gone, and is laid over any write-back in between.
-Punching a hole and `copy_file_range` had the same race, and take the same path.
+Punching a hole and `copy_file_range` had the same race, and take the same path. [The copies of pages now do this work too](mapped-pages.md).
 
 ## Locks of the dead
 `FOPEN_NOFLUSH` spares a read-only `close` its request, and that request is the only word of a process's `fcntl` locks ending. Asking for it

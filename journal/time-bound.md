@@ -82,3 +82,6 @@ one append, and two readers, one of each kind; the stuck one's stack ends in `fu
 
 Opening every reader one way would make it rarer, but `O_DIRECT` is the program's choice, and every race in [a file's size](file-size.md) lies on the cached side. The cure is a
 write that never waits under that lock, and we know of none that keeps appends atomic. So it stays a stated limit. We [looked again](old-sizes.md#what-cannot-be-done) later, and found more calls that wait there.
+
+A third look found nothing either. The direct reader tests the page and takes the lock before it sends anything, and the cached reader locks the page before it sends anything. We
+can shorten the time for which the page is locked, but a reader that has once seen it locked is already queued on the inode. Filling the page by a notice locks it too.
