@@ -157,25 +157,26 @@ fn a_counter_in_a_mapping_never_goes_back_while_the_rest_of_its_page_is_changed(
 fn two_mounts_that_store_while_they_truncate_do_not_wait_out_each_others_leases() {
     let lease = Duration::from_secs(20);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
-    let files = shared(&farm, PAGE);
-    let together = std::sync::Barrier::new(4);
-    let mappings = files.each_ref().map(|file| Mapping::of(file, PAGE));
-    // Each truncate leaves no pages, so the next begins without any, and one is dirtied during it.
-    let slowest = in_parallel(4, |thread| {
-        let round = |round: u64| {
-            together.wait();
-            let began = Instant::now();
-            if thread < 2 {
-                files[thread].set_len(PAGE as u64 + round * 2 + thread as u64).unwrap();
-            } else {
-                std::thread::sleep(Duration::from_micros(round * 50));
-                mappings[thread - 2].store(thread, round as u8);
+    farm.cluster.baton(&["balancer", "off"]);
+    let server = farm.cluster.server_of("/work");
+    for round in 0..size(20) {
+        let files = farm.both(&round.to_string()).map(|path| read_write(&path));
+        files[0].set_len(PAGE as u64).unwrap();
+        let mappings = files.each_ref().map(|file| Mapping::of(file, PAGE));
+        assert!(files.iter().all(|file| file.metadata().is_ok()));
+        // Both truncates begin while their kernels have no page, and one is dirtied during each.
+        farm.cluster.pause(&server);
+        let began = Instant::now();
+        in_parallel(5, |thread| {
+            std::thread::sleep(Duration::from_millis(30) * (thread as u32 / 2));
+            match thread {
+                0 | 1 => files[thread].set_len((2 + thread as u64) * PAGE as u64).unwrap(),
+                2 | 3 => mappings[thread - 2].store(thread, 1),
+                _ => farm.cluster.resume(&server),
             }
-            began.elapsed()
-        };
-        (1..=size(40) as u64).map(round).max().unwrap()
-    });
-    assert!(slowest.iter().all(|took| *took < lease / 2), "{slowest:?}");
+        });
+        assert!(began.elapsed() < lease / 2, "round {round} took {:?}", began.elapsed());
+    }
 }
 
 #[test]
