@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use baton_net::blocks::{CALL_COST_MIN, LINK_WINDOW};
+use baton_net::blocks::LINK_WINDOW;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Both of a polite client's windows, and a few probes.
-const LINK_BYTES: usize = 2 * LINK_WINDOW as usize + 16 * CALL_COST_MIN as usize;
+/// Both of a polite client's windows.
+const LINK_BYTES: usize = 2 * LINK_WINDOW as usize;
+const PROBES_PER_LINK: usize = 16;
 /// A whole farm may share one credential.
 const LINKS_PER_CREDENTIAL: usize = 16_384;
 /// With less than this in all, the largest call might never fit.
@@ -37,6 +38,7 @@ impl Share {
 /// What one link draws on.
 pub struct Budget<'a> {
     link: Semaphore,
+    probes: Semaphore,
     credential: Arc<Share>,
     total: &'a Share,
 }
@@ -67,6 +69,7 @@ impl Budgets {
         let has_room = Arc::strong_count(&credential) <= LINKS_PER_CREDENTIAL;
         has_room.then(|| Budget {
             link: Semaphore::new(LINK_BYTES),
+            probes: Semaphore::new(PROBES_PER_LINK),
             credential,
             total: &self.total,
         })
@@ -85,6 +88,12 @@ impl Budget<'_> {
     pub async fn enter(&self, bytes: u32, is_upload: bool) -> Room<'_> {
         let link = self.link.acquire_many(bytes).await.expect("budgets are never closed");
         Room { budget: self, is_upload, link, shared: Vec::new() }
+    }
+
+    /// A probe needs no memory, so that it waits for no other kind of call.
+    pub async fn enter_probe(&self) -> Room<'_> {
+        let link = self.probes.acquire().await.expect("budgets are never closed");
+        Room { budget: self, is_upload: false, link, shared: Vec::new() }
     }
 }
 

@@ -159,8 +159,7 @@ impl<'a> Link<'a> {
                     (self.budget.enter(cost, is_upload).await, false)
                 }
                 (_, Some(room)) => (room, true),
-                // A probe holds next to no memory.
-                (Request::Probe, None) => (self.budget.enter(cost, is_upload).await, true),
+                (Request::Probe, None) => (self.budget.enter_probe().await, true),
                 (_, None) => {
                     let mut room = self.budget.enter(cost, is_upload).await;
                     let may_run = waiting.is_empty() && room.try_to_fill();

@@ -128,7 +128,7 @@ impl Uploads {
     }
 
     /// The uploads to ask a server about now. The longer that one stays unsettled, the less often it
-    /// is asked about.
+    /// is asked about. Credentials and their sessions take turns, so that no flood delays another's.
     pub fn take_due(&mut self, now: Tick) -> Vec<Unsettled> {
         let (accounts, is_round) = (&self.accounts, now >= self.next_round);
         let is_due = |(key, upload): &(&Key, &mut Upload)| {
@@ -142,7 +142,9 @@ impl Uploads {
         if is_round && due.len() <= SETTLE_MAX {
             self.next_round = now + ROUND;
         }
-        due.sort_by_key(|(_, upload)| upload.asked);
+        due.sort_by_key(|(_, upload)| (!upload.frees_others(), upload.asked));
+        take_turns(&mut due, |((_, block), _)| block.session);
+        take_turns(&mut due, |(_, upload)| upload.credential);
         let ask = |(&(file, block), upload): (&Key, &mut Upload)| {
             upload.asked = now;
             Unsettled { file, block, is_discarded: upload.is_discarded }
@@ -235,6 +237,16 @@ impl Uploads {
             self.overdrafts.remove(&batch);
         }
     }
+}
+
+/// Puts each owner's first item before anybody's second, and so on.
+fn take_turns<T, O: Ord>(items: &mut Vec<T>, owner_of: impl Fn(&T) -> O) {
+    let mut turns = BTreeMap::<O, usize>::new();
+    let with_turn =
+        |item| (*turns.entry(owner_of(&item)).and_modify(|it| *it += 1).or_default(), item);
+    let mut ranked: Vec<_> = items.drain(..).map(with_turn).collect();
+    ranked.sort_by_key(|(turn, _)| *turn);
+    items.extend(ranked.into_iter().map(|(_, item)| item));
 }
 
 impl Upload {
@@ -366,6 +378,17 @@ mod tests {
         uploads.settle(Tick(2), &Vec::from_iter((1..10).map(|number| key(1, number))));
         assert!(overdraw(&mut uploads, key(2, 1), MIB, 1));
         uploads.check_invariants();
+    }
+
+    #[test]
+    fn a_flood_of_uploads_delays_the_settlement_of_no_other_session_or_credential() {
+        let mut uploads = with_allowances(1 << 40, 1 << 40);
+        let flood = 3 * SETTLE_MAX as u64;
+        assert!((0..flood).all(|n| upload(&mut uploads, 1, 7, key(1, n))));
+        assert!((0..flood).all(|n| upload(&mut uploads, 1, 8, key(100 + n, 0))));
+        assert!(upload(&mut uploads, 2, 7, key(2, 0)) && upload(&mut uploads, 2, 9, key(3, 0)));
+        let due = uploads.take_due(Tick(2) + FIRST_QUESTION);
+        assert!([key(2, 0), key(3, 0)].iter().all(|key| due.iter().any(|it| it.block == key.1)));
     }
 
     #[test]
