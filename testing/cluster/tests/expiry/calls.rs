@@ -1,12 +1,14 @@
 //! Which calls count as having begun before an expiry.
 
 use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use baton_testing::Cluster;
+use baton_test_stores::Disk;
+use baton_testing::{Cluster, eventually};
 use rustix::io::Errno;
 
 use crate::{Frozen, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
@@ -113,4 +115,27 @@ fn of_the_calls_that_wait_for_one_directory_through_an_expiry_the_first_changes_
     // A descriptor of a directory is only a place, like a working directory.
     dir.set_permissions(Permissions::from_mode(0o750)).unwrap();
     fs::set_permissions(here, Permissions::from_mode(0o755)).unwrap();
+}
+
+/// A shard whose log is refused renews no lease, so the mount cannot tell whether it has expired.
+#[test]
+fn a_doubt_that_lasts_holds_up_no_lookup() {
+    let disk = Disk::new(96);
+    let farm = farm_on(Cluster::builder().option("--store", disk.path().to_str().unwrap()));
+    put(&farm.here.join("texture"), b'0');
+    let (_lock, mut filler) = (lock(&farm.here), File::create(disk.path().join("filler")).unwrap());
+    let mut keep_full = || while filler.write_all(&[0; 4096]).is_ok() {};
+    for _ in 0..200 {
+        keep_full();
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    for name in ["texture", "new"] {
+        let mut mkdir = Command::new("mkdir").arg(farm.here.join(name)).spawn().unwrap();
+        eventually("mkdir has its answer", || {
+            keep_full();
+            mkdir.try_wait().unwrap().is_some()
+        });
+    }
+    assert_holds(&farm.here.join("texture"), b'0');
+    filler.set_len(0).unwrap();
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
 use baton_testing::eventually;
 use rustix::fs::FlockOperation::{NonBlockingLockExclusive, NonBlockingLockShared};
@@ -19,6 +19,25 @@ fn expire(farm: &Farm) {
     let frozen = Frozen::new(farm);
     drop((lock(&farm.there), frozen));
     assert_eio(held.write_at(b"late", 0));
+}
+
+/// Runs a program that prints a line for its `first` input, and gets its `last` after an expiry.
+fn told_after_an_expiry(
+    farm: &Farm,
+    program: &mut Command,
+    first: &str,
+    meanwhile: impl FnOnce(),
+    last: &str,
+) -> ExitStatus {
+    let mut child = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    input.write_all(first.as_bytes()).unwrap();
+    BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    expire(farm);
+    meanwhile();
+    input.write_all(last.as_bytes()).unwrap();
+    drop(input);
+    child.wait().unwrap()
 }
 
 fn byte_at(file: &File, at: usize) -> u8 {
@@ -97,16 +116,41 @@ fn an_old_reader_sees_what_is_written_afterwards_here_and_elsewhere() {
 }
 
 #[test]
+fn file_handles_of_either_node_outlive_the_kernels_cache() {
+    const SCRIPT: &str = r#"
+import ctypes, os, subprocess, sys
+libc, mount, path = ctypes.CDLL(None), sys.argv[1], sys.argv[1] + "/work/f"
+def handle():
+    made = ctypes.create_string_buffer((128).to_bytes(4, sys.byteorder), 136)
+    assert libc.name_to_handle_at(-100, path.encode(), made, ctypes.byref(ctypes.c_int()), 0) == 0
+    return made
+old, handles = os.open(path, os.O_RDONLY), [handle()]
+print(flush=True), input()
+handles.append(handle())
+assert handles[0].raw != handles[1].raw
+os.close(old)
+subprocess.check_call(["mount", "-i", "-o", "remount", mount])
+files = [libc.open_by_handle_at(os.open(mount, os.O_RDONLY), it, os.O_RDWR) for it in handles]
+for byte, (one, other) in [(b"1", files), (b"2", files[::-1])]:
+    os.pwrite(one, byte, 0)
+    assert os.pread(other, 1, 0) == byte
+"#;
+    let farm = farm();
+    put(&farm.there.join("f"), b'0');
+    let mut python = Command::new("python3");
+    let python = python.args(["-c", SCRIPT]).arg(farm.cluster.mount(0));
+    assert!(told_after_an_expiry(&farm, python, "", || {}, "\n").success());
+}
+
+#[test]
 fn a_mapping_whose_stores_are_lost_is_told_and_never_shown_older_bytes() {
     let farm = farm();
     let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
     put(&there, b'0');
     let (reader, mapping) = (File::open(&here).unwrap(), Mapping::of(&read_write(&here)));
     let held = lock(&farm.here);
-    let frozen = {
-        mapping.store(0, b'A');
-        Frozen::new(&farm)
-    };
+    mapping.store(0, b'A');
+    let frozen = Frozen::new(&farm);
     mapping.store(0, b'B');
     drop((lock(&farm.there), frozen));
     assert_eio(held.write_at(b"late", 0));
@@ -134,24 +178,18 @@ fn a_database_with_a_shared_index_takes_new_commits_and_none_from_an_old_process
         String::from_utf8(output.stdout).unwrap()
     };
     sql(&farm.here, "pragma journal_mode=wal; create table t(x); create index i on t(x)");
-    let mut old = Command::new("sqlite3");
-    let old = old.arg(farm.here.join("db")).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut old = old.spawn().unwrap();
-    let mut commands = old.stdin.take().unwrap();
-    writeln!(commands, "select count(*) from t;").unwrap();
-    BufReader::new(old.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-    expire(&farm);
-
-    std::thread::scope(|scope| {
-        for _ in 0..3 {
-            let insert = "insert into t values ('new');".repeat(5);
-            let farm = &farm;
-            scope.spawn(move || (0..10).for_each(|_| drop(sql(&farm.here, &insert))));
-        }
-    });
-    writeln!(commands, "insert into t values ('old');").unwrap();
-    drop(commands);
-    assert!(!old.wait().unwrap().success(), "the old process was not told");
+    let insert = "insert into t values ('new');".repeat(5);
+    let commit = || (0..10).for_each(|_| drop(sql(&farm.here, &insert)));
+    let new_programs =
+        || std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(commit))));
+    let old = told_after_an_expiry(
+        &farm,
+        Command::new("sqlite3").arg(farm.here.join("db")),
+        "select count(*) from t;\n",
+        new_programs,
+        "insert into t values ('old');\n",
+    );
+    assert!(!old.success(), "the old process was not told");
     let verdict = sql(&farm.there, "pragma integrity_check; select x, count(*) from t group by x");
     assert_eq!(verdict, "ok\nnew|150\n");
 }

@@ -232,7 +232,16 @@ END"#,
 /// The parent keeps the file open, so the kernel sends no release.
 #[test]
 fn a_lock_through_a_read_only_descriptor_ends_with_its_process_unless_the_description_owns_it() {
-    let said = Farm::start().bash(
+    locks_end_with_their_processes(Farm::start());
+}
+
+#[test]
+fn so_does_such_a_lock_on_a_mount_that_cannot_see_the_process() {
+    locks_end_with_their_processes(Farm::on(Cluster::builder().mounts_in_pid_namespaces().start()));
+}
+
+fn locks_end_with_their_processes(farm: Farm) {
+    let said = farm.bash(
         r#"python3 - <<END
 import fcntl, os, struct
 def attempt(name, command, mount, waits=False):
