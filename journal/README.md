@@ -13,6 +13,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [The log and pages](log-and-pages.md) | Edits say what a key now is; fences are never trimmed |
 | [Leases](leases.md) | Capabilities, holds, and how long a lease should be |
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
+| [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |

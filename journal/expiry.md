@@ -44,7 +44,7 @@ a step which somebody adds to a call later is checked without their knowing.
 **Eviction.** Every shard logs the time of the operator's order, closes the link, and repeats that time in each later greeting. The client expires once for each time that is
 new to it, before it sends anything by that link.
 
-**The kernel** (`nodes/mount/src/expiry.rs`). Requests have no time, so they count as old until the queue has been seen empty after the expiry. A lookup that
+**The kernel** (this paragraph and the next two have been [overtaken](old-nodes.md)). Requests have no time, so they count as old until the queue has been seen empty after the expiry. A lookup that
 ends in doubt waits, and fails if the client has expired and `/proc` does not show a harmless system call. `fchmod` and its kin
 carry no handle, and write-back carries the handle that was mapped last, so both are refused while any old descriptor of the file is open.
 

@@ -88,6 +88,13 @@ impl Ledger {
         true
     }
 
+    /// If the node is old, it stays so when its descriptors are closed. Returns whether it is.
+    pub fn keep_old(&mut self, node: NodeId) -> bool {
+        let is_old = self.is_old(node);
+        self.users_mut(node).into_iter().for_each(|users| users.is_retired |= is_old);
+        is_old
+    }
+
     /// The kernel is writing back what a mapping has stored.
     pub fn note_stores(&mut self, node: NodeId) {
         self.users_mut(node).into_iter().for_each(|users| users.has_stores = true);
@@ -202,6 +209,19 @@ mod tests {
         assert_eq!(look_up(&mut ledger), first);
         ledger.dismiss(second);
         assert_eq!(look_up(&mut ledger), first);
+    }
+
+    #[test]
+    fn a_node_that_an_old_call_has_reached_stays_old_until_it_is_forgotten() {
+        let (mut ledger, first) = expired();
+        assert!(ledger.keep_old(first));
+        ledger.dismiss(first);
+        let second = look_up(&mut ledger);
+        assert!(!ledger.keep_old(second) && ledger.retire(second));
+        assert!(ledger.is_old(first) && ledger.is_old(second));
+        ledger.forget(first, 1);
+        assert_eq!(look_up(&mut ledger), first);
+        assert!(!ledger.is_old(first));
     }
 
     #[test]

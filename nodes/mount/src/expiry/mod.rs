@@ -116,7 +116,7 @@ impl Expiry {
             _ if !self.has_outlived_its_generation(&request).await => None,
             Stake::Lookup => Some(Errno::NOMEM),
             // Whatever the call goes on to change there is refused, and so an old `fstat` works.
-            Stake::Step | Stake::CapabilityCheck if self.caches.ledger().is_old(node) => None,
+            Stake::Step | Stake::CapabilityCheck if self.caches.ledger().keep_old(node) => None,
             Stake::CapabilityCheck => {
                 self.retire(node).await;
                 Some(Errno::IO)

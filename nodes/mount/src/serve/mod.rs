@@ -55,6 +55,7 @@ pub struct FileSystem {
     waits: Arc<Recorder>,
     long_names: bool,
     squash: Option<Squash>,
+    sees_callers: bool,
 }
 
 impl FileSystem {
@@ -103,6 +104,7 @@ impl FileSystem {
             names,
             arrivals,
             long_names,
+            sees_callers: session.abilities().sees_callers,
         });
         kernel_cache.serve(&file_system);
         file_system
@@ -132,7 +134,7 @@ impl FileSystem {
     }
 
     fn take(self: &Arc<Self>, request: Request, reply: Reply, began: Generation) {
-        let Request { node, caller, operation } = request;
+        let Request { node, mut caller, operation } = request;
         let span = tracing::trace_span!("request", id = reply.id().0, node = node.0, caller.thread)
             .entered();
         match &operation {
@@ -142,6 +144,10 @@ impl FileSystem {
             _ => tracing::trace!("{operation:?}"),
         }
         self.arrivals.note(caller.thread);
+        if !self.sees_callers {
+            // Under this number, `/proc` would tell us of some other thread.
+            caller.thread = 0;
+        }
         let node = match operation {
             Operation::Forget(forgotten) => {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
