@@ -66,3 +66,7 @@ it go would be exact, but it could not be killed in an outage. It now waits unti
 ## Locks of read-only descriptors
 We kept the watch on such descriptors in `/proc`. That a descriptor has been closed is no guess, and the alternative adds a request to every `close` of a warm file. Where the mount
 cannot watch the opener, it now pays that request, so the lock ends with its process there too.
+
+## How we know
+The tests are in `testing/cluster/tests/expiry` and in `posix/locks.rs`. All that are new fail on 3dd44ad, except the one of old readers, which guards what twins could break.
+The test of SQLite at first passed there too: its index had never reached the file, and SQLite rebuilds one that reads as zeros. The harm needs a valid older index to go back to.

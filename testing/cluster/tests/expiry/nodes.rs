@@ -170,26 +170,35 @@ fn a_mapping_whose_stores_are_lost_is_told_and_never_shown_older_bytes() {
 #[test]
 fn a_database_with_a_shared_index_takes_new_commits_and_none_from_an_old_process() {
     let farm = farm();
-    let sql = |work: &std::path::Path, statements: &str| {
+    let sql = |work: &std::path::Path, statements: &[&str]| {
         let mut sqlite = Command::new("sqlite3");
-        let output = sqlite.args(["-cmd", ".timeout 30000"]).arg(work.join("db")).arg(statements);
+        let output = sqlite.args(["-cmd", ".timeout 30000"]).arg(work.join("db")).args(statements);
         let output = output.output().unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
     };
-    sql(&farm.here, "pragma journal_mode=wal; create table t(x); create index i on t(x)");
-    let insert = "insert into t values ('new');".repeat(5);
-    let commit = || (0..10).for_each(|_| drop(sql(&farm.here, &insert)));
-    let new_programs =
-        || std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(commit))));
+    sql(&farm.here, &["pragma journal_mode=wal; create table t(x); create index i on t(x)"]);
+    // Short-lived processes come and go while another is in the middle of its transactions.
+    let insert = "insert into t values ('new')";
+    let slow = ["begin immediate", insert, ".shell sleep 0.03", "commit", ".shell sleep 0.01"];
+    let quick = || (0..50).for_each(|_| drop(sql(&farm.here, &[insert])));
+    let new_programs = || {
+        std::thread::scope(|scope| {
+            (0..2).for_each(|_| drop(scope.spawn(quick)));
+            sql(&farm.here, &slow.repeat(50));
+        })
+    };
+    // Once the file holds a valid index, SQLite would not notice if its mapping went back to that.
+    let index = farm.here.join("db-shm");
     let old = told_after_an_expiry(
         &farm,
         Command::new("sqlite3").arg(farm.here.join("db")),
-        "select count(*) from t;\n",
+        &format!("select x from t;\n.shell sync {index:?}\nselect 'ready';\n"),
         new_programs,
         "insert into t values ('old');\n",
     );
     assert!(!old.success(), "the old process was not told");
-    let verdict = sql(&farm.there, "pragma integrity_check; select x, count(*) from t group by x");
+    let verdict =
+        sql(&farm.there, &["pragma integrity_check; select x, count(*) from t group by x"]);
     assert_eq!(verdict, "ok\nnew|150\n");
 }
