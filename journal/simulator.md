@@ -94,7 +94,8 @@ That found one defect at once. A buffered create that rested on a lost removal w
 ## A search that did not end
 Seed 2042 with `--buffer-names` stalled the checker of names. A change that never returned may take effect at any time or never, so each dead end was tried again with every subset
 of those. We had pruned only buffered creates. The search now tries only the changes that bear, directly or through others, on the call that must end first. That can only leave
-orders out, so a mistake in it would fail a right history and never pass a wrong one. The whole seed took 3 s.
+orders out, so a mistake in it would fail a right history and never pass a wrong one. The whole seed now takes a tenth of a second.
 
-It is still exponential among changes that do bear on each other. One seed between 2450 and 2800 did not end with this search either, and stopped showing that when the next
-change to the shard altered its trace. So a search now fails its run after 200,000 states, and names the calls.
+It is still exponential among changes that do bear on each other. In seed 2623 a refusing store had left some thirty creates with unknown outcomes, and any of fifteen could have made the one file
+that turned up. Our first guess, to try the nearest changes first, was not enough. The search now begins with a change whose result somebody saw. And after 200,000 states it fails its run and names the
+calls, rather than stalling a campaign.

@@ -199,6 +199,17 @@ fn changes_that_never_returned_do_not_keep_a_wrong_answer_from_being_caught() {
 }
 
 #[test]
+fn one_file_that_any_of_many_abandoned_creates_may_have_made_is_explained() {
+    let foundling = Id::ROOT.file(Ino(99));
+    let abandoned = (10..50).map(|it| create(Id::ROOT, &format!("f{it}"), Id::ROOT.file(Ino(it))));
+    let mut history = history(abandoned.chain([lookup(1, "f30", Some(foundling))]));
+    for call in &mut history.calls[1..41] {
+        (call.end, call.told) = (NEVER, Told::Nothing);
+    }
+    check::all(&history).unwrap();
+}
+
+#[test]
 fn a_change_with_an_unknown_outcome_is_made_by_the_time_that_the_store_recovers_or_never() {
     let remove = Ask::Remove { dir: Id::ROOT, name: name("file"), directory: false };
     let cases = [

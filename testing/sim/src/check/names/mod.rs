@@ -9,7 +9,7 @@
 mod births;
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_client::Error;
@@ -142,24 +142,45 @@ impl Search<'_> {
             let op = &self.ops[*index];
             op.answer == Answer::Done && self.tree.edits(&op.step).is_some()
         });
-        changes.sort_by_key(|index| std::cmp::Reverse(self.ops[*index].end));
-        let may_be_forgone = matches!(self.ops[due].call.told, Told::Nothing);
-        changes
-            .into_iter()
-            .map(Next::Make)
-            .chain(may_be_forgone.then_some(Next::Forgo(due)))
-            .collect()
+        // The changes that returned come first, by their ends, and then those whose result was seen.
+        // The others stay in order of nearness.
+        changes.sort_by_cached_key(|&index| match &self.ops[index] {
+            Op { call: Call { told: Told::Nothing, .. }, .. } => (NEVER, !self.was_seen(index)),
+            op => (op.end, false),
+        });
+        let is_possible = changes.contains(&due);
+        let mut candidates: Vec<Next> = changes.into_iter().rev().map(Next::Make).collect();
+        if matches!(self.ops[due].call.told, Told::Nothing) {
+            let at = if is_possible && self.was_seen(due) { 0 } else { candidates.len() };
+            candidates.insert(at, Next::Forgo(due));
+        }
+        candidates
     }
 
-    /// This call, the open calls whose order with it matters, those whose order with them does, and so on.
+    /// Whether a lookup that has yet to be placed finds the name that this change would make.
+    fn was_seen(&self, change: usize) -> bool {
+        let (place, id) = match self.ops[change].step {
+            Step::Create(place, id) | Step::Link(place, id) => (place, Some(id)),
+            Step::Rename { from, to, .. } => (to, self.tree.at(from)),
+            _ => return false,
+        };
+        let mut later = self.unplaced.iter().map(|index| &self.ops[*index]);
+        id.is_some()
+            && later.any(|op| {
+                matches!(op.step, Step::Lookup(it) if it == place) && op.answer == Answer::Id(id)
+            })
+    }
+
+    /// This call, the open calls whose order with it matters, those whose order with them does, and so
+    /// on, the nearest first.
     fn bearing_on(&self, due: usize) -> Vec<usize> {
         let with_footprint = |index: usize| -> (usize, Footprint) {
             let Op { step, answer, .. } = &self.ops[index];
             (index, self.tree.footprint(step, *answer))
         };
         let mut rest: Vec<_> = self.open().filter(|it| *it != due).map(with_footprint).collect();
-        let (mut bearing, mut unexplored) = (Vec::new(), vec![with_footprint(due)]);
-        while let Some((index, footprint)) = unexplored.pop() {
+        let (mut bearing, mut unexplored) = (Vec::new(), VecDeque::from([with_footprint(due)]));
+        while let Some((index, footprint)) = unexplored.pop_front() {
             bearing.push(index);
             unexplored.extend(rest.extract_if(.., |(_, other)| footprint.conflicts_with(other)));
         }

@@ -113,7 +113,7 @@ impl Tree {
         undo
     }
 
-    fn at(&self, place: Place) -> Option<Id> {
+    pub fn at(&self, place: Place) -> Option<Id> {
         self.names.get(&place).copied()
     }
 
