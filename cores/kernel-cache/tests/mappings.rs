@@ -120,7 +120,7 @@ fn no_write_back_undoes_a_write_and_no_store_is_lost_in_silence() {
     for seed in 0..300 {
         let mut rng = Rng::with_seed(seed);
         let mut world = World {
-            originals: Originals::new(32 * PAGE),
+            originals: Originals::new(24 * PAGE, 32 * PAGE),
             file: vec![[0; 3]; PAGES as usize],
             expected: vec![[0; 3]; PAGES as usize],
             cached: BTreeMap::new(),

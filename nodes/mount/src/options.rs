@@ -15,7 +15,7 @@ pub struct Options {
     /// The kernel keeps names until they are revoked, and not for a quarter of a second.
     pub long_names: bool,
     /// The most memory for copies of pages that may be mapped for writing, and so for those pages.
-    /// They get at least 64 MiB.
+    /// They get at least 256 MiB.
     pub mapped_bytes: u64,
     /// Without one, file handles last for this mount's life, as far as a table in memory reaches.
     pub handle_table: Option<Arc<HandleTable>>,

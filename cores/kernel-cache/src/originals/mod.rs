@@ -19,6 +19,9 @@ use rustc_hash::FxHashMap;
 use self::page::{Original, PAGE, indices, pieces};
 use crate::node_id::NodeId;
 
+/// In pages. A fetch may have to wait for the write-back of this many.
+const SHED_AT_ONCE: u64 = 4096;
+
 /// Orders the kernel's fetches and our writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Serial(u64);
@@ -27,6 +30,8 @@ pub struct Originals {
     files: FxHashMap<NodeId, File>,
     /// In pages. Three quarters are for pages that the kernel may have, and the rest for `dropped`.
     budget: u64,
+    /// How much more the budget may grow, for files that come back to pages which they have shed.
+    spare: u64,
     /// The sum of every file's `cached_pages`.
     cached_pages: u64,
     /// Before Linux 6.16 a drop does not wait for a write-back that is already on its way to us.
@@ -49,6 +54,9 @@ struct File {
     cached_pages: u64,
     /// The fetches whose pages the kernel is dropping just now.
     shedding: Vec<Fetch>,
+    /// The pages that it has shed lie within these. What it has added to the budget goes when it is closed.
+    shed: Option<Range<u64>>,
+    allowance: u64,
     has_lost_originals: bool,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
@@ -76,6 +84,10 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
     a.start < b.end && b.start < a.end
 }
 
+fn hull(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
 fn extend(runs: &mut Vec<Range<u64>>, run: Range<u64>) {
     match runs.last_mut() {
         Some(last) if last.end == run.start => last.end = run.end,
@@ -93,9 +105,7 @@ impl File {
     fn note_fetch(&mut self, bytes: Range<u64>, thread: u32) {
         let thread = (thread != 0).then_some(thread);
         self.lately_fetched = Some(match self.lately_fetched.take() {
-            Some((old, by)) => {
-                (old.start.min(bytes.start)..old.end.max(bytes.end), by.filter(|_| by == thread))
-            }
+            Some((old, by)) => (hull(&old, &bytes), by.filter(|_| by == thread)),
             None => (bytes, thread),
         });
     }
@@ -106,11 +116,13 @@ impl File {
 }
 
 impl Originals {
-    /// Keeps about `bytes` of originals, and as much again for each file whose pages cannot be dropped just now.
-    pub fn new(bytes: u64) -> Originals {
+    /// Keeps about `least` bytes of originals while files are read straight through, and up to `most`
+    /// for those that are used again. Each file whose pages cannot be dropped just now may have as much on top.
+    pub fn new(least: u64, most: u64) -> Originals {
         Originals {
             files: FxHashMap::default(),
-            budget: (bytes / PAGE).max(16),
+            budget: (least / PAGE).max(16),
+            spare: most.saturating_sub(least) / PAGE,
             cached_pages: 0,
             dropped: VecDeque::new(),
             dropped_pages: 0,
@@ -137,7 +149,10 @@ impl Originals {
         file.handles -= 1;
         if file.handles == 0 {
             self.cached_pages -= file.cached_pages;
+            self.budget -= file.allowance;
+            self.spare += file.allowance;
             self.files.remove(&node);
+            self.forget_dropped();
         }
     }
 
@@ -179,6 +194,12 @@ impl Originals {
             if file.originals.get(&index).is_none_or(|it| it.fetched() < began) {
                 file.originals.insert(index, Original::new(began, content));
             }
+        }
+        if file.shed.as_ref().is_some_and(|shed| overlap(shed, &pages)) {
+            // Twice, so that there is room for it although a quarter is set aside.
+            let more = self.spare.min(2 * (pages.end - pages.start));
+            (self.spare, self.budget) = (self.spare - more, self.budget + more);
+            file.allowance += more;
         }
         self.charge(node, Fetch { serial: began, pages });
     }
@@ -287,7 +308,7 @@ impl Originals {
             let free = self.files.iter_mut().filter(|(_, file)| is_free(file));
             let (&node, file) = free.max_by_key(|(node, file)| (file.cached_pages, node.0))?;
             let mut shed = 0;
-            while shed < self.budget / 16
+            while shed < (self.budget / 16).min(SHED_AT_ONCE)
                 && let Some(fetch) = file.cached.pop_front()
             {
                 shed += fetch.len();
@@ -300,6 +321,7 @@ impl Originals {
             let mut ranges = Vec::new();
             for Fetch { pages, .. } in &file.shedding {
                 extend(&mut ranges, pages.start * PAGE..pages.end * PAGE);
+                file.shed = Some(hull(file.shed.as_ref().unwrap_or(pages), pages));
             }
             if !ranges.is_empty() {
                 // So that the file outlasts the drop.
@@ -317,6 +339,10 @@ impl Originals {
             self.dropped.push_back((node, fetch));
         }
         self.closed(node);
+        self.forget_dropped();
+    }
+
+    fn forget_dropped(&mut self) {
         while self.dropped_pages > self.budget / 4 {
             let (node, fetch) = self.dropped.pop_front().expect("the count is that of the queue");
             self.dropped_pages -= fetch.len();

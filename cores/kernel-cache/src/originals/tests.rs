@@ -7,7 +7,7 @@ const OTHER: NodeId = NodeId(3);
 const THREAD: u32 = 7;
 
 fn opened(pages: u64) -> Originals {
-    let mut originals = Originals::new(pages * PAGE);
+    let mut originals = Originals::new(pages * PAGE, pages * PAGE);
     originals.opened(NODE);
     originals
 }
@@ -104,4 +104,30 @@ fn a_file_whose_pages_cannot_be_dropped_holds_up_only_its_own_other_pages() {
     originals.end_shedding(NODE);
     originals.check_invariants();
     assert_eq!(originals.nodes(), [OTHER]);
+}
+
+#[test]
+fn only_a_file_that_comes_back_to_its_pages_gets_more_room_and_only_while_it_is_open() {
+    let mut originals = Originals::new(16 * PAGE, 64 * PAGE);
+    let fetch_missing = |originals: &mut Originals, missing: Vec<u64>| {
+        let mut dropped = Vec::new();
+        for index in missing {
+            fetch(originals, NODE, index, &[]);
+            while let Some((node, ranges)) = originals.begin_shedding() {
+                dropped.extend(ranges.iter().flat_map(indices));
+                originals.end_shedding(node);
+            }
+        }
+        dropped
+    };
+    for _ in 0..2 {
+        originals.opened(NODE);
+        let dropped = fetch_missing(&mut originals, (0..40).collect());
+        assert_eq!(dropped.len(), 28);
+        assert_eq!(fetch_missing(&mut originals, dropped), []);
+        fetch_missing(&mut originals, (0..200).collect());
+        assert!(originals.files[&NODE].originals.len() <= 64);
+        originals.closed(NODE);
+        originals.check_invariants();
+    }
 }

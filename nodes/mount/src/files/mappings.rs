@@ -18,13 +18,26 @@ use tokio::time::timeout;
 use crate::convert::Result;
 use crate::kernel::{Caches, LOCK_PATIENCE};
 
+/// What originals get before any page has been needed again. A quarter of it is how far fetches may
+/// run ahead of a write-back that is on its way to us.
+const ORIGINALS_BYTES: u64 = 256 << 20;
+
 pub struct Mappings {
     caches: Arc<Caches>,
     originals: Mutex<Originals>,
     /// Notified whenever a file begins or ends to shed pages.
     shedding: Notify,
-    /// For the files that are being written just now. Write-backs share a turn, and a write has its own.
-    turns: Mutex<FxHashMap<NodeId, Arc<RwLock<()>>>>,
+    /// For the files that are being written just now.
+    locks: Mutex<FxHashMap<NodeId, Arc<Locks>>>,
+}
+
+#[derive(Default)]
+struct Locks {
+    /// Write-backs share a turn, and a write has its own.
+    turn: RwLock<()>,
+    /// Shared by the requests behind which the kernel may be holding write-backs back: truncates,
+    /// and other write-backs, for which an `fsync` may be waiting. A drop does not count until they end.
+    backlog: RwLock<()>,
 }
 
 /// While this lasts, a file's pages have originals. Each handle that can read and write has one.
@@ -64,12 +77,12 @@ pub struct Fetch {
 }
 
 impl Mappings {
-    pub fn new(caches: Arc<Caches>, bytes: u64) -> Arc<Mappings> {
+    pub fn new(caches: Arc<Caches>, most_bytes: u64) -> Arc<Mappings> {
         Arc::new(Mappings {
             caches,
-            originals: Mutex::new(Originals::new(bytes)),
+            originals: Mutex::new(Originals::new(ORIGINALS_BYTES, most_bytes)),
             shedding: Notify::new(),
-            turns: Mutex::default(),
+            locks: Mutex::default(),
         })
     }
 
@@ -124,6 +137,7 @@ impl Mappings {
             let this = self.clone();
             tokio::spawn(async move {
                 this.caches.drop_some_pages(node, ranges).await;
+                drop(this.locks(node).backlog.write().await);
                 this.originals.lock().end_shedding(node);
                 this.shed();
                 this.shedding.notify_waiters();
@@ -131,13 +145,20 @@ impl Mappings {
         }
     }
 
-    fn turns(&self, node: NodeId) -> Arc<RwLock<()>> {
-        let mut turns = self.turns.lock();
+    fn locks(&self, node: NodeId) -> Arc<Locks> {
+        let mut locks = self.locks.lock();
         // Before the table grows, it sheds the files that nobody is writing any more.
-        if turns.len() == turns.capacity() {
-            turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        if locks.len() == locks.capacity() {
+            locks.retain(|_, it| Arc::strong_count(it) > 1);
         }
-        turns.entry(node).or_default().clone()
+        locks.entry(node).or_default().clone()
+    }
+
+    /// Runs a truncate, during which the kernel holds write-backs back.
+    pub async fn truncating<T>(&self, node: NodeId, truncate: impl Future<Output = T>) -> T {
+        let locks = self.locks(node);
+        let _backlog = locks.backlog.read().await;
+        truncate.await
     }
 
     /// Makes a change of which the kernel's pages know nothing, and drops those that it concerns.
@@ -148,7 +169,8 @@ impl Mappings {
         change: impl Future<Output = Result<Range<u64>>>,
     ) -> Result<Range<u64>> {
         let began = self.originals.lock().now();
-        let turn = self.turns(node).write_owned().await;
+        let locks = self.locks(node);
+        let turn = locks.turn.write().await;
         let changed = change.await?;
         let has_pages = self.caches.pages(node, |pages| {
             pages.wrote(pages.may_be_mapped());
@@ -173,7 +195,8 @@ impl Mappings {
         let began = self.originals.lock().copied_in(node, offset, data);
         self.shed();
         self.until_there_is_room(node, &bytes).await;
-        let turn = self.turns(node).write_owned().await;
+        let locks = self.locks(node);
+        let turn = locks.turn.write().await;
         let outcome = write.await;
         self.caches.pages(node, |pages| pages.wrote(outcome.is_ok()));
         let may_have_missed = self.originals.lock().may_have_missed(node, &bytes, thread);
@@ -202,7 +225,9 @@ impl Mappings {
         pages: &Bytes,
     ) -> Result<()> {
         let mut stores = self.originals.lock().written_back(node, offset, pages);
-        let _turn = self.turns(node).read_owned().await;
+        let _changing = self.caches.changing(node).await;
+        let locks = self.locks(node);
+        let _held = (locks.backlog.read().await, locks.turn.read().await);
         self.originals.lock().revise(node, &mut stores);
         let mut outcome = file.write_back_runs(offset, pages, &stores.runs).await;
         if outcome.is_ok() && !stores.unknown.is_empty() {

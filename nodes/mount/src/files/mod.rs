@@ -36,9 +36,6 @@ use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE};
 
-/// One page fault reads 4 MiB, so with less room than this a few threads would push out each other's pages.
-const MAPPED_BYTES_MIN: u64 = 64 << 20;
-
 pub struct Files {
     client: Client,
     caches: Arc<Caches>,
@@ -61,7 +58,7 @@ impl Files {
         mapped_bytes: u64,
     ) -> Files {
         Files {
-            mappings: Mappings::new(caches.clone(), mapped_bytes.max(MAPPED_BYTES_MIN)),
+            mappings: Mappings::new(caches.clone(), mapped_bytes),
             client,
             caches,
             attrs,

@@ -21,20 +21,28 @@ impl Files {
         caller: Caller,
         asked: SetAttr,
     ) -> Result<Leased<Attr>> {
-        let truncate = asked.size.map(|_| Transfer::truncate(&self.caches, node));
-        if let Some(size) = asked.size.filter(|_| asked.handle.is_some())
-            && self.caches.size(node, |believed| believed.may_be_believed(size))
-            && !caller::truncates_to(caller.thread, size).await
-        {
-            return self.possible_rollback((node, id), size).await;
-        }
-        let change = self.attrs.complete(id, caller, &asked).await?;
-        let attr = self.attrs.change(id, change).await?.ok_or(Errno::STALE)?;
-        match truncate {
-            Some(truncate) => truncate.wait_for_others(self.client.let_others_catch_up(id)).await?,
-            None => self.caches.before_telling(node, &attr.value).await,
-        }
-        Ok(attr)
+        let change = async || {
+            let change = self.attrs.complete(id, caller, &asked).await?;
+            Result::Ok(self.attrs.change(id, change).await?.ok_or(Errno::STALE)?)
+        };
+        let Some(size) = asked.size else {
+            let attr = change().await?;
+            self.caches.before_telling(node, &attr.value).await;
+            return Ok(attr);
+        };
+        let transfer = Transfer::truncate(&self.caches, node);
+        let truncate = async {
+            if asked.handle.is_some()
+                && self.caches.size(node, |believed| believed.may_be_believed(size))
+                && !caller::truncates_to(caller.thread, size).await
+            {
+                return self.possible_rollback((node, id), size).await;
+            }
+            let attr = change().await?;
+            transfer.wait_for_others(self.client.let_others_catch_up(id)).await?;
+            Ok(attr)
+        };
+        self.mappings.truncating(node, truncate).await
     }
 
     /// After a failed asynchronous write the kernel truncates the file to the size that it believes,

@@ -141,7 +141,6 @@ impl Files {
 
     pub async fn write_back(&self, open: &OpenFile, offset: u64, pages: &Bytes) -> Result<()> {
         let _transfer = Transfer::start(&self.caches, open.node);
-        let _changing = self.caches.changing(open.node).await;
         // No writers of different generations share a node, so the handle is as old as the mapping.
         self.mappings.write_back(open.node, &open.file, offset, pages).await
     }

@@ -92,8 +92,8 @@ fn a_dirty_page_undoes_no_write_however_many_pages_are_mapped_after_it() {
 
 #[test]
 fn a_mapping_that_is_larger_than_the_room_for_its_copies_keeps_every_store() {
-    const LEN: usize = 96 << 20;
-    let farm = Farm::with_mount_options("memory_cache=8MiB");
+    const LEN: usize = 288 << 20;
+    let farm = Farm::start();
     let [ours, _] = shared(&farm, LEN);
     let mapping = Mapping::of(&ours, LEN);
     in_parallel(3, |thread| {

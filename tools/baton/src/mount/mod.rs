@@ -47,8 +47,8 @@ pub struct Args {
     /// The most that the cache directory holds
     #[arg(long, value_name = "SIZE", default_value = "20GiB", requires = "cache_dir")]
     cache_size: ByteSize,
-    /// The most file data that is kept in memory, besides the kernel's page cache. As much again
-    /// can go to copies of pages that may be mapped for writing
+    /// The most file data that is kept in memory, besides the kernel's page cache. Copies of
+    /// pages that may be mapped for writing can take as much again, or an eighth of the machine's memory
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     memory_cache: ByteSize,
     /// Keep a table in this file, on a local disk, so that file handles outlive a remount: for
@@ -217,9 +217,18 @@ impl Args {
                 dirsync: self.dirsync,
                 ..Default::default()
             },
-            mapped_bytes: self.memory_cache.as_u64(),
+            mapped_bytes: self.memory_cache.as_u64().max(usable_memory() / 8),
             sync_close: self.sync_close,
             long_names: self.long_names,
         })
     }
+}
+
+/// The machine's memory, or a container's share of it.
+fn usable_memory() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+    let limits =
+        limits.iter().filter_map(|it| std::fs::read_to_string(it).ok()?.trim().parse().ok());
+    limits.fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
 }
