@@ -62,4 +62,8 @@ pub enum Error {
     Withdrawn,
     #[error("the client, or all clients together, hold too many files and locks on this server")]
     TooManyHolds,
+    #[error("another client keeps writes to the file, which the store does not take")]
+    Kept { is_full: bool },
+    #[error("another client has truncated the file under this one's writes; reconcile and retry")]
+    Truncated,
 }

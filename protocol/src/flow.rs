@@ -53,7 +53,10 @@ impl Op {
     /// Whether other clients may be waiting for it, or a write lease depends on it. Both ends keep
     /// room for such requests, however many of the ordinary kind there are.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Op::Flush(_) | Op::Release { .. } | Op::RenewHold { .. })
+        matches!(
+            self,
+            Op::Flush(_) | Op::Release { .. } | Op::Reconcile { .. } | Op::RenewHold { .. }
+        )
     }
 }
 

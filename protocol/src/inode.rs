@@ -129,6 +129,11 @@ impl AttrChange {
         matches!(&self.xattr, Some((name, Some(_), _)) if name == FILE_CAPABILITIES)
     }
 
+    /// Whether an earlier write would undo the change if it were committed afterwards.
+    pub fn must_follow_writes(&self) -> bool {
+        self.size.is_some() || self.mtime.is_some() || self.gives_capabilities()
+    }
+
     /// Sets the mode, the owner and the times.
     pub fn apply_to(&self, inode: &mut Inode) {
         inode.mode = self.mode.map_or(inode.mode, |mode| mode & 0o7777);

@@ -37,6 +37,8 @@
 //!     in [`ToShard::Settle`] ahead of any request on a new link, and before a sync succeeds.
 //! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
+//! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
+//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -115,6 +117,12 @@ pub enum ToShard {
     FlushDone {
         id: Id,
         nonce: u64,
+    },
+    /// The answer to `FlushRequest` or `Recall` while the store does not take the file's writes.
+    /// Whatever waits for them is then refused, or overtakes them.
+    Keeping {
+        id: Id,
+        is_full: bool,
     },
     /// The answer to `CatchUp`, on the link that asked.
     CaughtUp {
@@ -288,6 +296,10 @@ pub enum ToClient {
     Settled {
         kept: LogMark,
         is_final: bool,
+    },
+    /// The store refuses the edits that a [`ToShard::Settle`] waits for. `Settled` may still follow.
+    CannotSettle {
+        is_full: bool,
     },
 }
 

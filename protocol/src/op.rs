@@ -40,6 +40,7 @@ pub enum Op {
         whole: bool,
     },
     /// Facts: the `Inode`, with its layout if that is small; for a directory perhaps a `Listing`.
+    /// The outcome may be `Outcome::Kept`.
     GetAttr {
         id: Id,
         whole: bool,
@@ -156,6 +157,8 @@ pub enum Op {
     Rename(Box<Rename>),
     /// A change of size or mtime first recalls another session's buffer; the sender flushes its
     /// own beforehand. Facts: the `Inode`, unless another session buffers.
+    ///
+    /// A truncate overtakes the writes that a session is keeping. See [`Op::Reconcile`].
     SetAttr {
         id: Id,
         change: AttrChange,
@@ -178,6 +181,20 @@ pub enum Op {
     },
     /// `Outcome::Flushed`. Facts: the `Inode`, without a layout unless the flush releases something.
     Flush(Flush),
+    /// Asks what has overtaken the writes that this session is keeping.
+    ///
+    /// - `Outcome::Truncated`: another session has truncated the file. From then until this request,
+    ///   the holder is not shown the file, and its flushes and truncates get `Error::Truncated`.
+    /// - `Outcome::Removed`: the file `is_closed` here, has no name, and nobody else holds it. It is
+    ///   freed at once, so that no client can read it without the writes.
+    /// - Otherwise `Outcome::Done`.
+    ///
+    /// Facts: the `Inode`.
+    Reconcile {
+        id: Id,
+        token: Token,
+        is_closed: bool,
+    },
     /// Never waits, and takes no notice of the queue. Whoever waits sends `QueueForLock` first.
     Lock {
         id: Id,
@@ -328,6 +345,14 @@ pub enum Outcome {
         subtree: Id,
     },
     Holders(Vec<Holder>),
+    /// The inode is as it was last committed, and lacks writes that the store does not take.
+    Kept {
+        is_full: bool,
+    },
+    Truncated {
+        size: u64,
+    },
+    Removed,
 }
 
 /// One client's part in a file, for whoever wonders why a render is stuck.
@@ -375,6 +400,7 @@ impl Op {
             | Op::SetAttr { id, .. }
             | Op::Acquire { id, .. }
             | Op::Release { id, .. }
+            | Op::Reconcile { id, .. }
             | Op::Lock { id, .. } => *id,
             Op::Register(create) => create.dir,
             Op::Rename(rename) => rename.from_dir,
@@ -391,7 +417,7 @@ impl Op {
     /// something up harms nobody, and an expired client needs both in order to carry on.
     pub fn is_guarded(&self) -> bool {
         match self {
-            Op::Acquire { .. } | Op::Release { .. } => false,
+            Op::Acquire { .. } | Op::Release { .. } | Op::Reconcile { .. } => false,
             Op::Lock { lock, .. } => lock.mode != LockMode::Unlock,
             op => op.is_change(),
         }

@@ -15,7 +15,8 @@ pub struct Properties {
     /// A client that may not act as root needs [permission](crate::permission) for it.
     pub is_judged: bool,
     /// The operation adds to the metadata, and so is refused while the store is full. Blocks do not
-    /// count, since they have found their room already.
+    /// count, since they have found their room already. Nor does a buffered create, which has
+    /// returned to its caller: the delegation that allows it is refused instead.
     pub takes_room: bool,
 }
 
@@ -97,20 +98,21 @@ impl Op {
             }
 
             Op::Create { .. } => change(Needs::Write, None, true, true),
-            Op::Register(create) => change(Needs::Write, Some(create.token), true, true),
+            Op::Register(create) => change(Needs::Write, Some(create.token), true, false),
             Op::Link { .. } => change(Needs::Write, None, true, true),
             Op::Unlink { .. } | Op::Rename(_) => change(Needs::Write, None, true, false),
             Op::SetAttr { change: attrs, .. } => {
                 let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
                 change(Needs::Write, None, true, sets_xattr)
             }
-            Op::Acquire { token, write_to: Some(_), .. } => {
-                change(Needs::Write, *token, true, false)
+            Op::Acquire { id, token, write_to: Some(_) } => {
+                change(Needs::Write, *token, true, id.is_directory())
             }
             Op::Acquire { token, write_to: None, .. } => {
                 change(Needs::Nothing, *token, false, false)
             }
             Op::Release { token, .. } => change(Needs::Nothing, Some(*token), false, false),
+            Op::Reconcile { token, .. } => change(Needs::Write, Some(*token), false, false),
             Op::Flush(flush) => {
                 let is_judged = flush.attrs.is_some();
                 let is_inline =

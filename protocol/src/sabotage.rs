@@ -38,6 +38,8 @@ defences! {
     OldHandlesAreFenced,
     EvictionsAreAnnounced,
     LossesAreKept,
+    RefusedWritesAreKept,
+    TruncatesCutKeptWrites,
     PublishingChecksForLosses,
     BothWitnessesHold,
     NewWitnessesWaitForTheLog,

@@ -88,12 +88,15 @@ impl Answer {
     }
 
     pub fn view(&self, of: Id, range: Range<u64>) -> Result<View, Error> {
+        let (attr, known) = self.known_layout(of)?;
+        known.view(attr, attr.size, range).ok_or(Error::BadAnswer)
+    }
+
+    pub(crate) fn known_layout(&self, of: Id) -> Result<(&Attr, KnownLayout), Error> {
         let (attr, layout) = self.inode(of).ok_or(Error::BadAnswer)?;
         let mut known = KnownLayout::default();
-        if let Some(layout) = layout {
-            known.learn(layout);
-        }
-        known.view(attr, attr.size, range).ok_or(Error::BadAnswer)
+        layout.inspect(|layout| known.learn(layout));
+        Ok((attr, known))
     }
 
     pub fn page(self, after: NameHash) -> Result<DirPage, Error> {

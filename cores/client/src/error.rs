@@ -35,11 +35,25 @@ impl Error {
         matches!(self, Error::Refused(Refusal::NotFound))
     }
 
+    /// Whether the store is full or refuses, so that the same call may succeed later.
+    pub fn is_refusal_by_the_store(&self) -> bool {
+        matches!(self, Error::StoreFull | Error::Store(_) | Error::Refused(Refusal::NoSpace))
+    }
+
+    /// The error of a call that needs writes which another client is keeping.
+    pub fn of_kept_writes(is_full: bool) -> Error {
+        match is_full {
+            true => Error::StoreFull,
+            false => Error::Store("it refuses another client's writes to the file".into()),
+        }
+    }
+
     /// For a call that has made its change, and then fails at a later step. The error must not
     /// suggest that nothing has changed.
     pub fn after_a_change(self) -> Error {
         match self {
             Error::Store(_) => Error::OutcomeUnknown { is_full: false },
+            Error::StoreFull => Error::OutcomeUnknown { is_full: true },
             error => error,
         }
     }
@@ -58,7 +72,7 @@ impl Error {
                 Refusal::NoAttribute => libc::ENODATA,
                 Refusal::TooLarge => libc::EFBIG,
                 Refusal::TooManyHolds => libc::ENFILE,
-                Refusal::NoSpace => libc::ENOSPC,
+                Refusal::NoSpace | Refusal::Kept { is_full: true } => libc::ENOSPC,
                 Refusal::ReadOnly => libc::EROFS,
                 Refusal::Denied => libc::EPERM,
                 Refusal::NoAccess => libc::EACCES,
@@ -70,6 +84,8 @@ impl Error {
                 | Refusal::Overdue
                 | Refusal::Quarantined
                 | Refusal::Withdrawn
+                | Refusal::Kept { is_full: false }
+                | Refusal::Truncated
                 | Refusal::Forgotten => libc::EIO,
             },
             Error::Lost | Error::Store(_) | Error::Damaged { .. } | Error::BadAnswer => libc::EIO,
@@ -80,5 +96,25 @@ impl Error {
             Error::NoData => libc::ENXIO,
             Error::ShutDown => libc::ENOTCONN,
         }
+    }
+}
+
+/// How a shard's store says no.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreRefusal {
+    pub is_full: bool,
+}
+
+impl StoreRefusal {
+    /// For a call that has changed nothing.
+    pub fn error(self) -> Error {
+        match self.is_full {
+            true => Error::StoreFull,
+            false => Error::Store("it refuses the server; `baton status` says why".into()),
+        }
+    }
+
+    pub fn unknown_outcome(self) -> Error {
+        Error::OutcomeUnknown { is_full: self.is_full }
     }
 }

@@ -20,7 +20,7 @@ impl Extents {
         }
     }
 
-    fn clear(&mut self, range: Range<u64>) {
+    pub fn clear(&mut self, range: Range<u64>) {
         while let Some((&start, last)) = self.0.range(..range.end).next_back()
             && last.end() > range.start
         {
@@ -41,6 +41,10 @@ impl Extents {
 
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.iter().map(|extent| extent.len).sum()
     }
 
     pub fn end(&self) -> u64 {

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::message::ToShard;
-use baton_protocol::{BlockId, Entry, Id, Inode, Leases, Name, SessionId, ShardId, Tick};
-use bytes::Bytes;
+use baton_protocol::{Entry, Id, Inode, Leases, Name, SessionId, ShardId};
 
-use crate::write_lease::WriteLease;
-use crate::{Answer, Error};
+use crate::Error;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -26,7 +23,7 @@ pub struct Config {
     pub waits_for_store: bool,
     /// Creates and attribute changes may return before they are committed, under a delegation.
     pub buffer_names: bool,
-    /// Somebody keeps our answers, and must be told [`Effect::Forget`].
+    /// Somebody keeps our answers, and must be told [`Effect::Forget`](crate::Effect::Forget).
     pub has_upper_cache: bool,
 }
 
@@ -49,7 +46,7 @@ pub enum Urgency {
     Next { batch: u64 },
 }
 
-/// Chosen by the driver to pair a call with its [`Effect::Done`].
+/// Chosen by the driver to pair a call with its [`Effect::Done`](crate::Effect::Done).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
@@ -100,54 +97,6 @@ pub enum Stale {
     Inode(Id),
 }
 
-#[derive(Debug)]
-pub enum Effect {
-    /// Connect, tell `connected`, and then pass each message to `receive`. Report failure, or the
-    /// end, to `unlinked`.
-    Dial(LinkId),
-    Send(LinkId, ToShard),
-    Close(LinkId),
-    /// Only the first for a ticket counts. Another can follow [`Error::OutcomeUnknown`].
-    Done(Ticket, Result<Answer, Error>),
-    /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
-    Watched(Id),
-    /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
-    CatchUp(Id, Option<(LinkId, u64)>),
-    /// Store the concatenated pieces as one block, and tell `uploaded`.
-    Upload {
-        file: Id,
-        block: BlockId,
-        pieces: Vec<Bytes>,
-    },
-    /// Delete a block that will never be committed. If that fails, the collector will.
-    Discard {
-        file: Id,
-        block: BlockId,
-    },
-    /// Make the upper cache drop these, and tell `forgotten`.
-    Forget {
-        number: u64,
-        stale: Vec<Stale>,
-    },
-    /// It is this owner's turn to take the lock for which it has queued.
-    Unlocked {
-        id: Id,
-        owner: u64,
-    },
-    /// The client has expired, and a new [`Generation`] has begun.
-    Expired,
-    /// The shard has lost changes that it had made for this client, or had shown it, in early replies.
-    AnswersLost {
-        shard: ShardId,
-    },
-    /// Changes to the file that had returned to their callers have been dropped.
-    Lost {
-        file: Id,
-        bytes: u64,
-        why: Error,
-    },
-}
-
 /// Since the client began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -168,36 +117,13 @@ pub struct Stats {
     pub lost_answers: u64,
 }
 
-pub(crate) const NEVER: Tick = Tick(u64::MAX);
-
-/// The time of the current step, and all that steps have to say to the driver.
-pub(crate) struct Turn {
-    pub now: Tick,
-    pub wake: Tick,
-    pub effects: Vec<Effect>,
-    pub stats: Stats,
-    pub write_lease: WriteLease,
-}
-
-impl Turn {
-    pub fn send(&mut self, link: LinkId, message: ToShard) {
-        self.stats.messages += 1;
-        self.effects.push(Effect::Send(link, message));
-    }
-
-    pub fn done(&mut self, ticket: Ticket, result: Result<Answer, Error>) {
-        self.effects.push(Effect::Done(ticket, result));
-    }
-
-    pub fn wake_by(&mut self, time: Tick) {
-        self.wake = self.wake.min(time);
-    }
-
-    /// Whether `time` has come. If not, we will be woken when it does.
-    pub fn reached(&mut self, time: Tick) -> bool {
-        if self.now < time {
-            self.wake_by(time);
-        }
-        self.now >= time
-    }
+/// A file that lacks writes which have returned to their callers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unstored {
+    pub file: Id,
+    /// How many bytes it lacks. Names, attributes and a whole file count as none.
+    pub bytes: u64,
+    /// The client still has the writes, and sends them when the store takes them. Otherwise they are lost.
+    pub is_kept: bool,
+    pub why: Error,
 }

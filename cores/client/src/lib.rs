@@ -3,20 +3,27 @@
 //! A [`Core`] is given calls, messages and the time. After each, its driver carries out
 //! [`Core::effects`] in order, and calls [`Core::poll`] no later than [`Core::wake`].
 //!
+//! A module uses only those above it in this table.
+//!
 //! | Module | Owns |
 //! |---|---|
-//! | `route` | which shard probably owns what |
+//! | `error`, `extents`, `interface`, `answer` | the words between the core and its driver |
+//! | `write_lease` | how long all of our holds are sure to last, and the generation |
+//! | `turn` | the time of a step, and its effects |
 //! | `links` | connections and their read leases |
-//! | `requests` | what has been asked and not answered |
+//! | `route`, `lane`, `requests` | which shard probably owns what, and what has been asked and not answered |
 //! | `cache` | names, attributes and layouts, by home |
 //! | `upper` | what the cache above us has yet to drop |
-//! | `write_lease` | how long all of our holds are sure to last, and the generation |
 //! | `losses` | the files that lack a lost write |
+//! | `retries` | when the writes that the store has refused are tried again |
 //! | `unsettled` | the early replies that are not known to be stored |
+//! | `session` | all of those together |
 //! | `files` | open files, holds, write buffers and locks |
+//! | `client` | the [`Core`], which passes each call and message on |
 
 mod answer;
 mod cache;
+mod client;
 mod error;
 mod extents;
 mod files;
@@ -25,20 +32,21 @@ mod lane;
 mod links;
 mod losses;
 mod requests;
+mod retries;
 mod route;
 mod session;
-mod stranded;
+mod turn;
 mod unsettled;
 mod upper;
 mod write_lease;
 
 pub use answer::Answer;
+pub use client::{Core, Moment};
 pub use error::Error;
 pub use extents::View;
 pub use files::{Tenure, Write};
 pub use interface::{
-    Access, Attr, Config, DirPage, Effect, Generation, Handle, Leased, LinkId, Stale, Stats,
-    Ticket, Urgency,
+    Access, Attr, Config, DirPage, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
+    Unstored, Urgency,
 };
-pub use session::Core;
-pub use unsettled::SyncStart;
+pub use turn::Effect;

@@ -12,7 +12,7 @@ use baton_protocol::message::{Deadline, ToShard};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{ForeignTick, Seq, ShardId, Tick, shorten_for_drift};
 
-use crate::interface::Turn;
+use crate::turn::Turn;
 use crate::{Config, Effect, LinkId};
 
 /// A link stays in use for this many read leases after it last answered anything.

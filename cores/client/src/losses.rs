@@ -2,26 +2,29 @@
 //!
 //! Such a file is **incomplete**. Reporting that does not end it, because nobody can tell which
 //! caller needs to know. It ends only when nothing is missing any more: the same bytes have been
-//! written again or cut off, the same name has been made again, or the file is gone.
+//! written again or cut off, the same name has been made again, or the file is gone. Or a person
+//! acknowledges it.
 //!
 //! Whatever is buffered names what would be [`Missing`] without it. A new kind of buffered change
 //! needs only to [`record`](Losses::record) that when it is dropped, and to
 //! [`repair`](Losses::repair) it when it is made again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, NameHash};
+use rangemap::RangeSet;
 
-use crate::Error;
+use crate::{Error, Unstored};
 
 /// With this many incomplete files the client stops buffering, so that it can lose little more.
 const FILES_BEFORE_WRITING_THROUGH: usize = 16 << 10;
 /// What was already buffered, and mapped pages, can still be lost. Past this, everything fails.
 const FILES_MAX: usize = 256 << 10;
-/// With more pieces missing, a file counts as missing altogether.
-const PIECES_MAX: usize = 64;
+/// How many ranges and names all files together may lack, which takes about 50 MB. Beyond it a range
+/// grows rather than gain a neighbour, and shrinks only from its ends.
+const PIECES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Missing {
@@ -35,6 +38,14 @@ impl Missing {
     /// Only truncating a file to nothing, or removing a file or a directory, repairs this.
     pub const EVERYTHING: Missing = Missing::Bytes(0..u64::MAX);
 
+    /// How many bytes are known to be missing.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Missing::Bytes(range) if range.end < u64::MAX => range.end - range.start,
+            _ => 0,
+        }
+    }
+
     pub fn name(&self) -> Option<NameHash> {
         if let Missing::Name(name) = self { Some(*name) } else { None }
     }
@@ -42,18 +53,20 @@ impl Missing {
 
 struct Loss {
     why: Error,
-    missing: Vec<Missing>,
+    bytes: RangeSet<u64>,
+    names: BTreeSet<NameHash>,
+    lacks_attributes: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Losses {
     files: BTreeMap<Id, Loss>,
+    /// The sum of every [`Loss::pieces`].
+    pieces: usize,
     /// A loss that no `syncfs` has reported yet, even if it has been repaired since.
     unreported: Option<Error>,
     /// A loss for which there was no room. It may concern any file.
     overflow: Option<Error>,
-    /// How many write-backs of mapped pages each file has under way.
-    write_backs: BTreeMap<Id, u32>,
 }
 
 impl Losses {
@@ -63,16 +76,11 @@ impl Losses {
             self.overflow = Some(why.clone());
             return;
         }
-        let loss = self.files.entry(id).or_insert(Loss { why: why.clone(), missing: Vec::new() });
-        for piece in missing {
-            match (loss.missing.last_mut(), piece) {
-                (Some(Missing::Bytes(last)), Missing::Bytes(next)) if last.end == next.start => {
-                    last.end = next.end;
-                }
-                (_, piece) => loss.missing.push(piece),
-            }
-            loss.bound();
-        }
+        let loss = self.files.entry(id).or_insert_with(|| Loss::new(why));
+        let others = self.pieces - loss.pieces();
+        missing.into_iter().for_each(|it| loss.add(it, others + loss.pieces() < PIECES_MAX));
+        self.pieces = others + loss.pieces();
+        self.forget_if_complete(id);
     }
 
     /// Something has been lost that may leave no file of this client's incomplete.
@@ -82,41 +90,30 @@ impl Losses {
 
     /// `made` has been written again, and can only be lost anew by another `record`.
     pub fn repair(&mut self, id: Id, made: Missing) {
-        let is_meant = !self.write_backs.contains_key(&id);
-        let Some(loss) = self.files.get_mut(&id).filter(|_| is_meant) else { return };
-        for piece in std::mem::take(&mut loss.missing) {
-            match (piece, &made) {
-                (Missing::Bytes(lost), Missing::Bytes(made)) => {
-                    let before = lost.start..lost.end.min(made.start);
-                    let after = lost.start.max(made.end)..lost.end;
-                    let left = [before, after].into_iter().filter(|left| !left.is_empty());
-                    loss.missing.extend(left.map(Missing::Bytes));
-                }
-                (piece, made) => loss.missing.extend((piece != *made).then_some(piece)),
-            }
-        }
-        loss.bound();
-        if loss.missing.is_empty() {
+        let Some(loss) = self.files.get_mut(&id) else { return };
+        let others = self.pieces - loss.pieces();
+        loss.remove(made, self.pieces < PIECES_MAX);
+        self.pieces = others + loss.pieces();
+        self.forget_if_complete(id);
+    }
+
+    fn forget_if_complete(&mut self, id: Id) {
+        if self.files.get(&id).is_some_and(Loss::is_empty) {
             self.files.remove(&id);
-        }
-    }
-
-    /// A page is written back whole, with the old bytes where the lost ones should have been. So
-    /// nothing that is written to the file repairs it until [`Losses::end_write_back`].
-    pub fn begin_write_back(&mut self, id: Id) {
-        *self.write_backs.entry(id).or_default() += 1;
-    }
-
-    pub fn end_write_back(&mut self, id: Id) {
-        match self.write_backs.get_mut(&id) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(self.write_backs.remove(&id)),
         }
     }
 
     /// The file is gone.
     pub fn forget(&mut self, id: Id) {
-        self.files.remove(&id);
+        self.pieces -= self.files.remove(&id).map_or(0, |loss| loss.pieces());
+    }
+
+    /// A person knows of these losses. If no others are left, nothing need be reported any more.
+    pub fn acknowledge(&mut self, files: &[Id]) {
+        files.iter().for_each(|id| self.forget(*id));
+        if self.files.is_empty() {
+            (self.unreported, self.overflow) = (None, None);
+        }
     }
 
     /// Fails if the file may be incomplete.
@@ -140,15 +137,68 @@ impl Losses {
         self.files.range((from, std::ops::Bound::Unbounded)).map(|(id, _)| *id)
     }
 
+    pub fn list(&self) -> impl Iterator<Item = Unstored> {
+        self.files.iter().map(|(id, loss)| {
+            let bytes = loss.bytes.iter().map(|it| Missing::Bytes(it.clone()).bytes()).sum();
+            Unstored { file: *id, bytes, is_kept: false, why: loss.why.clone() }
+        })
+    }
+
     pub fn has_room(&self) -> bool {
         self.files.len() < FILES_BEFORE_WRITING_THROUGH
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.pieces, self.files.values().map(Loss::pieces).sum());
+        assert!(self.files.len() <= FILES_MAX && self.pieces <= PIECES_MAX + FILES_MAX);
+        assert!(self.files.values().all(|loss| !loss.is_empty()));
     }
 }
 
 impl Loss {
-    fn bound(&mut self) {
-        if self.missing.len() > PIECES_MAX {
-            self.missing = vec![Missing::EVERYTHING];
+    fn new(why: &Error) -> Loss {
+        let (bytes, names) = Default::default();
+        Loss { why: why.clone(), bytes, names, lacks_attributes: false }
+    }
+
+    fn pieces(&self) -> usize {
+        self.bytes.len() + self.names.len()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.pieces() == 0 && !self.lacks_attributes
+    }
+
+    /// Without room, more counts as missing than is.
+    fn add(&mut self, missing: Missing, has_room: bool) {
+        match missing {
+            Missing::Bytes(lost) if lost.is_empty() => {}
+            Missing::Bytes(lost) if has_room || self.bytes.overlaps(&lost) => {
+                self.bytes.insert(lost)
+            }
+            Missing::Bytes(lost) => {
+                let last = self.bytes.last().unwrap_or(&lost);
+                self.bytes.insert(last.start.min(lost.start)..last.end.max(lost.end));
+            }
+            Missing::Name(name) if has_room => _ = self.names.insert(name),
+            Missing::Name(_) => self.add(Missing::EVERYTHING, true),
+            Missing::Attributes => self.lacks_attributes = true,
+        }
+    }
+
+    /// Without room, no range is split.
+    fn remove(&mut self, made: Missing, has_room: bool) {
+        match made {
+            Missing::Bytes(made) => {
+                let is_split = |lost: &Range<u64>| lost.start < made.start && made.end < lost.end;
+                if !made.is_empty()
+                    && (has_room || !self.bytes.get(&made.start).is_some_and(is_split))
+                {
+                    self.bytes.remove(made);
+                }
+            }
+            Missing::Name(name) => _ = self.names.remove(&name),
+            Missing::Attributes => self.lacks_attributes = false,
         }
     }
 }
@@ -161,6 +211,10 @@ mod tests {
 
     fn file(number: usize) -> Id {
         Id::ROOT.file(Ino(number as u64 + 2))
+    }
+
+    fn every_other_byte(pieces: usize) -> impl DoubleEndedIterator<Item = Missing> {
+        (0..pieces as u64).map(|n| Missing::Bytes(2 * n..2 * n + 1))
     }
 
     #[test]
@@ -176,14 +230,31 @@ mod tests {
     }
 
     #[test]
-    fn a_file_with_too_many_gaps_to_list_stays_incomplete_until_it_is_emptied() {
+    fn a_thousand_gaps_are_mended_in_any_order_and_not_before_the_last() {
         let mut losses = Losses::default();
-        let gaps = || (0..1000).map(|n| Missing::Bytes(2 * n..2 * n + 1));
-        losses.record(file(0), &Error::Lost, gaps());
-        losses.repair(file(0), Missing::Bytes(0..1990));
-        assert_eq!(losses.check(file(0)), Err(Error::Lost));
-        losses.repair(file(0), Missing::EVERYTHING);
+        losses.record(file(0), &Error::Lost, every_other_byte(1000));
+        for start in (0..1000).map(|n| 2 * (n * 7 % 1000)) {
+            assert_eq!(losses.check(file(0)), Err(Error::Lost));
+            losses.repair(file(0), Missing::Bytes(start..start + 1));
+        }
         assert_eq!(losses.check(file(0)), Ok(()));
+    }
+
+    #[test]
+    fn more_gaps_than_can_be_listed_are_never_forgotten_and_are_mended_by_writing_in_order() {
+        let (mut losses, pieces) = (Losses::default(), 3 * PIECES_MAX);
+        losses.record(file(0), &Error::Lost, every_other_byte(pieces));
+        losses.record(file(1), &Error::Lost, every_other_byte(pieces).rev());
+        for id in [file(1), file(0)] {
+            every_other_byte(pieces)
+                .rev()
+                .take(pieces - 1)
+                .for_each(|made| losses.repair(id, made));
+            losses.check_invariants();
+            assert!(losses.pieces <= PIECES_MAX + 1 && losses.check(id).is_err());
+            (0..2 * pieces as u64).for_each(|at| losses.repair(id, Missing::Bytes(at..at + 1)));
+            assert_eq!(losses.check(id), Ok(()));
+        }
     }
 
     #[test]
@@ -197,5 +268,7 @@ mod tests {
         losses.record(file(FILES_MAX), &Error::Lost, [Missing::EVERYTHING]);
         assert_eq!(losses.check(file(FILES_MAX)), Err(Error::Lost));
         assert!(losses.report_anywhere().is_err() && losses.report_anywhere().is_err());
+        losses.acknowledge(&Vec::from_iter(losses.after(None)));
+        assert_eq!(losses.check(file(FILES_MAX)).and(losses.report_anywhere()), Ok(()));
     }
 }

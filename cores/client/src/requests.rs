@@ -7,11 +7,11 @@ use baton_protocol::message::{Cap, Request, ToShard};
 use baton_protocol::permission::Permit;
 use baton_protocol::{Id, Op, Seq, ShardId, Tick, Watermark};
 
-use crate::interface::Turn;
+use crate::error::StoreRefusal;
 use crate::lane::{Lane, Size};
 use crate::links::Links;
 use crate::route::SubtreeMap;
-use crate::stranded::StoreRefusal;
+use crate::turn::Turn;
 use crate::{Handle, LinkId, Stale, Ticket};
 
 const PROMPT_REDIRECTS: u32 = 3;
@@ -29,6 +29,10 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
+    pub fn caller(self) -> Option<Ticket> {
+        if let Purpose::Call(it) | Purpose::CreateOpen(it, _) = self { Some(it) } else { None }
+    }
+
     pub fn handle(self) -> Option<Handle> {
         if let Purpose::CreateOpen(_, handle) = self { Some(handle) } else { None }
     }
@@ -321,11 +325,10 @@ impl Requests {
         turn.send(link, ToShard::Answered(watermark(&self.pending, Seq(self.last.0 + 1))));
     }
 
-    /// Withdraws the callers' guarded changes, each from the next time that it is sent.
-    pub fn withdraw_calls(&mut self, why: StoreRefusal) {
+    /// Withdraws the guarded changes that `has_caller`, each from the next time that it is sent.
+    pub fn withdraw_calls(&mut self, why: StoreRefusal, has_caller: impl Fn(Purpose) -> bool) {
         for pending in self.pending.values_mut() {
-            let is_call = matches!(pending.purpose, Purpose::Call(_) | Purpose::CreateOpen(..));
-            if is_call && pending.op.is_guarded() && why.fails(&pending.op) {
+            if pending.op.is_guarded() && has_caller(pending.purpose) {
                 pending.withdrawn = Some(why);
             }
         }
@@ -377,6 +380,12 @@ impl Requests {
                 links.renew(turn, shard);
             }
         }
+    }
+
+    pub fn check_invariants(&self) {
+        let handled = self.pending.values().map(|pending| pending.handled.len()).sum::<usize>();
+        assert_eq!(handled, self.handled.values().sum::<u32>() as usize);
+        assert!(self.pending.last_key_value().is_none_or(|(seq, _)| *seq <= self.last));
     }
 }
 

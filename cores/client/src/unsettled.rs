@@ -12,10 +12,10 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::LogMark;
 use baton_protocol::{Id, Name, Op, Outcome, Seq, ShardId};
 
-use crate::interface::Turn;
 use crate::links::Links;
 use crate::losses::Missing;
-use crate::{Answer, Core, Effect, Error, LinkId, Ticket};
+use crate::turn::Turn;
+use crate::{Answer, Error, LinkId, Ticket};
 
 const FLUSHES_KEPT: usize = 64;
 
@@ -49,86 +49,63 @@ enum ChangeKind {
     Other,
 }
 
-/// Where a sync began among this client's requests.
-#[derive(Clone, Copy, Debug)]
-pub struct SyncStart(Seq);
-
-impl Core {
-    pub fn begin_sync(&self) -> SyncStart {
-        SyncStart(self.session.requests.last())
-    }
-
-    /// Whether the file's owner has stored all that it had done when the sync began. It has if it has
-    /// committed a flush that was asked for since then.
-    pub fn owner_has_stored(&self, id: Id, SyncStart(began): SyncStart) -> bool {
-        self.session.unsettled.flushes.iter().any(|(file, seq)| *file == id && *seq > began)
+impl Unsettled {
+    /// Whether a flush of the file that was asked for after the request `began` has been committed.
+    pub fn has_flushed(&self, id: Id, began: Seq) -> bool {
+        self.flushes.iter().any(|(file, seq)| *file == id && *seq > began)
     }
 
     /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
-    pub fn settle(&mut self, ticket: Ticket) {
-        let session = &mut self.session;
-        let Unsettled { shards, syncs, .. } = &mut session.unsettled;
-        if shards.is_empty() || is_off(Defence::SyncsSettleEveryShard) {
-            return session.turn.done(ticket, Ok(Answer::at(0)));
+    pub fn settle(&mut self, turn: &mut Turn, links: &mut Links, ticket: Ticket) {
+        if self.shards.is_empty() || is_off(Defence::SyncsSettleEveryShard) {
+            return turn.done(ticket, Ok(Answer::at(0)));
         }
-        syncs.insert(ticket, shards.iter().map(|(shard, it)| (*shard, it.last)).collect());
-        for (shard, early) in &*shards {
-            session.links.use_shard(&mut session.turn, *shard);
-            if let Some(link) = session.links.current(*shard) {
-                session.turn.send(link, ToShard::Settle(early.last));
+        self.syncs
+            .insert(ticket, self.shards.iter().map(|(shard, it)| (*shard, it.last)).collect());
+        for (shard, early) in &self.shards {
+            links.use_shard(turn, *shard);
+            if let Some(link) = links.current(*shard) {
+                turn.send(link, ToShard::Settle(early.last));
             }
         }
-        session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
+    }
+
+    /// Whether any sync is waiting.
+    pub fn has_syncs(&self) -> bool {
+        !self.syncs.is_empty()
     }
 
     /// The shard has stored its edits up to `kept`. If that `is_final`, the rest of the term is lost.
-    pub(crate) fn settled(&mut self, shard: ShardId, kept: LogMark, is_final: bool) {
-        let session = &mut self.session;
-        let Unsettled { shards, syncs, .. } = &mut session.unsettled;
-        let Some(early) = shards.get_mut(&shard).filter(|it| it.last.term == kept.term) else {
-            return;
-        };
+    /// If any early reply is lost with it, this returns what the client's own changes now lack.
+    pub fn settled(
+        &mut self,
+        turn: &mut Turn,
+        shard: ShardId,
+        kept: LogMark,
+        is_final: bool,
+    ) -> Option<Vec<(Id, Missing)>> {
+        let early = self.shards.get_mut(&shard).filter(|it| it.last.term == kept.term)?;
         early.changes.retain(|(lsn, _)| *lsn > kept.lsn);
-        syncs.retain(|ticket, marks| {
+        self.syncs.retain(|ticket, marks| {
             let is_lost = is_final && marks.get(&shard).is_some_and(|mark| *mark > kept);
             marks.retain(|of, mark| *of != shard || *mark > kept);
             if is_lost || marks.is_empty() {
-                session
-                    .turn
-                    .done(*ticket, if is_lost { Err(Error::Lost) } else { Ok(Answer::at(0)) });
+                turn.done(*ticket, if is_lost { Err(Error::Lost) } else { Ok(Answer::at(0)) });
             }
             !is_lost && !marks.is_empty()
         });
-        if early.last <= kept {
-            shards.remove(&shard);
-        } else if is_final {
-            let changes = std::mem::take(&mut early.changes);
-            shards.remove(&shard);
-            self.lose_early_replies(shard, changes);
+        let is_stored = early.last <= kept;
+        let early = (is_stored || is_final).then(|| self.shards.remove(&shard))??;
+        (!is_stored).then(|| missing_without(early.changes))
+    }
+
+    /// The store refuses the shard, so the syncs that wait for it fail. Nothing is lost.
+    pub fn fail_syncs(&mut self, turn: &mut Turn, shard: ShardId, why: &Error) {
+        for (ticket, _) in self.syncs.extract_if(.., |_, marks| marks.contains_key(&shard)) {
+            turn.done(ticket, Err(why.clone()));
         }
     }
 
-    /// A hold that was lost with them is found to have expired when it is next used.
-    fn lose_early_replies(&mut self, shard: ShardId, mut changes: Vec<(u64, Change)>) {
-        let session = &mut self.session;
-        session.turn.stats.lost_answers += 1;
-        session.turn.effects.push(Effect::AnswersLost { shard });
-        session.cache.clear();
-        session.losses.record_unplaced(&Error::Lost);
-        self.files.fail_next_syncs(&Error::Lost);
-
-        changes.sort_by_key(|(lsn, change)| (change.id, change.missing.name(), *lsn));
-        for run in changes.chunk_by(|(_, a), (_, b)| a.id == b.id && a.missing == b.missing) {
-            let ((_, first), (_, last)) = (&run[0], &run[run.len() - 1]);
-            // A name that was made and then removed again is rightly absent.
-            if (first.kind, last.kind) != (ChangeKind::AddsName, ChangeKind::RemovesName) {
-                session.losses.record(first.id, &Error::Lost, [first.missing.clone()]);
-            }
-        }
-    }
-}
-
-impl Unsettled {
     /// A new link may lead to a successor, which then answers this before anything else.
     pub fn relinked(&self, turn: &mut Turn, link: LinkId) {
         if let Some(early) = self.shards.get(&link.shard)
@@ -168,6 +145,19 @@ impl Unsettled {
             links.renew(turn, *shard);
         }
     }
+}
+
+/// What is missing now that all of these changes are lost.
+fn missing_without(mut changes: Vec<(u64, Change)>) -> Vec<(Id, Missing)> {
+    changes.sort_by_key(|(lsn, change)| (change.id, change.missing.name(), *lsn));
+    let runs = changes.chunk_by(|(_, a), (_, b)| a.id == b.id && a.missing == b.missing);
+    runs.map(|run| (&run[0].1, &run[run.len() - 1].1))
+        // A name that was made and then removed again is rightly absent.
+        .filter(|(first, last)| {
+            (first.kind, last.kind) != (ChangeKind::AddsName, ChangeKind::RemovesName)
+        })
+        .map(|(first, _)| (first.id, first.missing.clone()))
+        .collect()
 }
 
 /// What would be missing if this change, which was answered early, were lost.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::{Cap, ToShard};
 
-use crate::interface::Turn;
+use crate::turn::Turn;
 use crate::{Effect, LinkId, Stale};
 
 /// Beyond this the upper cache is stuck, and writers will have to wait out our lease.

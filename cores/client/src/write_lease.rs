@@ -11,7 +11,8 @@ use std::time::Duration;
 use baton_protocol::{Id, Seq, Tick, Timestamp, shorten_for_drift};
 
 use crate::Generation;
-use crate::interface::NEVER;
+
+pub(crate) const NEVER: Tick = Tick(u64::MAX);
 
 /// Shards remember only the last eviction of a session, so few orders can be about at once.
 const EVICTIONS_KEPT: usize = 64;
@@ -102,5 +103,11 @@ impl WriteLease {
         (self.generation.0, self.void_below) = (self.generation.0 + 1, next);
         self.claims.clear();
         self.by_age.clear();
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.claims.len(), self.by_age.len());
+        assert!(self.claims.iter().all(|(id, confirmed)| self.by_age.contains(&(*confirmed, *id))));
+        assert!(self.evictions.len() <= EVICTIONS_KEPT);
     }
 }

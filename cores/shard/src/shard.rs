@@ -228,6 +228,7 @@ impl Shard {
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
+            ToShard::Keeping { id, is_full } => clients.callbacks.keeping(cx, id, session, is_full),
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark) if watermark.is_well_formed() => {

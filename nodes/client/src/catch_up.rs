@@ -46,8 +46,7 @@ impl Driver {
         loop {
             self.host.sleep(self.host.leases().read / 4).await;
             // A sync still owes the announcement after the store has stopped refusing.
-            let has_failed =
-                self.announce(id).await.is_err_and(|it| !matches!(it, Error::Store(_)));
+            let has_failed = self.announce(id).await.is_err_and(|it| !it.is_refusal_by_the_store());
             let mut watched = self.watched.files.lock();
             if has_failed || watched.get(&id).is_none_or(|it| it.announced >= it.committed) {
                 watched.remove(&id);

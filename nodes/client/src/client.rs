@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, SessionId};
+use baton_protocol::{
+    AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, SessionId,
+};
 
 use crate::driver::Driver;
 use crate::generation;
@@ -66,7 +68,7 @@ struct Owner(Arc<Driver>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        drop(self.0.end());
+        drop(self.0.end(false));
     }
 }
 
@@ -125,21 +127,52 @@ impl Client {
         self.cached_name(dir, name).map_or_else(|| answer.name(dir, name).map(Leased::uncached), Ok)
     }
 
-    /// Has a symlink's target, extended attributes and a directory's parent too.
+    /// Has a symlink's target, extended attributes and a directory's parent too. It lacks the writes
+    /// that another client is keeping for want of room, so that the file can be found and removed.
     pub async fn getattr(&self, id: Id) -> Result<Leased<Attr>> {
-        if let Some(cached) = self.cached_attr(id) {
-            return Ok(cached);
+        match self.cached_attr(id) {
+            Some(cached) => Ok(cached),
+            None => self.fetch_attr(id).await.map(|(attr, _)| attr),
         }
-        // A shard's answer would lack what we have buffered.
-        if self.driver().with(|core| core.is_dirty(id)) {
-            self.driver().flush_for_reading(id).await?;
+    }
+
+    /// The same for whoever will take the size for the end of the file's data. It fails rather than
+    /// lack any write.
+    pub async fn getattr_for_reading(&self, id: Id) -> Result<Leased<Attr>> {
+        match self.cached_attr(id) {
+            Some(cached) => Ok(cached),
+            None => match self.fetch_attr(id).await? {
+                (_, Outcome::Kept { is_full }) => Err(Error::of_kept_writes(is_full)),
+                (attr, _) => Ok(attr),
+            },
+        }
+    }
+
+    async fn fetch_attr(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {
+        let driver = self.driver();
+        loop {
+            // A shard's answer would lack what we have buffered.
+            let flushed = driver.flush_for_reading(id).await?;
             if let Some(cached) = self.cached_attr(id) {
-                return Ok(cached);
+                return Ok((cached, Outcome::Done));
+            }
+            let whole = id.is_directory() && !driver.with(|core| core.has_listing(id));
+            let (answer, kept_when) =
+                match driver.ask_about(&flushed, Op::GetAttr { id, whole }).await {
+                    Err(Error::Refused(Refusal::Truncated)) => continue,
+                    answer => answer?,
+                };
+            let committed = answer.attr(id).ok_or(Error::BadAnswer)?;
+            let attr = self.cached_attr(id).or_else(|| match kept_when {
+                Some(asked) => driver
+                    .with(|core| core.attr_with_kept_writes(id, asked, &answer))
+                    .map(Leased::uncached),
+                None => Some(Leased::uncached(committed)),
+            });
+            if let Some(attr) = attr {
+                return Ok((attr, answer.outcome));
             }
         }
-        let whole = id.is_directory() && !self.driver().with(|core| core.has_listing(id));
-        let answer = self.driver().ask(Op::GetAttr { id, whole }).await?;
-        self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)).ok_or(Error::BadAnswer)
     }
 
     /// The names that follow the cookie `after`, which is zero at the start. A name that is there
@@ -168,7 +201,9 @@ impl Client {
             return self.getattr(id).await.map(Some).map_err(Error::after_a_change);
         }
         let answer = self.driver().ask(op).await?;
-        match self.cached_attr(id).or(answer.attr(id).map(Leased::uncached)) {
+        // If the change has overtaken kept writes, the answer lacks them.
+        let answered = answer.attr(id).filter(|_| !self.driver().with(|core| core.is_dirty(id)));
+        match self.cached_attr(id).or(answered.map(Leased::uncached)) {
             Some(attr) => Ok(Some(attr)),
             None => match self.getattr(id).await {
                 Err(Error::Refused(baton_protocol::Error::Stale)) => Ok(None),
@@ -189,14 +224,17 @@ impl Client {
     }
 
     /// Flushes and releases everything, and tells the shards that nobody need wait for this
-    /// client again. It waits for as long as the cluster is down, or its store refuses.
+    /// client again. It waits for as long as the cluster is down. But what the store refuses is lost:
+    /// this then logs each file that lacks a write, by its path, and fails.
     pub async fn shutdown(&self) -> Result<()> {
-        let is_kept = |flushed| matches!(flushed, Err(Error::StoreFull | Error::Store(_)));
-        let dirty = self.driver().with(|core| core.dirty_files());
-        let flush = async |id| while is_kept(self.driver().flush_and_wait(id).await) {};
-        futures::future::join_all(dirty.into_iter().map(flush)).await;
         let synced = self.sync_all().await;
-        self.driver().end().await;
+        if synced.is_err() {
+            for file in self.unstored().await {
+                let fate = if file.is_kept { "not stored, and are now lost" } else { "lost" };
+                tracing::error!("writes to {} were {fate} ({})", file.place(), file.why);
+            }
+        }
+        self.driver().end(true).await;
         synced.and(self.driver().with(|core| core.report_any_loss()))
     }
 

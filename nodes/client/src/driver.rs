@@ -7,10 +7,10 @@ use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
-use baton_client_core::{Answer, Config, Core, Effect, LinkId, Ticket};
+use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Ticket};
 use baton_net::problems::{self, Report};
 use baton_protocol::message::{Rights, ToShard};
-use baton_protocol::{Id, Op, SessionId, Tick};
+use baton_protocol::{Id, Op, Outcome, SessionId, Tick};
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable, select};
 use futures::{FutureExt, StreamExt};
@@ -23,6 +23,8 @@ use crate::transfers::UploadQueue;
 use crate::{BlockCache, Error, Host, Options, Result, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
+/// A check of the invariants looks at every open file, so a busy client checks only now and then.
+const STEPS_ALL_CHECKED: u64 = 4096;
 
 pub(crate) struct Driver {
     pub host: Arc<dyn Host>,
@@ -33,6 +35,9 @@ pub(crate) struct Driver {
     pub watched: Watched,
     pub uploads: UploadQueue,
     pub rights: Rights,
+    /// Notified whenever a write is lost.
+    pub lost: Notify,
+    checks_invariants: bool,
     state: Mutex<State>,
     /// The core wants to be polled sooner than the timer is set for.
     earlier: Notify,
@@ -46,7 +51,10 @@ struct State {
     lock_waiters: FxHashMap<(Id, u64), Weak<Notify>>,
     /// Whoever waits for the session to end.
     ending: Vec<oneshot::Sender<()>>,
+    /// The session is to end even if the store refuses what is left.
+    gives_up: bool,
     timer_set_for: Option<Tick>,
+    steps: u64,
     stopped: bool,
 }
 
@@ -85,7 +93,9 @@ impl Driver {
             last_ticket: 0,
             lock_waiters: FxHashMap::default(),
             ending: Vec::new(),
+            gives_up: false,
             timer_set_for: None,
+            steps: 0,
             stopped: false,
         };
         let driver = Arc::new(Driver {
@@ -94,6 +104,8 @@ impl Driver {
             blocks_fetched: AtomicU64::new(0),
             watched: Watched::default(),
             uploads: UploadQueue::default(),
+            lost: Notify::new(),
+            checks_invariants: host.checks_invariants(),
             state: Mutex::new(state),
             earlier: Notify::new(),
             host,
@@ -148,19 +160,30 @@ impl Driver {
         answer.await
     }
 
-    /// Returns once every write to the file that has returned is committed or lost.
+    /// Returns once every write to the file that has returned is committed or lost. Fails if the
+    /// store refuses them.
     pub async fn flush_and_wait(self: &Arc<Self>, id: Id) -> Result<()> {
         self.begin(|core, ticket| core.flush_and_wait(ticket, id)).1.await.map(drop)
     }
 
-    /// The same for a reader, whom a full store must not fail.
-    pub async fn flush_for_reading(self: &Arc<Self>, id: Id) -> Result<()> {
-        loop {
-            match self.flush_and_wait(id).await {
-                Err(Error::StoreFull) => {}
-                flushed => return flushed,
-            }
-        }
+    /// Asks about a file that has been `flushed` for reading. If its writes are being kept, this also
+    /// returns when it asked, because the caller must then lay them over the answer.
+    pub async fn ask_about(
+        self: &Arc<Self>,
+        flushed: &Answer,
+        op: Op,
+    ) -> Result<(Answer, Option<Moment>)> {
+        let (asked, answer) = self.begin(|core, ticket| {
+            let asked = core.moment();
+            core.call(ticket, op);
+            asked
+        });
+        Ok((answer.await?, matches!(flushed.outcome, Outcome::Kept { .. }).then_some(asked)))
+    }
+
+    /// Returns once every write to the file that has returned is committed, lost or kept.
+    pub async fn flush_for_reading(self: &Arc<Self>, id: Id) -> Result<Answer> {
+        self.begin(|core, ticket| core.flush_for_reading(ticket, id)).1.await
     }
 
     /// Notified when it is the owner's turn to take a lock on the file.
@@ -174,10 +197,14 @@ impl Driver {
         notify
     }
 
-    /// Starts to end the session in good order. The future ends when it has.
-    pub fn end(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+    /// Starts to end the session in good order. The future ends when it has. Unless it `gives_up`, it
+    /// goes on keeping whatever the store refuses.
+    pub fn end(self: &Arc<Self>, gives_up: bool) -> impl Future<Output = ()> + use<> {
         let (sender, ended) = oneshot::channel();
-        self.with_state(|state| state.ending.push(sender));
+        self.with_state(|state| {
+            state.ending.push(sender);
+            state.gives_up |= gives_up;
+        });
         ended.map(drop)
     }
 
@@ -190,7 +217,8 @@ impl Driver {
         // Read under the lock, so that a caller who had to wait for it cannot use an old lease.
         state.core.at(self.host.now());
         let result = act(state);
-        let ended = !state.ending.is_empty() && !state.stopped && state.core.wind_down();
+        let ended =
+            !state.ending.is_empty() && !state.stopped && state.core.wind_down(state.gives_up);
         while let effects = state.core.effects()
             && !effects.is_empty()
             && !state.stopped
@@ -198,6 +226,11 @@ impl Driver {
             effects.into_iter().for_each(|effect| self.carry_out(state, effect));
         }
         state.stopped |= ended;
+        state.steps += 1;
+        let is_checked = state.steps < STEPS_ALL_CHECKED || state.steps.is_multiple_of(256);
+        if self.checks_invariants && is_checked && !state.stopped {
+            state.core.check_invariants();
+        }
         if state.stopped {
             // Without links the core caches and buffers nothing. Otherwise a write could fail here,
             // and yet be shown to the next read.
@@ -278,16 +311,16 @@ impl Driver {
                      last unsynced changes of names and attributes that this client had made or seen"
                 );
                 tracing::error!("{detail}");
+                self.lost.notify_one();
                 let subject = self.options.name.clone();
                 self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
             }
+            Effect::Keeping { why } => {
+                tracing::warn!("writes are being kept until the store takes them ({why})");
+            }
             Effect::Lost { file, bytes, why } => {
-                tracing::error!(
-                    %file,
-                    bytes,
-                    "unsynced changes were lost ({why}); the file cannot be synced or renamed \
-                     until it is written again or removed"
-                );
+                tracing::error!(%file, bytes, "unsynced changes were lost ({why})");
+                self.lost.notify_one();
                 // The server that ends a write lease reports that itself.
                 if why != Error::Lost {
                     let subject = self.options.name.clone();

@@ -1,6 +1,6 @@
 //! What a sync adds when the servers answer early: making sure that the store has it all.
 
-use baton_client_core::SyncStart;
+use baton_client_core::Moment;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Op};
 use futures::future::try_join;
@@ -17,7 +17,7 @@ impl Client {
     /// The part of `fsync` that waits. The store then has this client's writes to the file, whatever
     /// anybody had done to the file, and all that this client has been answered early.
     pub(crate) async fn make_durable(&self, id: Id) -> Result<()> {
-        let began = self.driver().with(|core| core.begin_sync());
+        let began = self.driver().with(|core| core.moment());
         self.commit(id).await?;
         if self.driver().host.has_witnesses() {
             try_join(self.have_owner_store(id, began), self.settle()).await?;
@@ -25,7 +25,7 @@ impl Client {
         Ok(())
     }
 
-    async fn have_owner_store(&self, id: Id, began: SyncStart) -> Result<()> {
+    async fn have_owner_store(&self, id: Id, began: Moment) -> Result<()> {
         let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
         if !has_stored && !is_off(Defence::SyncsAskTheOwner) {
             self.driver().ask(Op::Sync { id }).await?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 
-use baton_client_core::{Handle, Ticket, Write};
+use baton_client_core::{Core, Handle, Ticket, Write};
 use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome,
 };
@@ -50,8 +50,9 @@ impl File {
         self.id
     }
 
+    /// See [`Client::getattr_for_reading`].
     pub async fn attr(&self) -> Result<Leased<Attr>> {
-        self.client.getattr(self.id).await
+        self.client.getattr_for_reading(self.id).await
     }
 
     /// The size, if it is cached and no other client can be changing it.
@@ -63,36 +64,48 @@ impl File {
     }
 
     /// Every client sees it once this returns. Each 4 MiB of it is atomic.
-    pub async fn write(&self, mut offset: u64, mut data: Bytes) -> Result<()> {
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write_in_parts(Write::At, offset, data).await
+    }
+
+    async fn write_in_parts(
+        &self,
+        kind: fn(u64, Bytes) -> Write,
+        mut offset: u64,
+        mut data: Bytes,
+    ) -> Result<()> {
         while !data.is_empty() {
             let part = data.split_to(data.len().min(Write::AT_MAX));
             let len = part.len() as u64;
-            self.change(Write::At(offset, part)).await?;
+            self.change(kind(offset, part)).await?;
             offset += len;
         }
         Ok(())
     }
 
-    /// Writes a mapping's pages. They hold bytes that nobody meant to write, so unlike
-    /// [`File::write`] this does not make up for a lost write.
-    pub async fn write_back(&self, offset: u64, pages: Bytes) -> Result<()> {
-        self.client.driver().with(|core| core.begin_write_back(self.id));
-        let _ends = WriteBack(self);
-        self.write(offset, pages).await
-    }
-
     /// Writes these runs of a mapping's `pages`, which begin at `offset`, and leaves the bytes between them alone.
     ///
-    /// Each run makes an extent. So while no other client can be writing, many are laid over the
-    /// file's own bytes and written as one. The caller keeps its other writes away meanwhile.
+    /// Their stores have returned long ago, so a store that is full or refuses does not fail this.
+    /// They are then kept, and only a sync fails.
     pub async fn write_back_runs(
         &self,
         offset: u64,
         pages: &Bytes,
-        mut runs: &[Range<u64>],
+        runs: &[Range<u64>],
     ) -> Result<()> {
-        let part = |run: &Range<u64>| {
-            pages.slice((run.start - offset) as usize..(run.end - offset) as usize)
+        self.write_runs(offset, pages, runs).await?;
+        self.client
+            .driver()
+            .with(|core| runs.iter().for_each(|run| core.stored(self.handle, run.clone())));
+        Ok(())
+    }
+
+    /// Each run makes an extent. So while no other client can be writing, many are laid over the
+    /// file's own bytes and written as one. The caller keeps its other writes away meanwhile.
+    async fn write_runs(&self, offset: u64, pages: &Bytes, mut runs: &[Range<u64>]) -> Result<()> {
+        let write = |run: &Range<u64>| {
+            let part = pages.slice((run.start - offset) as usize..(run.end - offset) as usize);
+            self.write_in_parts(Write::Back, run.start, part)
         };
         for _ in 0..MERGE_ATTEMPTS {
             let [first, rest @ ..] = runs else { break };
@@ -100,15 +113,14 @@ impl File {
                 break;
             }
             // This also asks for the right to write alone.
-            self.write_back(first.start, part(first)).await?;
+            write(first).await?;
             runs = rest;
             if self.merge(runs, offset, pages).await.is_some() {
                 return Ok(());
             }
         }
         for runs in runs.chunks(RUNS_AT_ONCE) {
-            let writes = runs.iter().map(|run| self.write_back(run.start, part(run)));
-            join_all(writes).await.into_iter().collect::<Result<()>>()?;
+            join_all(runs.iter().map(write)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
     }
@@ -126,8 +138,6 @@ impl File {
             let from = |base: u64| (run.start - base) as usize..(run.end - base) as usize;
             merged[from(start)].copy_from_slice(&pages[from(offset)]);
         }
-        self.client.driver().with(|core| core.begin_write_back(self.id));
-        let _ends = WriteBack(self);
         self.change(Write::Merged(start, merged.into(), tenure)).await.ok().map(drop)
     }
 
@@ -182,10 +192,17 @@ impl File {
         self.client.driver().with(|core| core.lost_above(self.id, bytes, why));
     }
 
-    /// `fsync`. Fails for as long as the file lacks a write that this client has lost.
+    /// `fsync`. Fails for as long as the file lacks a write that this client has lost, or is
+    /// keeping because the store refuses it.
     pub async fn sync(&self) -> Result<()> {
-        let durable = self.client.make_durable(self.id).await;
-        self.client.driver().with(|core| core.report_loss(self.handle)).and(durable)
+        let (driver, durable) = (self.client.driver(), self.client.make_durable(self.id).await);
+        let is_suspect = driver
+            .with(|core| core.check_complete(self.id).is_err() && core.may_write(self.handle));
+        let report = match is_suspect && self.is_recovered_by_sqlite().await {
+            true => Core::report_own_loss,
+            false => Core::report_loss,
+        };
+        driver.with(|core| report(core, self.handle)).and(durable)
     }
 
     /// For `close`: fails if a loss is already known, and waits for nothing.
@@ -241,14 +258,6 @@ impl File {
             Outcome::Conflict(conflict) => Ok(conflict),
             _ => Err(Error::BadAnswer),
         }
-    }
-}
-
-struct WriteBack<'a>(&'a File);
-
-impl Drop for WriteBack<'_> {
-    fn drop(&mut self) {
-        self.0.client.driver().with(|core| core.end_write_back(self.0.id));
     }
 }
 

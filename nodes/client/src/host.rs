@@ -36,6 +36,11 @@ pub trait Host: Send + Sync + 'static {
         Rights::ALL
     }
 
+    /// Whether the client is to check its own state as it goes, which is slow.
+    fn checks_invariants(&self) -> bool {
+        false
+    }
+
     /// Random, and never zero.
     fn new_session(&self) -> SessionId;
 

@@ -26,6 +26,7 @@
 //!   Every client sees both at once.
 //! - Once the client has expired, its earlier calls and [`File`]s change nothing: they fail with
 //!   [`Error::Lost`]. A file that lacks a lost write can be neither synced, renamed nor linked.
+//! - Writes that have returned are kept while the store is full or refuses, and syncs fail meanwhile.
 //! - All contact with the world goes through a [`Host`].
 
 mod admin;
@@ -46,6 +47,8 @@ mod real;
 mod real_routes;
 mod reporter;
 pub mod routing;
+mod search;
+mod sqlite;
 mod transfers;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
@@ -53,6 +56,7 @@ pub use blocks::BlockCache;
 pub use client::{Client, Options};
 pub use file::File;
 pub use host::{Host, Link, Space, Upload, Uploaded, UpperCache};
+pub use losses::Unstored;
 pub use names::{Created, RenameMode};
 pub use paths::Paths;
 pub use real::{ConnectError, RealHost};

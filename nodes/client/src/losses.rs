@@ -1,18 +1,34 @@
 //! The calls that must not succeed while a write that they cover is lost: syncs, and the renames
-//! and links that would publish a file.
+//! and links that would publish a file. And what a person is told of such writes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error as Refusal, Id, NameHash};
-use futures::future::try_join_all;
+use baton_protocol::{Error as Refusal, Id};
+use futures::future::join_all;
 
 use crate::{Client, Error, Result};
 
-/// How much of a tree a rename searches for incomplete files.
-const SEARCHED_NAMES_MAX: usize = 250_000;
-/// A page with fewer names than this counts as this many, since it costs a request all the same.
-const NAMES_PER_REQUEST: usize = 100;
+/// A file or directory that lacks changes which have returned to their callers.
+#[derive(Clone, Debug)]
+pub struct Unstored {
+    pub id: Id,
+    /// From the root. `None` if the file has no name, or none could be found.
+    pub path: Option<PathBuf>,
+    /// How many bytes it lacks. Names, attributes and a whole file count as none.
+    pub bytes: u64,
+    /// The client still has the writes, and sends them when the store takes them. Otherwise they are lost.
+    pub is_kept: bool,
+    pub why: Error,
+}
+
+impl Unstored {
+    /// Its path, or else its id.
+    pub fn place(&self) -> String {
+        self.path.as_ref().map_or(self.id.to_string(), |path| path.display().to_string())
+    }
+}
 
 impl Client {
     /// `fsync` without a handle.
@@ -23,8 +39,9 @@ impl Client {
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
-        let dirty = self.driver().with(|core| core.dirty_files());
-        try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
+        if let Some((_, why)) = self.flush_all().await.pop_first() {
+            return Err(why);
+        }
         self.driver().announce_all().await?;
         let settled = self.settle().await;
         self.driver().with(|core| core.report_any_loss()).and(settled)?;
@@ -34,6 +51,61 @@ impl Client {
             last = Some(id);
         }
         Ok(())
+    }
+
+    /// Commits every dirty file, and returns those whose writes the store has refused.
+    async fn flush_all(&self) -> BTreeMap<Id, Error> {
+        let dirty = self.driver().with(|core| core.dirty_files());
+        let flush = async |id| Some((id, self.driver().flush_and_wait(id).await.err()?));
+        join_all(dirty.into_iter().map(flush)).await.into_iter().flatten().collect()
+    }
+
+    /// The files that are incomplete, and then those whose writes are being kept.
+    pub async fn unstored(&self) -> Vec<Unstored> {
+        for id in self.driver().with(|core| Vec::from_iter(core.incomplete_files(None))) {
+            drop(self.check_unless_removed(id).await);
+        }
+        self.with_paths(self.driver().with(|core| core.unstored())).await
+    }
+
+    async fn with_paths(&self, files: Vec<baton_client_core::Unstored>) -> Vec<Unstored> {
+        let paths = self.paths_of(files.iter().map(|it| it.file).collect()).await;
+        let with_path = |baton_client_core::Unstored { file: id, bytes, is_kept, why }| Unstored {
+            id,
+            path: paths.get(&id).cloned(),
+            bytes,
+            is_kept,
+            why,
+        };
+        files.into_iter().map(with_path).collect()
+    }
+
+    /// A person accepts these files as they are, so their losses fail no more calls. If that leaves
+    /// none, it also ends the losses that the client had no room to list.
+    pub fn acknowledge_losses(&self, files: &[Id]) {
+        self.driver().with(|core| core.acknowledge_losses(files));
+    }
+
+    /// Logs each file that becomes incomplete by its path, for as long as it is polled.
+    pub async fn log_losses(&self) {
+        let mut logged = BTreeSet::new();
+        loop {
+            self.driver().lost.notified().await;
+            let mut lost = self.driver().with(|core| core.unstored());
+            lost.retain(|it| !it.is_kept);
+            let known =
+                std::mem::replace(&mut logged, lost.iter().map(|it| (it.file, it.bytes)).collect());
+            lost.retain(|it| !known.contains(&(it.file, it.bytes)));
+            for file in self.with_paths(lost).await {
+                tracing::error!(
+                    id = %file.id,
+                    bytes = file.bytes,
+                    "{} lacks a lost write, and cannot be synced or renamed until it is written \
+                     again or removed, or `baton losses` has acknowledged it",
+                    file.place()
+                );
+            }
+        }
     }
 
     /// Fails if the file is incomplete. Nobody tells us when another client removes it, so we ask.
@@ -65,10 +137,12 @@ impl Client {
             return Ok(());
         }
         // A file does not know its names, so any that is dirty may have one below the directory.
-        let dirty = self.driver().with(|core| core.dirty_files());
-        try_join_all(dirty.into_iter().map(|id| self.driver().flush_and_wait(id))).await?;
-        let incomplete: Vec<Id> = self.driver().with(|core| core.incomplete_files(None).collect());
-        for suspect in self.published_with(id, parent, incomplete).await? {
+        let kept = self.flush_all().await;
+        let mut suspects: Vec<Id> =
+            self.driver().with(|core| core.incomplete_files(None).collect());
+        suspects.extend(kept.keys());
+        for suspect in self.published_with(id, parent, suspects).await? {
+            kept.get(&suspect).cloned().map_or(Ok(()), Err)?;
             self.check_unless_removed(suspect).await?;
         }
         self.driver().with(|core| core.check_losses_are_known())
@@ -91,32 +165,12 @@ impl Client {
                 born_elsewhere.insert(file);
             }
         }
-        below.extend(self.may_be_named_below(top, born_elsewhere).await?);
-        Ok(below)
-    }
-
-    /// Those of `files` that have been renamed or linked into the tree below `top`. If the tree is
-    /// too large to search, that may be all of them.
-    async fn may_be_named_below(&self, top: Id, files: BTreeSet<Id>) -> Result<BTreeSet<Id>> {
-        let (mut found, mut work) = (BTreeSet::new(), 0);
-        let mut unread = Vec::from_iter((!files.is_empty()).then_some((top, NameHash(0))));
-        while let Some((dir, after)) = unread.pop() {
-            if work > SEARCHED_NAMES_MAX {
-                return Ok(files);
-            }
-            let page = match self.readdir(dir, after).await {
-                Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => continue,
-                page => page?,
-            };
-            work += page.names.len().max(NAMES_PER_REQUEST);
-            let last = page.names.last().map_or(after, |(name, _)| name.hashed());
-            unread.extend(page.more.then_some((dir, last)));
-            for id in page.names.iter().map(|(_, entry)| entry.id) {
-                unread.extend(id.is_directory().then_some((id, NameHash(0))));
-                found.extend(files.get(&id));
-            }
+        // They may have been renamed or linked in. In a tree that is too large to search, all may.
+        match self.search(top, true, &born_elsewhere).await? {
+            (_, true) => below.extend(born_elsewhere),
+            (found, false) => below.extend(found.into_keys()),
         }
-        Ok(found)
+        Ok(below)
     }
 
     /// Climbs from `dir` to the first directory whose answer is `known`, and adds those on the way.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use baton_client_core::View;
-use baton_protocol::{BlockId, Op, Source, WINDOW, block};
+use baton_protocol::{BlockId, Error as Refusal, Op, Source, WINDOW, block};
 use bytes::Bytes;
 
 use crate::blocks::{Block, Fault, Stripe};
@@ -144,21 +144,35 @@ impl File {
                 Ok::<_, Error>(if afresh { None } else { core.cached_view(id, range.clone()) })
             })
         };
-        if let Some(view) = cached()? {
-            return Ok(view);
+        loop {
+            if let Some(view) = cached()? {
+                return Ok(view);
+            }
+            // A shard's answer would lack what we have buffered.
+            let flushed = driver.flush_for_reading(id).await?;
+            if let Some(view) = cached()? {
+                return Ok(view);
+            }
+            let span = if self.readahead.lock().contended { 1 } else { LAYOUT_SPAN };
+            let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
+            let neighbours = driver.with(|core| core.wants_neighbours(id));
+            let op = Op::Layout { id, offset: range.start, len, neighbours };
+            let (answer, kept_when) = match driver.ask_about(&flushed, op).await {
+                Err(Error::Refused(Refusal::Truncated)) => continue,
+                answer => answer?,
+            };
+            let view = cached()?;
+            self.readahead.lock().contended = view.is_none();
+            let view = match (view, kept_when) {
+                (Some(view), _) => Some(view),
+                (None, None) => Some(answer.view(id, range.clone())?),
+                (None, Some(asked)) => driver
+                    .with(|core| core.view_with_kept_writes((id, range.clone()), asked, &answer))?,
+            };
+            if let Some(view) = view {
+                return Ok(view);
+            }
         }
-        // A shard's answer would lack what we have buffered.
-        driver.flush_for_reading(id).await?;
-        if let Some(view) = cached()? {
-            return Ok(view);
-        }
-        let span = if self.readahead.lock().contended { 1 } else { LAYOUT_SPAN };
-        let len = (range.end - range.start).max(span).min(u64::MAX - range.start);
-        let neighbours = driver.with(|core| core.wants_neighbours(id));
-        let answer = driver.ask(Op::Layout { id, offset: range.start, len, neighbours }).await?;
-        let view = cached()?;
-        self.readahead.lock().contended = view.is_none();
-        view.map_or_else(|| answer.view(id, range), Ok)
     }
 
     /// Starts every fetch that the view needs.

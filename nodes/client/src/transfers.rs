@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client_core::Urgency;
-use baton_net::problems::{self, Report};
+use baton_net::problems::Report;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply};
 use baton_protocol::{BlockId, Id, Tick, block};
 use bytes::Bytes;
@@ -72,11 +72,6 @@ impl Driver {
         drop(pieces);
         match self.put(Upload { file, block, body, overdraft: None }).await.transpose() {
             Some(result) => {
-                if let Err(error) = &result {
-                    let (subject, detail) =
-                        (self.options.name.clone(), format!("an upload failed: {error}"));
-                    self.host.report(Report { kind: problems::Kind::LostWrites, subject, detail });
-                }
                 self.with(|core| core.uploaded(file, block, result.map(|()| hash)));
                 self.unpark(file);
             }

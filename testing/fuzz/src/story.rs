@@ -80,6 +80,7 @@ impl Teller {
         self.ask(Op::TestLock { id, lock });
         self.ask(Op::RenewHold { id, token });
         self.ask(Op::Holders { id });
+        self.ask(Op::Reconcile { id, token, is_closed: true });
         self.ask(Op::Release { id, token, release: baton_protocol::Release::Hold });
         self.ask(Op::FindGarbage { id, blocks: vec![block], offset: 0, ignore_holds: false });
         self.ask(Op::Layout { id, offset: 0, len: 1000, neighbours: true });

@@ -97,7 +97,6 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
     };
     let tree = within(secs(300), audit).await.unwrap_or_else(|| hung(cluster));
 
-    cluster.history.borrow_mut().refusals = world().store.refusals.take();
     let history = cluster.history.borrow();
     if let Err(violation) = check::all(&history) {
         panic!("{violation}");
@@ -124,6 +123,9 @@ pub async fn conclude(cluster: &Cluster, cold: bool) {
             }
             (_, Told::Failed(baton_client::Error::Refused(Error::NoSpace))) => {
                 trace.count("calls: refused for want of room")
+            }
+            (Ask::Read { .. }, Told::Failed(baton_client::Error::StoreFull)) => {
+                trace.count("calls: reads that needed kept writes")
             }
             (Ask::Rename { .. }, Told::Done) => trace.count("calls: renames"),
             (Ask::Stat { .. }, Told::Attr(attr)) if attr.nlink == 0 => {

@@ -128,8 +128,6 @@ pub struct History {
     /// never came. That breaks no promise, but it is what a user would feel.
     pub prompt: Option<Duration>,
     pub evicted: BTreeSet<usize>,
-    /// When a client heard that the store was full, and so dropped what was behind that write.
-    pub refusals: Vec<(usize, Duration)>,
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
     pub early_answers: Vec<EarlyAnswer>,
@@ -236,9 +234,7 @@ impl History {
         let lately = call.start.saturating_sub(self.leases.write)..call.end;
         match is_full {
             true => !self.troubled(Victim::Room, lately).is_zero(),
-            false => {
-                self.store_refused.iter().any(|it| it.start < lately.end && lately.start < it.end)
-            }
+            false => self.was_refusing(lately),
         }
     }
 
@@ -246,23 +242,24 @@ impl History {
     pub fn may_be_buffered(&self, call: &Call) -> bool {
         // One that did wait may have waited only to read the attributes back.
         let fits = match call.ask {
-            Ask::Create { directory: false, .. } => {
+            Ask::Create { directory: false, .. } | Ask::Utimens { .. } | Ask::Chgrp { .. } => {
                 call.waited_for_nobody() || self.may_have_expired(call.client, call.end)
-            }
-            Ask::Utimens { .. } | Ask::Chgrp { .. } => {
-                call.waited_for_nobody() || self.may_have_lost(call.client, call.start..call.end)
             }
             _ => false,
         };
         self.names_at_risk && fits && call.succeeded()
     }
 
-    /// Whether the client could flush whenever it was asked to.
+    /// Whether the client could answer whenever it was asked to flush. If the store says no, the
+    /// answer fails the reader, so that is no excuse for old bytes.
     pub fn answered(&self, client: usize, during: Range<Duration>) -> bool {
-        let calm = |victim| self.troubled(victim, during.clone()).is_zero();
-        !self.was_silent(client, during.clone())
-            && calm(Victim::Store)
-            && !self.found_no_room(client, during.clone())
+        let is_stall = |it: &Trouble| {
+            it.victim == Victim::Store
+                && it.during.start < during.end
+                && during.start < it.during.end
+                && !self.was_refusing(it.during.start..it.during.start + Duration::from_micros(1))
+        };
+        !self.was_silent(client, during.clone()) && !self.troubles.iter().any(is_stall)
     }
 
     /// Whether a shard may have heard nothing from the client for a read lease. It renews twice in
@@ -281,14 +278,14 @@ impl History {
                 || self.troubles.iter().any(is_upheaval))
     }
 
-    /// Whether writes that the client had in its buffer may rightly have been dropped.
-    pub fn may_have_lost(&self, client: usize, during: Range<Duration>) -> bool {
-        self.may_have_expired(client, during.end) || self.found_no_room(client, during)
+    /// Whether the store was full or refused at some time then, so that writes may have been kept.
+    pub fn may_have_kept(&self, during: Range<Duration>) -> bool {
+        let lately = during.start.saturating_sub(self.leases.read)..during.end;
+        !self.troubled(Victim::Room, lately.clone()).is_zero() || self.was_refusing(lately)
     }
 
-    pub fn found_no_room(&self, client: usize, during: Range<Duration>) -> bool {
-        self.refusals.iter().any(|(whom, at)| *whom == client && during.contains(at))
-            || !self.troubled(Victim::Room, during).is_zero()
+    fn was_refusing(&self, during: Range<Duration>) -> bool {
+        self.store_refused.iter().any(|it| it.start < during.end && during.start < it.end)
     }
 
     /// Whether the client's own troubles, and nobody else's, can explain a lost write lease. It

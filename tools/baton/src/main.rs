@@ -16,6 +16,7 @@ mod gc;
 mod local;
 mod locate;
 mod logging;
+mod losses;
 mod metrics;
 mod monitor;
 mod mount;
@@ -62,6 +63,7 @@ enum Command {
     Caps(caps::Args),
     Clients(clients::Args),
     Evict(clients::EvictArgs),
+    Losses(losses::Args),
     Top(top::Args),
     Web(web::Args),
     Warm(warm::Args),
@@ -93,6 +95,7 @@ impl Command {
             Command::Caps(args) => caps::run(args).await,
             Command::Clients(args) => clients::run(args).await,
             Command::Evict(args) => clients::evict(args).await,
+            Command::Losses(args) => losses::run(args).await,
             Command::Top(args) => top::run(args).await,
             Command::Web(args) => web::run(args).await,
             Command::Warm(args) => warm::run(args).await,

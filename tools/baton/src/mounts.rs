@@ -13,6 +13,7 @@ const SYMLINKS_MAX: usize = 40;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Mount {
     device: String,
+    owner: u32,
     /// What is mounted, which for a bind mount is not the root.
     root: PathBuf,
     point: PathBuf,
@@ -26,6 +27,26 @@ pub struct Inside {
 }
 
 impl Mount {
+    /// Its major and minor number, which no other mount on this machine has.
+    pub fn device(&self) -> &str {
+        &self.device
+    }
+
+    /// The user who made it.
+    pub fn owner(&self) -> u32 {
+        self.owner
+    }
+
+    /// Where a path from the root of the file system appears in this mount, if it does.
+    pub fn show(&self, path: &Path) -> Option<PathBuf> {
+        Some(
+            self.point
+                .components()
+                .chain(path.strip_prefix(&self.root).ok()?.components())
+                .collect(),
+        )
+    }
+
     pub fn servers(&self) -> Option<Vec<String>> {
         let note = std::fs::read_to_string(Path::new(NOTES).join(&self.device)).ok()?;
         Some(note.lines().map(String::from).collect())
@@ -84,8 +105,11 @@ fn parse(mountinfo: &[u8]) -> Vec<Mount> {
         let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
         let [_, _, device, root, point, ..] = fields[..] else { return None };
         let device = String::from_utf8_lossy(device).into();
+        let options = String::from_utf8_lossy(fields.last()?);
+        let owner = options.split(',').find_map(|it| it.strip_prefix("user_id=")?.parse().ok());
         kind.ends_with(b".baton").then(|| Mount {
             device,
+            owner: owner.unwrap_or(0),
             root: without_hidden_directory(&unescape(root)),
             point: unescape(point),
         })

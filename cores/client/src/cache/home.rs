@@ -10,7 +10,7 @@ use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick};
 use super::Sponsor;
 use crate::answer::{find_in_listing, listed_after};
 use crate::extents::{self, KnownLayout};
-use crate::interface::NEVER;
+use crate::write_lease::NEVER;
 use crate::{Attr, DirPage, Stale};
 
 const PAGE_NAMES: usize = 1024;

@@ -15,8 +15,9 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::home::CachedInode;
 use self::home::Home;
 use crate::answer::Learned;
-use crate::interface::{NEVER, Turn};
 use crate::links::Links;
+use crate::turn::Turn;
+use crate::write_lease::NEVER;
 use crate::{Attr, Config, DirPage, Leased, LinkId, Stale, extents};
 
 /// Forgetting a move too soon only costs the cache of its region.

@@ -18,31 +18,29 @@ use super::{Answered, Files};
 use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Access, Core, Error, Handle, Stale};
+use crate::{Access, Error, Handle};
 
 /// Whoever looks in the directory waits for this many, at most.
 const UNREGISTERED_MAX: usize = 64;
 /// No shard refuses a symlink or attributes this small.
 const EXTRAS_MAX: usize = 2048;
 
-impl Core {
-    /// Creates a file or symlink without waiting for anybody, if a delegation allows that. With
-    /// `open`, it is also opened for writing.
+impl Files {
     pub fn create_buffered(
         &mut self,
+        session: &mut Session,
         (dir, name): (Id, &Name),
         new: &NewInode,
         open: bool,
         at: Timestamp,
     ) -> Option<(Entry, Option<Handle>)> {
-        let Core { session, files } = self;
         if !session.config.buffer_names || !dir.is_subtree() || !session.is_absent(dir, name) {
             return None;
         }
         let Some((token, delegation, born)) =
-            files.files.get(&dir).and_then(|it| it.next_async_create(session))
+            self.files.get(&dir).and_then(|it| it.next_async_create(session))
         else {
-            files.seek_delegation(session, dir);
+            self.seek_delegation(session, dir);
             return None;
         };
         let Session { turn, links, cache, .. } = session;
@@ -61,45 +59,35 @@ impl Core {
             AsyncCreate { dir, token, name: name.clone(), new: new.clone(), ino, at, write: open };
         let seq =
             session.ask_keeping(Op::Register(Box::new(create)), Purpose::AsyncCreate(entry.id));
-        files.update(session, dir, |file, session| {
+        self.update(session, dir, |file, session| {
             file.unregistered += 1;
             let hold = file.hold.as_mut().expect("it has a licence");
             (hold.async_creates, hold.last_write) = (born + 1, session.turn.now);
         });
-        let file = files.entry(session, entry.id);
+        let file = self.entry(session, entry.id);
         file.unregistered = 1;
         if !open {
             return Some((entry, None));
         }
         let grant = Grant { size: WINDOW, buffer: true, delegation: Some(delegation) };
         file.held(session, Token(seq.0), session.turn.now, Some(grant));
-        let handle = files.reserve_handle(session.turn.write_lease.generation(), Access::Write);
-        files.bind(session, handle, entry.id);
+        let handle = self.reserve_handle(session.turn.write_lease.generation(), Access::Write);
+        self.bind(session, handle, entry.id);
         Some((entry, Some(handle)))
     }
 
-    /// Whether the shard has refused a file that has only just been born. A lost lease does not
-    /// count, since it may have been lost after the create. If it has, the caller must make the
-    /// create again and report the outcome, so the name is missed by nobody.
-    pub fn take_refusal(&mut self, id: Id, name: &Name) -> bool {
-        let losses = &mut self.session.losses;
-        let was_refused = matches!(losses.check(id), Err(Error::Refused(_)));
-        if was_refused {
-            losses.forget(id);
-            losses.repair(id.home(), Missing::Name(name.hashed()));
-        }
-        was_refused
-    }
-
-    /// Whether no other client can be caching names in the directory.
     pub fn has_delegation(&self, dir: Id) -> bool {
-        self.files.files.get(&dir).is_some_and(|it| it.is_delegated() && !it.is_recalled())
+        self.files.get(&dir).is_some_and(|it| it.is_delegated() && !it.is_recalled())
     }
 
-    /// Makes the change ride in the next flush, if a delegation allows that.
-    pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
-        let Core { session, files } = self;
-        let Some(file) = files.files.get(&id) else { return false };
+    pub fn set_attr_buffered(
+        &mut self,
+        session: &mut Session,
+        id: Id,
+        change: &AttrChange,
+        at: Timestamp,
+    ) -> bool {
+        let Some(file) = self.files.get(&id) else { return false };
         let Session { turn, links, cache, .. } = session;
         let may = cache.inode(turn, links, id).is_some()
             && file.is_delegated()
@@ -107,16 +95,14 @@ impl Core {
             && file.may_buffer(session)
             && file.jobs.is_empty();
         if may {
-            files.update(session, id, |file, session| {
+            self.update(session, id, |file, session| {
                 file.buffer.set_attr(session.turn.now, change, at);
                 session.turn.wake_by(flush_time(session, session.turn.now));
             });
         }
         may
     }
-}
 
-impl Files {
     /// Asks on the second create in a row, and ever more rarely while that is refused.
     fn seek_delegation(&mut self, session: &mut Session, dir: Id) {
         let run = 1 + self.creating_in.filter(|(last, _)| *last == dir).map_or(0, |(_, run)| run);
@@ -193,10 +179,7 @@ impl Files {
         self.update(session, id.home(), |dir, session| {
             if let Err(error) = outcome {
                 session.lose(dir.id, &error, vec![Missing::Name(name)]);
-                session
-                    .cache
-                    .stale
-                    .extend(session.config.has_upper_cache.then_some(Stale::Inode(dir.id)));
+                session.withdraw_from_upper_cache(dir.id);
                 // The next create had better hear the reason for itself.
                 if has_ended { dir.hold_ended(session) } else { dir.recall(session) }
             }

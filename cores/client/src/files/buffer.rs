@@ -1,9 +1,11 @@
 //! Writes on their way to a shard: first in a [`Buffer`], then sealed into a [`Batch`] whose
 //! blocks are uploaded while the writer goes on. Batches commit in order, each whole or not at all.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::{
-    AttrChange, BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, Source, Tick,
-    Timestamp, WINDOW,
+    AttrChange, BATCH_BYTES_MAX, BlockHash, BlockId, Extent, FLUSH_INLINE_MAX, Op, SessionId,
+    Source, Tick, Timestamp, Token, WINDOW,
 };
 use bytes::Bytes;
 
@@ -45,6 +47,17 @@ impl Marks {
         self.attrs.iter_mut().flat_map(|attrs| &mut attrs.mtime).for_each(|set| *set = mtime);
     }
 
+    /// A later change has been committed first, and must not be undone.
+    pub fn overtaken_by(&mut self, later: &AttrChange) {
+        if let Some(attrs) = &mut self.attrs {
+            attrs.mode.take_if(|_| later.mode.is_some());
+            attrs.uid.take_if(|_| later.uid.is_some());
+            attrs.gid.take_if(|_| later.gid.is_some());
+            attrs.atime.take_if(|_| later.atime.is_some());
+            attrs.mtime.take_if(|_| later.size.is_some());
+        }
+    }
+
     pub fn mtime_over(&self, older: Timestamp) -> Timestamp {
         let set = self.attrs.as_ref().and_then(|attrs| attrs.mtime);
         set.unwrap_or(self.mtime.map_or(older, |written| written.max(older)))
@@ -52,16 +65,39 @@ impl Marks {
 }
 
 pub(super) struct Batch {
-    /// What reads see until the commit. `None` if its writers are still waiting.
-    pub visible: Option<Extents>,
+    pub standing: Standing,
+    /// What reads see from when it is accepted until it is committed.
+    pub data: Extents,
     pub extents: Vec<Extent>,
     pub append: bool,
+    /// Its commit makes up for lost bytes. A buffered write has done that when it returned.
+    pub mends: bool,
     pub size_at_least: u64,
     pub marks: Marks,
-    /// In ascending order.
-    pub uploading: Vec<BlockId>,
+    /// Its blocks that the store does not have yet, in ascending order.
+    pub uploads: Vec<Upload>,
+    /// None of them is waiting to be sent.
+    pub is_all_sent: bool,
     pub waiters: Vec<Waiter>,
     pub cost: usize,
+}
+
+/// Whether a batch's writers have been answered. Only a file's first batch can be unanswered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// They have returned, so the batch must be committed.
+    Accepted,
+    /// They wait for the commit, and fail if the store refuses it.
+    WrittenThrough,
+    /// They wait too, but are a mapping's stores and cannot fail. A refusal has the batch accepted.
+    WrittenBack,
+}
+
+/// A block is named after the hold under which it is sent. Until then it has only its number.
+pub(super) struct Upload {
+    pub number: u64,
+    pub pieces: Vec<Bytes>,
+    pub is_sent: bool,
 }
 
 pub(super) enum Waiter {
@@ -70,12 +106,16 @@ pub(super) enum Waiter {
         ticket: Ticket,
         offset: u64,
     },
-    /// Only waits until the batch is no longer on its way.
+    /// Waits until the batch is committed or lost. Fails if the store refuses it.
     Caller(Ticket),
+    /// The same, but is told that the batch is kept instead of failing.
+    Reader(Ticket),
     FlushRequest {
         link: LinkId,
         nonce: u64,
     },
+    /// Needs an answer only if the batch is kept.
+    Recall(LinkId),
     /// Must not overtake it.
     Request(Box<(Op, Purpose, Generation)>),
 }
@@ -104,7 +144,7 @@ impl Buffer {
     }
 
     pub fn needs_a_block(&self, inline_bytes: usize) -> bool {
-        self.data.iter().map(|piece| piece.len).sum::<u64>() > inline_bytes as u64
+        self.data.bytes() > inline_bytes as u64
     }
 
     /// A streaming writer's batches end where windows do, so that each makes one whole block.
@@ -114,9 +154,19 @@ impl Buffer {
         self.cost as u64 >= enough || self.data.len() >= PIECES_MAX
     }
 
-    /// `upload` starts the upload of a block's pieces, and names it.
-    pub fn seal(self, inline_bytes: usize, mut upload: impl FnMut(Vec<Bytes>) -> BlockId) -> Batch {
-        let mut batch = Batch::marked(self.marks);
+    /// Drops the bytes from `size` on.
+    pub fn cut_off(&mut self, size: u64) {
+        self.data.clear(size..u64::MAX);
+        self.cost = self.cost.min(cost_of(&self.data));
+        if self.data.len() == 0 {
+            self.marks.mtime = None;
+            self.since = self.since.filter(|_| self.marks.attrs.is_some());
+        }
+    }
+
+    /// Its blocks are numbered on from `last_block`.
+    pub fn seal(self, inline_bytes: usize, last_block: &mut u64) -> Batch {
+        let mut batch = Batch::new(Standing::Accepted, self.marks);
         // The other half is ample for the blocks' proofs.
         debug_assert!(self.cost as u64 <= BATCH_BYTES_MAX / 2, "no gateway need take so much");
         batch.cost += self.cost;
@@ -130,46 +180,85 @@ impl Buffer {
                 batch.extents.extend(runs.map(|run| Extent::inline(run[0].offset, joined(run))));
                 continue;
             }
-            let block = upload(window.iter().map(bytes_of).cloned().collect());
-            batch.uploading.push(block);
+            *last_block += 1;
+            let (number, pieces) = (*last_block, window.iter().map(bytes_of).cloned().collect());
+            batch.uploads.push(Upload { number, pieces, is_sent: false });
             let mut at = 0;
             for run in runs {
                 let (offset, end) = (run[0].offset, run[run.len() - 1].end());
-                // The upload computes the hash, and `Batch::uploaded` fills it in.
+                // `Batch::uploaded` fills in the hash, and the rest of the name.
                 let hash = BlockHash::default();
+                let block = BlockId { session: SessionId(0), token: Token(0), number };
                 let source = Source::Block { block, at, block_len: len as u32, hash };
                 batch.extents.push(Extent { offset, len: end - offset, source });
                 at += (end - offset) as u32;
             }
         }
-        batch.visible = Some(self.data);
+        batch.data = self.data;
         batch
     }
 }
 
 impl Batch {
-    pub fn marked(marks: Marks) -> Batch {
+    pub fn new(standing: Standing, marks: Marks) -> Batch {
         Batch {
-            visible: None,
+            standing,
+            data: Extents::default(),
             extents: Vec::new(),
             append: false,
+            mends: standing == Standing::WrittenThrough,
             size_at_least: 0,
             marks,
-            uploading: Vec::new(),
+            uploads: Vec::new(),
+            is_all_sent: false,
             waiters: Vec::new(),
             cost: BATCH_COST,
         }
     }
 
+    pub fn is_accepted(&self) -> bool {
+        self.standing == Standing::Accepted
+    }
+
+    fn upload_of(&self, block: BlockId) -> Option<usize> {
+        self.uploads.binary_search_by_key(&block.number, |upload| upload.number).ok()
+    }
+
+    pub fn awaits(&self, block: BlockId) -> bool {
+        self.upload_of(block).is_some()
+    }
+
+    pub fn not_uploaded(&mut self, block: BlockId) {
+        self.upload_of(block).inspect(|at| self.uploads[*at].is_sent = false);
+        self.is_all_sent = false;
+    }
+
     pub fn uploaded(&mut self, uploaded: BlockId, its_hash: BlockHash) {
-        self.uploading.retain(|other| *other != uploaded);
+        self.uploads.retain(|upload| upload.number != uploaded.number);
         for extent in &mut self.extents {
             if let Source::Block { block, hash, .. } = &mut extent.source
-                && *block == uploaded
+                && block.number == uploaded.number
             {
-                *hash = its_hash;
+                (*block, *hash) = (uploaded, its_hash);
             }
         }
+    }
+
+    /// Its blocks that the store has.
+    pub fn stored_blocks(&self) -> BTreeSet<BlockId> {
+        self.extents.iter().filter_map(Extent::block).filter(|it| !self.awaits(*it)).collect()
+    }
+
+    /// Drops the bytes from `size` on. Returns the stored blocks that it no longer uses.
+    pub fn cut_off(&mut self, size: u64) -> BTreeSet<BlockId> {
+        let stored = self.stored_blocks();
+        self.data.clear(size..u64::MAX);
+        self.cost = self.cost.min(BATCH_COST + cost_of(&self.data));
+        self.extents = self.extents.iter().filter_map(|it| it.clipped(0..size)).collect();
+        self.marks.mtime = self.marks.mtime.filter(|_| !self.extents.is_empty());
+        let last = self.extents.iter().filter_map(Extent::block).map(|it| it.number).max();
+        self.uploads.retain(|upload| Some(upload.number) <= last);
+        &stored - &self.stored_blocks()
     }
 
     pub fn inline_bytes(&self) -> u64 {
@@ -181,6 +270,10 @@ impl Batch {
         let data = self.extents.iter().filter(|extent| extent.source != Source::Hole);
         data.map(Extent::end).fold(self.size_at_least, u64::max)
     }
+}
+
+fn cost_of(data: &Extents) -> usize {
+    PIECE_COST * data.len() + data.bytes() as usize
 }
 
 fn split_at_windows(extent: &Extent) -> impl Iterator<Item = Extent> {

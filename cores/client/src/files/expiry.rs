@@ -17,7 +17,7 @@ impl Files {
         for file in self.files.values_mut() {
             if std::mem::take(&mut file.has_lost_claim) || file.claim().is_some() {
                 for writer in &file.writers {
-                    self.handles.get_mut(writer).expect("it is open").fails_reads = true;
+                    self.handles.get_mut(writer).expect("it is open").fail_reads();
                 }
             }
             self.dirty -= file.cost();

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use baton_protocol::{
-    AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Tick, Timestamp,
+    AttrChange, Error as Refusal, Id, Lock, LockMode, Op, Outcome, Release, Seq, Tick, Timestamp,
 };
 
 use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
+use super::kept::{Kept, Step};
 use super::locks::Locks;
 use super::watch::Watch;
 use super::{Answered, Write};
@@ -26,23 +27,30 @@ pub(super) enum Job {
     Lock(Option<Ticket>, Lock),
 }
 
+impl Job {
+    pub fn is_write_back(&self) -> bool {
+        matches!(self, Job::Write(_, Write::Back(..), _))
+    }
+
+    /// Whether it goes ahead of writes that are being kept. A truncate cuts them off afterwards,
+    /// and whoever takes a lock next cannot read the file without them.
+    pub fn overtakes_kept_writes(&self) -> bool {
+        match self {
+            Job::Write(..) => false,
+            Job::SetAttr(_, change) => change.size.is_some() || !change.must_follow_writes(),
+            Job::Lock(..) => true,
+        }
+    }
+}
+
 /// The change in flight.
 pub(super) enum Change {
-    Acquire {
-        to_write: bool,
-    },
+    Acquire { to_write: bool },
     Release(Release),
-    Flush {
-        batches: usize,
-        then: Option<Release>,
-    },
-    /// With what it would repair of a loss.
-    SetAttr(Ticket, Vec<Missing>),
-    Lock {
-        ticket: Option<Ticket>,
-        lock: Lock,
-        cancelled: bool,
-    },
+    Flush { batches: usize, then: Option<Release> },
+    SetAttr(Ticket, Box<AttrChange>),
+    Reconcile,
+    Lock { ticket: Option<Ticket>, lock: Lock, cancelled: bool },
 }
 
 pub(super) struct File {
@@ -64,6 +72,10 @@ pub(super) struct File {
     /// Until then, its being closed is no reason to upload the buffer.
     rests_until: Tick,
     pub batches: VecDeque<Batch>,
+    pub last_block: u64,
+    pub kept: Kept,
+    /// The client's latest request at the time when buffered writes were last committed or cut off.
+    pub contents_changed: Seq,
     /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
     pub unregistered: usize,
     pub after_async_creates: Vec<Waiter>,
@@ -99,6 +111,9 @@ impl File {
             buffer: Buffer::default(),
             rests_until: Tick(0),
             batches: VecDeque::new(),
+            last_block: 0,
+            kept: Kept::default(),
+            contents_changed: session.requests.last(),
             unregistered: 0,
             after_async_creates: Vec::new(),
             loss: None,
@@ -116,6 +131,7 @@ impl File {
     pub fn closed(&mut self, session: &mut Session, handle: Handle) {
         session.requests.drop_permit((self.id, handle));
         self.handles -= 1;
+        self.reconcile_if_overtaken(session);
         if self.writers.contains(&handle) {
             // Rounded up, so that files which are closed together are committed together.
             let step = (session.config.leases.read / RESTS_PER_LEASE).as_nanos().max(1) as u64;
@@ -134,7 +150,8 @@ impl File {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.handles == 0 && self.hold.is_none() && self.is_quiet() && self.jobs.is_empty()
+        let is_idle = self.is_quiet() && self.jobs.is_empty() && !self.is_kept();
+        self.handles == 0 && self.hold.is_none() && is_idle
     }
 
     /// Nothing is on its way to the shard.
@@ -153,13 +170,16 @@ impl File {
         self.guard.overtaken = true;
     }
 
-    /// Does all that can be done now. Returns whether a write waits for others to make `room`.
-    pub fn advance(&mut self, session: &mut Session, room: usize) -> bool {
+    /// Does all that can be done now, given what the `others` have buffered. Returns whether a write
+    /// waits for them to make room.
+    pub fn advance(&mut self, session: &mut Session, others: usize) -> bool {
         if session.has_expired {
             // Every job is about to fail, and must not take a new hold first.
             return false;
         }
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
+        self.advance_kept(session, others);
+        let room = session.config.dirty_bytes.max(1).saturating_sub(others);
         let mut progress = Progress::Done;
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);
@@ -169,11 +189,18 @@ impl File {
             self.seal(session);
         }
         if self.change.is_none() && self.unregistered == 0 {
-            if !self.batches.is_empty() {
-                self.commit(session, release);
+            if self.must_reconcile() {
+                self.reconcile(session);
+            } else if !self.batches.is_empty() {
+                if self.may_commit(session) {
+                    self.commit(session, release);
+                }
             } else if let Some(release) = release {
                 self.release(session, release);
             }
+        }
+        if self.may_upload() {
+            self.start_uploads(session, false);
         }
         self.advance_watch(session);
         matches!(progress, Progress::OutOfRoom)
@@ -181,6 +208,11 @@ impl File {
 
     fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
         let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now);
+        // Whatever was written before a change of attributes or locks goes before it, if it can.
+        let is_its_turn = match self.is_kept() && self.jobs[0].overtakes_kept_writes() {
+            true => self.change.is_none() && self.unregistered == 0,
+            false => self.is_quiet() && !self.is_recalled(),
+        };
         match &self.jobs[0] {
             _ if self.is_abandoned => return Progress::Waiting,
             Job::Write(..) | Job::SetAttr(..) if is_in_doubt => {
@@ -200,8 +232,7 @@ impl File {
                 self.jobs.pop_front();
                 return Progress::Done;
             }
-            // Whatever was written before a change of attributes or locks goes before it.
-            _ if !self.is_quiet() || self.is_recalled() => return Progress::Waiting,
+            _ if !is_its_turn || self.must_reconcile() => return Progress::Waiting,
             Job::Lock(..) if self.hold.is_none() => {
                 self.acquire(session, None);
                 return Progress::Waiting;
@@ -211,14 +242,8 @@ impl File {
         let id = self.id;
         match (self.jobs.pop_front(), &self.hold) {
             (Some(Job::SetAttr(ticket, change)), _) => {
-                let cut_off = change.size.map(|size| Missing::Bytes(size..u64::MAX));
-                let is_renewed = change.size.is_none_or(|size| size == 0);
-                let repairs = cut_off.into_iter().chain(is_renewed.then_some(Missing::Attributes));
-                self.send(
-                    session,
-                    Change::SetAttr(ticket, repairs.collect()),
-                    Op::SetAttr { id, change },
-                );
+                let in_flight = Change::SetAttr(ticket, Box::new(change.clone()));
+                self.send(session, in_flight, Op::SetAttr { id, change });
             }
             (Some(Job::Lock(ticket, lock)), Some(hold)) => {
                 let op = Op::Lock { id, token: hold.token, lock };
@@ -272,9 +297,21 @@ impl File {
             hold.confirmed = hold.confirmed.max(asked);
         }
         match change {
-            Change::SetAttr(ticket, repairs) => {
+            Change::SetAttr(ticket, change)
+                if matches!(answer, Err(Error::Refused(Refusal::Truncated))) =>
+            {
+                self.jobs.push_front(Job::SetAttr(ticket, *change));
+                self.truncated();
+            }
+            Change::SetAttr(ticket, change) => {
                 if answer.is_ok() {
-                    repairs.into_iter().for_each(|made| session.losses.repair(self.id, made));
+                    if let Some(size) = change.size {
+                        session.losses.repair(self.id, Missing::Bytes(size..u64::MAX));
+                    }
+                    if change.size.is_none_or(|size| size == 0) {
+                        session.losses.repair(self.id, Missing::Attributes);
+                    }
+                    self.overtaken_by(session, &change);
                 }
                 session.turn.done(ticket, answer);
             }
@@ -307,9 +344,15 @@ impl File {
             Change::Release(Release::Hold) => self.released(session, Release::Hold),
             _ if expired => self.hold_ended(session),
             Change::Release(release) => self.released(session, release),
+            Change::Reconcile => self.reconciled(session, answer),
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
             Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
-                Ok(Outcome::Held { token, grant }) => self.held(session, token, asked, grant),
+                Ok(Outcome::Held { token, grant }) => {
+                    self.held(session, token, asked, grant);
+                    if to_write {
+                        self.taken(Step::Commit);
+                    }
+                }
                 // It has outlasted the shard's memory. Whatever needs the hold asks again.
                 Err(Error::Refused(Refusal::Forgotten)) => {}
                 Ok(_) => self.refused_hold(session, to_write, Error::BadAnswer),

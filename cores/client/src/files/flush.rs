@@ -1,20 +1,22 @@
 //! The path of a write: into the buffer if the grant allows that, and otherwise straight through.
 
 use baton_protocol::message::ToShard;
+use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
     FLUSH_INLINE_MAX, Flush, Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
 };
 
-use super::buffer::{Batch, Buffer, Marks, Waiter};
+use super::buffer::{Batch, Buffer, Marks, Standing, Waiter};
 use super::file::{Change, File, Job, Progress};
 use super::hold::{Hold, flush_time};
+use super::kept::Step;
 use super::{Answered, Write};
 use crate::extents::Extents;
 use crate::losses::Missing;
 use crate::requests::Purpose;
 use crate::session::Session;
-use crate::{Answer, Effect, Error, Stale, Urgency};
+use crate::{Answer, Effect, Error, Urgency};
 
 /// The most writes that go through in one flush.
 const GROUP_MAX: usize = 256;
@@ -34,16 +36,23 @@ impl File {
 
     /// Some write has returned and is not committed.
     pub fn is_dirty(&self) -> bool {
-        self.has_unflushed() && !self.is_writing_through()
+        let has_accepted = self.batches.back().is_some_and(Batch::is_accepted);
+        has_accepted || !self.buffer.is_empty() || self.unregistered > 0
     }
 
-    /// Such a batch is always alone, and nothing is buffered behind it.
+    /// Only write-backs that are being kept can be behind such a batch.
     pub fn is_writing_through(&self) -> bool {
-        self.batches.front().is_some_and(|batch| batch.visible.is_none())
+        self.batches.front().is_some_and(|batch| !batch.is_accepted())
+    }
+
+    /// Whether the first batch has callers who can be told that it has failed.
+    pub fn may_fail_first_batch(&self) -> bool {
+        self.batches.front().is_some_and(|batch| batch.standing == Standing::WrittenThrough)
     }
 
     pub fn buffered_layers(&self) -> impl Iterator<Item = &Extents> {
-        self.batches.iter().filter_map(|batch| batch.visible.as_ref()).chain([&self.buffer.data])
+        let accepted = self.batches.iter().filter(|batch| batch.is_accepted());
+        accepted.map(|batch| &batch.data).chain([&self.buffer.data])
     }
 
     pub fn size_over(&self, committed: u64) -> u64 {
@@ -63,6 +72,9 @@ impl File {
             && !session.config.write_through
             && !session.turn.write_lease.is_in_doubt(session.turn.now)
             && session.losses.has_room()
+            // While the store refuses some writes, every other had better hear its own fate.
+            && session.retries.is_empty()
+            && !self.is_kept()
             && !self.is_abandoned
             && !self.is_recalled()
             && !self.is_writing_through()
@@ -76,7 +88,9 @@ impl File {
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
-            Write::At(_, data) | Write::Merged(_, data, _) => (write.end(), Some(data)),
+            Write::At(_, data) | Write::Back(_, data) | Write::Merged(_, data, _) => {
+                (write.end(), Some(data))
+            }
             Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
@@ -96,7 +110,8 @@ impl File {
             self.buffer.write(now, offset, data.clone(), mtime);
             session.turn.wake_by(flush_time(session, now));
             session.turn.done(*ticket, Ok(Answer::at(offset)));
-            // An append lands where lost bytes would have been, but is not meant to replace them.
+            // An append or a page lands where lost bytes would have been, but is not meant to
+            // replace them.
             if matches!(write, Write::At(..)) {
                 session.losses.repair(self.id, Missing::Bytes(offset..end));
             }
@@ -106,7 +121,7 @@ impl File {
             }
             return Progress::Done;
         }
-        if !self.is_quiet() || self.is_recalled() {
+        if !self.is_quiet() || self.is_recalled() || self.is_kept() {
             return Progress::Waiting;
         }
         let wants_buffer = |hold: &Hold| {
@@ -138,14 +153,17 @@ impl File {
     fn write_through(&mut self, session: &mut Session) {
         let granted = self.grant().map_or(0, |grant| grant.size);
         let (mut data, mut appended) = (Buffer::default(), Vec::new());
-        let mut batch = Batch::marked(Marks::default());
-        while let Some(Job::Write(ticket, write, mtime)) = self.jobs.front()
+        let is_write_back = self.jobs[0].is_write_back();
+        let standing = if is_write_back { Standing::WrittenBack } else { Standing::WrittenThrough };
+        let mut batch = Batch::new(standing, Marks::default());
+        while let Some(job @ Job::Write(ticket, write, mtime)) = self.jobs.front()
+            && job.is_write_back() == is_write_back
             && batch.waiters.len() < GROUP_MAX
         {
             let alone = batch.waiters.is_empty();
             let mut offset = appended.len() as u64;
             match write {
-                Write::At(at, bytes)
+                Write::At(at, bytes) | Write::Back(at, bytes)
                     if alone
                         || (1..WINDOW).contains(&(data.cost as u64)) && write.end() <= granted =>
                 {
@@ -153,13 +171,14 @@ impl File {
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }
                 Write::Merged(at, bytes, _) if alone => {
+                    batch.mends = false;
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }
                 Write::Append(bytes)
                     if alone || batch.append && offset + write.end() <= FLUSH_INLINE_MAX =>
                 {
-                    batch.append = true;
+                    (batch.append, batch.mends) = (true, false);
                     appended.extend_from_slice(bytes);
                 }
                 Write::Punch(hole) if alone => {
@@ -176,7 +195,8 @@ impl File {
         if batch.append {
             batch.extents.push(Extent::inline(0, appended.into()));
         } else if !data.is_empty() {
-            batch = Batch { visible: None, waiters: batch.waiters, ..self.upload(session, data) };
+            let sealed = data.seal(session.config.inline_bytes, &mut self.last_block);
+            batch = Batch { standing, mends: batch.mends, waiters: batch.waiters, ..sealed };
         }
         self.batches.push_back(batch);
     }
@@ -185,25 +205,32 @@ impl File {
     pub fn seal(&mut self, session: &mut Session) {
         if !self.buffer.is_empty() && self.unregistered == 0 {
             let buffer = std::mem::take(&mut self.buffer);
-            let batch = self.upload(session, buffer);
-            self.batches.push_back(batch);
+            self.batches.push_back(buffer.seal(session.config.inline_bytes, &mut self.last_block));
         }
     }
 
-    fn upload(&mut self, session: &mut Session, data: Buffer) -> Batch {
-        let hold = self.hold.as_mut().expect("nothing is written without a hold");
-        data.seal(session.config.inline_bytes, |pieces| {
-            hold.blocks += 1;
-            let (token, number) = (hold.token, hold.blocks);
-            let block = BlockId { session: session.config.session, token, number };
-            session.turn.stats.blocks_uploaded += 1;
-            session.turn.effects.push(Effect::Upload { file: self.id, block, pieces });
-            block
-        })
+    /// Uploads the blocks that are not on their way, oldest first. A probe is only the first.
+    pub fn start_uploads(&mut self, session: &mut Session, is_probe: bool) {
+        let hold = self.hold.as_ref().filter(|_| self.keeps_its_hold());
+        let Some(token) = hold.map(|hold| hold.token) else { return };
+        for batch in self.batches.iter_mut().filter(|batch| !batch.is_all_sent) {
+            for upload in batch.uploads.iter_mut().filter(|upload| !upload.is_sent) {
+                upload.is_sent = true;
+                let (number, pieces) = (upload.number, upload.pieces.clone());
+                let block = BlockId { session: session.config.session, token, number };
+                session.turn.stats.blocks_uploaded += 1;
+                session.turn.effects.push(Effect::Upload { file: self.id, block, pieces });
+                if is_probe {
+                    return;
+                }
+            }
+            batch.is_all_sent = true;
+        }
     }
 
-    /// Tells `waiter` when all that has been written so far is committed or lost.
+    /// Tells `waiter` when all that has been written so far is committed, lost or kept.
     pub fn flush_and_wait(&mut self, session: &mut Session, waiter: Waiter) {
+        let Some(waiter) = self.answer_if_kept(session, waiter) else { return };
         self.seal(session);
         match self.batches.back_mut() {
             _ if self.unregistered > 0 => self.after_async_creates.push(waiter),
@@ -212,21 +239,19 @@ impl File {
         }
     }
 
-    pub fn is_uploading(&self, block: BlockId) -> bool {
-        self.batches.iter().any(|batch| batch.uploading.contains(&block))
+    /// Which batch is waiting for the block.
+    pub fn batch_of(&self, block: BlockId) -> Option<usize> {
+        self.hold.as_ref().filter(|hold| hold.token == block.token)?;
+        self.batches.iter().position(|batch| batch.awaits(block))
     }
 
     pub fn urgency(&self, block: BlockId) -> Urgency {
-        let mut unfinished = self.batches.iter().filter(|batch| !batch.uploading.is_empty());
-        let has_it = |batch: &Batch| batch.uploading.binary_search(&block).is_ok();
-        match unfinished.next().filter(|next| has_it(next)) {
-            Some(next) => {
-                let first = next.extents.iter().find_map(Extent::block).unwrap_or(block);
-                Urgency::Next { batch: first.number }
-            }
-            None if unfinished.any(has_it) => Urgency::Later,
-            None => Urgency::Unwanted,
+        let Some(at) = self.batch_of(block) else { return Urgency::Unwanted };
+        if self.batches.range(..at).any(|earlier| !earlier.uploads.is_empty()) {
+            return Urgency::Later;
         }
+        let first = self.batches[at].extents.iter().find_map(Extent::block).unwrap_or(block);
+        Urgency::Next { batch: first.number }
     }
 
     pub fn uploaded(
@@ -235,33 +260,63 @@ impl File {
         block: BlockId,
         result: Result<BlockHash, Error>,
     ) {
-        let Some(at) = self.batches.iter().position(|it| it.uploading.contains(&block)) else {
-            return;
-        };
+        let Some(at) = self.batch_of(block) else { return };
         match result {
-            Ok(hash) => self.batches[at].uploaded(block, hash),
-            Err(error) => self.discard_batches(session, at, error),
+            Ok(hash) => {
+                self.batches[at].uploaded(block, hash);
+                self.taken(Step::Upload);
+            }
+            Err(error) => {
+                self.batches[at].not_uploaded(block);
+                self.failed(session, at, Step::Upload, error);
+            }
         }
     }
 
-    /// Only for batches that surely never commit. A writer that keeps trying on a full store would
-    /// otherwise fill whatever is freed with its own garbage.
-    fn discard_batches(&mut self, session: &mut Session, from: usize, error: Error) {
-        for batch in self.batches.range(from..) {
-            let mut blocks: Vec<_> = batch.extents.iter().filter_map(Extent::block).collect();
-            blocks.dedup();
-            blocks.retain(|block| !batch.uploading.contains(block));
-            let discard = |block| Effect::Discard { file: self.id, block };
-            session.turn.effects.extend(blocks.into_iter().map(discard));
+    /// A batch has not been uploaded or committed, and no copy of that attempt can succeed.
+    pub fn failed(&mut self, session: &mut Session, batch: usize, step: Step, error: Error) {
+        let is_kept = error.is_refusal_by_the_store() && !is_off(Defence::RefusedWritesAreKept);
+        match self.batches.get(batch).map(|batch| batch.standing) {
+            Some(Standing::WrittenThrough) => self.fail_first_batch(session, &error),
+            Some(Standing::WrittenBack) if !is_kept => self.fail_first_batch(session, &error),
+            Some(Standing::Accepted) if !is_kept => {
+                self.drop_batches(session, batch, error.clone())
+            }
+            _ => {}
         }
-        self.drop_batches(session, from, error);
+        if is_kept {
+            self.refused(session, step, error);
+        }
+    }
+
+    /// For a batch whose writers are still waiting, and that surely never commits.
+    pub fn fail_first_batch(&mut self, session: &mut Session, error: &Error) {
+        let batch = self.batches.pop_front().expect("there is a batch");
+        self.discard(session, batch.stored_blocks());
+        batch.waiters.into_iter().for_each(|it| self.tell(session, it, Err(error.clone())));
+    }
+
+    /// A writer that keeps trying on a full store would otherwise fill whatever is freed with its
+    /// own garbage.
+    pub fn discard(&self, session: &mut Session, blocks: impl IntoIterator<Item = BlockId>) {
+        let discard = |block| Effect::Discard { file: self.id, block };
+        session.turn.effects.extend(blocks.into_iter().map(discard));
+    }
+
+    fn ask_for_grant(&mut self, session: &mut Session) {
+        let granted = self.grant().map_or(0, |grant| grant.size);
+        self.acquire(session, Some(self.batches.iter().map(Batch::end).fold(granted, u64::max)));
     }
 
     /// Sends as many of the first batches as are ready and fit in one flush.
     pub fn commit(&mut self, session: &mut Session, release: Option<Release>) {
+        if self.grant().is_none() {
+            // The batches are write-backs that were accepted while no grant could be had.
+            return self.ask_for_grant(session);
+        }
         let (mut extents, mut inline, mut batches) = (Vec::new(), 0, 0usize);
         let mut mtime = None;
-        for batch in self.batches.iter().take_while(|batch| batch.uploading.is_empty()) {
+        for batch in self.batches.iter().take_while(|batch| batch.uploads.is_empty()) {
             inline += batch.inline_bytes();
             if inline > FLUSH_INLINE_MAX || extents.len() + batch.extents.len() > FLUSH_EXTENTS_MAX
             {
@@ -270,7 +325,7 @@ impl File {
             extents.extend_from_slice(&batch.extents);
             mtime = mtime.max(batch.marks.mtime);
             batches += 1;
-            if batch.marks.attrs.is_some() {
+            if batch.marks.attrs.is_some() || !batch.is_accepted() {
                 break;
             }
         }
@@ -280,7 +335,7 @@ impl File {
             (self.id, hold.token, last.append, mtime.unwrap_or_default());
         let then = release.filter(|_| batches == self.batches.len());
         let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
-        let keeps_inode = self.is_dirty() && then.is_none() && session.cache.has_inode(id);
+        let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
         let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, attrs, then });
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
@@ -303,7 +358,7 @@ impl File {
                 session.turn.effects.extend(watched.then_some(Effect::Watched(self.id)));
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
                     let base = if batch.append { landed } else { 0 };
-                    if batch.visible.is_none() && !batch.append {
+                    if batch.mends {
                         batch
                             .extents
                             .iter()
@@ -311,19 +366,17 @@ impl File {
                     }
                     batch.waiters.into_iter().for_each(|it| self.tell(session, it, Ok(base)));
                 }
+                self.taken(Step::Commit);
+                self.contents_changed = session.requests.last();
                 then.into_iter().for_each(|release| self.released(session, release));
             }
             // Other writers have made the file longer than we knew.
             Err(Error::Refused(Refusal::PastGrant)) if granted < FILE_SIZE_MAX => {
-                let end = self.batches.iter().map(Batch::end).fold(granted, u64::max);
-                self.acquire(session, Some(end));
+                self.ask_for_grant(session);
             }
-            // The refusal is final, so no copy of the flush can succeed.
-            Err(
-                error @ (Error::Refused(Refusal::NoSpace) | Error::StoreFull | Error::Store(_)),
-            ) => self.discard_batches(session, 0, error),
+            Err(Error::Refused(Refusal::Truncated)) => self.truncated(),
             Ok(_) => self.drop_batches(session, 0, Error::BadAnswer),
-            Err(error) => self.drop_batches(session, 0, error),
+            Err(error) => self.failed(session, 0, Step::Commit, error),
         }
     }
 
@@ -331,59 +384,53 @@ impl File {
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
             self.loss = Some(error.clone()).filter(|_| !self.is_abandoned);
-            let missing = self.missing_without(from, &error);
-            session.lose(self.id, &error, missing);
-            // It has been shown these writes, and no shard will revoke what it never heard of.
-            session
-                .cache
-                .stale
-                .extend(session.config.has_upper_cache.then_some(Stale::Inode(self.id)));
+            session.lose(self.id, &error, self.missing_without(from));
+            session.withdraw_from_upper_cache(self.id);
             // After an expiry, the only writes left are newer than the gap, and through new handles.
             if !self.is_abandoned {
                 self.fail_waiting_writes(session, &error);
             }
         }
-        let keeps_attributes = self.keeps_attributes(from, &error);
-        let (buffer, dropped) = (std::mem::take(&mut self.buffer), self.batches.split_off(from));
-        if keeps_attributes {
-            for marks in dropped.iter().map(|batch| &batch.marks).chain([&buffer.marks]) {
-                let attrs = marks.attrs.iter();
-                attrs.for_each(|it| self.buffer.set_attr(session.turn.now, it, marks.ctime));
-            }
-            self.seal(session);
+        self.buffer = Buffer::default();
+        for waiter in self.batches.split_off(from).into_iter().flat_map(|batch| batch.waiters) {
+            self.pass_on(session, from, waiter, Err(error.clone()));
         }
-        for waiter in dropped.into_iter().flat_map(|batch| batch.waiters) {
-            match self.batches.back_mut() {
-                Some(last) => last.waiters.push(waiter),
-                None => self.tell(session, waiter, Err(error.clone())),
-            }
+    }
+
+    /// The waiter's batch, which had this place, is gone. Those before it must still be waited for.
+    pub fn pass_on(
+        &mut self,
+        session: &mut Session,
+        place: usize,
+        waiter: Waiter,
+        outcome: Result<u64, Error>,
+    ) {
+        match place.checked_sub(1) {
+            Some(before) => self.batches[before].waiters.push(waiter),
+            None => self.tell(session, waiter, outcome),
         }
     }
 
     /// What the file would lack without the buffer and the batches from `from` on.
-    fn missing_without(&self, from: usize, why: &Error) -> Vec<Missing> {
-        let batches = || self.batches.range(from..);
+    fn missing_without(&self, from: usize) -> Vec<Missing> {
+        let batches = || self.batches.range(from..).filter(|batch| batch.is_accepted());
         let extents = batches().flat_map(|batch| &batch.extents).chain(self.buffer.data.iter());
         let mut missing: Vec<Missing> = extents.map(bytes_of).collect();
         let mut marks = batches().map(|batch| &batch.marks).chain([&self.buffer.marks]);
-        if marks.any(|marks| marks.attrs.is_some()) && !self.keeps_attributes(from, why) {
-            missing.push(Missing::Attributes);
-        }
+        missing.extend(marks.any(|marks| marks.attrs.is_some()).then_some(Missing::Attributes));
         // Otherwise it is the file's own create that has failed.
         if missing.is_empty() { vec![Missing::EVERYTHING] } else { missing }
     }
 
-    /// A `chmod` needs no room in the store, and must not be lost for the data's want of it.
-    fn keeps_attributes(&self, from: usize, why: &Error) -> bool {
-        *why != Error::Lost && self.batches.range(from..).any(|batch| !batch.extents.is_empty())
-    }
-
-    fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
+    pub fn tell(&self, session: &mut Session, waiter: Waiter, landed: Result<u64, Error>) {
         match waiter {
             Waiter::Write { ticket, offset } => {
                 session.turn.done(ticket, landed.map(|base| Answer::at(base + offset)));
             }
-            Waiter::Caller(ticket) => session.turn.done(ticket, Ok(Answer::at(0))),
+            Waiter::Caller(ticket) | Waiter::Reader(ticket) => {
+                session.turn.done(ticket, Ok(Answer::at(0)));
+            }
+            Waiter::Recall(_) => {}
             Waiter::Request(request) => session.held_back.push_back(*request),
             Waiter::FlushRequest { link, nonce } => {
                 session.turn.send(link, ToShard::FlushDone { id: self.id, nonce });

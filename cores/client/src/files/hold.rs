@@ -5,6 +5,7 @@ use baton_protocol::{
 };
 
 use super::file::{Change, File, Job};
+use super::kept::Step;
 use super::locks::Locks;
 use super::{Answered, Tenure};
 use crate::requests::Purpose;
@@ -28,7 +29,6 @@ pub(super) struct Hold {
     recalled: bool,
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
-    pub blocks: u64,
     /// How many of the delegation's inode numbers are used.
     pub async_creates: u64,
 }
@@ -107,7 +107,6 @@ impl File {
             recalled: false,
             ask_buffer_at: now + leases.read,
             async_creates: 0,
-            blocks: self.hold.as_ref().map_or(0, |hold| hold.blocks),
         });
         session.turn.wake_by(asked + leases.write / 4);
     }
@@ -116,7 +115,9 @@ impl File {
         match self.jobs.front() {
             // Whatever is left of an earlier delegation is no use without more numbers.
             _ if self.id.is_directory() && to_write => self.recall(session),
-            _ if !self.batches.is_empty() => self.drop_batches(session, 0, error),
+            _ if to_write && (!self.batches.is_empty() || error.is_refusal_by_the_store()) => {
+                self.failed(session, 0, Step::Commit, error);
+            }
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),
             Some(Job::Lock(..)) if !to_write => self.fail_next_job(session, error),
             _ => self.guard.hopeless = true,

@@ -1,6 +1,6 @@
 //! This client's copy of the locks that it holds on one file. The shard's is the one that counts.
 
-use baton_protocol::{Lock, LockMode};
+use baton_protocol::{Lock, LockKind, LockMode};
 
 #[derive(Default)]
 pub(super) struct Locks(Vec<Lock>);
@@ -12,6 +12,10 @@ fn meet(a: &Lock, b: &Lock) -> bool {
 impl Locks {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn has_record_lock(&self) -> bool {
+        self.0.iter().any(|lock| lock.kind == LockKind::Range)
     }
 
     /// Every `close` unlocks, and nearly always nothing.
@@ -49,7 +53,6 @@ impl Locks {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::LockKind;
     use baton_protocol::LockMode::*;
 
     use super::*;

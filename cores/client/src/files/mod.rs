@@ -9,8 +9,9 @@ mod expiry;
 mod file;
 mod flush;
 mod hold;
+mod kept;
 mod locks;
-mod reports;
+mod openings;
 mod stranded;
 mod watch;
 
@@ -19,29 +20,30 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_protocol::message::ToShard;
-use baton_protocol::permission::Permit;
-use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    AttrChange, BlockHash, BlockId, Error as Refusal, FILE_SIZE_MAX, FLUSH_INLINE_MAX, Grant, Id,
-    Lock, LockMode, Op, Seq, Tick, Timestamp, Token, WINDOW,
+    AttrChange, BlockHash, BlockId, FLUSH_INLINE_MAX, Grant, Id, Op, Seq, Tick, Token, WINDOW,
 };
 use bytes::Bytes;
 
 use self::buffer::Waiter;
 use self::file::{File, Job};
-use crate::cache::CachedInode;
+use self::openings::Opening;
+use crate::extents::KnownLayout;
 use crate::session::Session;
-use crate::{Access, Answer, Attr, Core, Effect, Error, Generation, Handle, LinkId, Ticket, View};
+use crate::{Answer, Attr, Effect, Error, Handle, LinkId, Ticket, Urgency, View};
 
 /// A change to a file's data. Each is atomic.
 #[derive(Clone, Debug)]
 pub enum Write {
     /// At most [`Write::AT_MAX`] bytes.
     At(u64, Bytes),
+    /// The same from a mapping's pages, whose stores have returned long ago. So it is kept, and does
+    /// not fail, if the store refuses. It may hold bytes that nobody stored, so it mends no loss.
+    Back(u64, Bytes),
     /// At most [`Write::APPEND_MAX`] bytes.
     Append(Bytes),
     /// As `At`, of bytes that were partly read from the file in this tenure. If that is over, they
-    /// might undo another client's write, and this fails with `Raced`.
+    /// might undo another client's write, and this fails with `Raced`. It mends no loss either.
     Merged(u64, Bytes, Tenure),
     Punch(Range<u64>),
     ExtendTo(u64),
@@ -58,9 +60,9 @@ impl Write {
     /// How large the file must be allowed to be. An append needs its length on top of the size.
     fn end(&self) -> u64 {
         match self {
-            Write::At(offset, data) | Write::Merged(offset, data, _) => {
-                offset.saturating_add(data.len() as u64)
-            }
+            Write::At(offset, data)
+            | Write::Back(offset, data)
+            | Write::Merged(offset, data, _) => offset.saturating_add(data.len() as u64),
             Write::Append(data) => data.len() as u64,
             Write::Punch(_) => 0,
             Write::ExtendTo(size) => *size,
@@ -83,176 +85,68 @@ pub(crate) struct Files {
     creating_in: Option<(Id, u64)>,
 }
 
-struct Opening {
-    /// `None` until the create that opens it is answered.
-    id: Option<Id>,
-    access: Access,
-    generation: Generation,
-    fails_reads: bool,
-    fail_next_write: Option<Error>,
-    fail_next_sync: Option<Error>,
-}
-
-impl Core {
-    pub fn open(&mut self, id: Id, access: Access) -> Handle {
-        self.open_in(self.generation(), id, access)
-    }
-
-    /// For a call that began in `generation`, which may be over by now.
-    pub fn open_in(&mut self, generation: Generation, id: Id, access: Access) -> Handle {
-        let handle = self.files.reserve_handle(generation, access);
-        self.files.bind(&mut self.session, handle, id);
-        handle
-    }
-
-    /// Shows the permit with each request about the file, until the handle is closed.
-    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
-        self.session.requests.keep_permit(open, permit);
-    }
-
-    /// What is left is flushed and released in the background.
-    pub fn close(&mut self, handle: Handle) {
-        self.files.close(&mut self.session, handle);
-    }
-
-    /// Fails if the file was being written through the handle when the client expired, since a read
-    /// might not show what was written. Other old handles read on.
-    pub fn check_open(&mut self, handle: Handle) -> Result<(), Error> {
-        match self.files.handles.get(&handle) {
-            Some(Opening { fails_reads: false, .. }) => Ok(()),
-            _ => self.check_generation(handle),
-        }
-    }
-
-    /// Fails if the handle was opened before the client expired.
-    pub fn check_generation(&mut self, handle: Handle) -> Result<(), Error> {
-        self.files.opening(&self.session, handle).map(drop)
-    }
-
-    pub fn write(&mut self, ticket: Ticket, handle: Handle, write: Write, mtime: Timestamp) {
-        let opening = self.files.opening(&self.session, handle);
-        let checked = opening.and_then(|(id, opening)| match opening.access {
-            Access::Read => Err(Error::BadHandle),
-            _ if id.is_directory() => Err(Refusal::IsDirectory.into()),
-            _ if write.end() > FILE_SIZE_MAX => Err(Refusal::TooLarge.into()),
-            Access::Write => opening.fail_next_write.take().map_or(Ok(id), Err),
-        });
-        match checked {
-            Ok(id) => self.files.submit(&mut self.session, id, Job::Write(ticket, write, mtime)),
-            Err(error) => self.session.turn.done(ticket, Err(error)),
-        }
-    }
-
-    /// Never waits for another holder: it fails with `Locked`.
-    pub fn lock(&mut self, ticket: Ticket, handle: Handle, lock: Lock) {
-        let opened = self.files.handles.get(&handle).and_then(|it| it.id);
-        match self.files.opening(&self.session, handle) {
-            Ok((id, _)) => self.files.submit(&mut self.session, id, Job::Lock(Some(ticket), lock)),
-            Err(error) => {
-                // The owner may have locked the file again through a newer handle.
-                if let Some(id) = opened.filter(|_| lock.mode == LockMode::Unlock) {
-                    self.files.submit(&mut self.session, id, Job::Lock(None, lock));
-                }
-                self.session.turn.done(ticket, Err(error));
-            }
-        }
-    }
-
-    /// The caller of [`Core::lock`] has gone without its answer, so it must not get the lock.
-    pub fn cancel_lock(&mut self, ticket: Ticket, id: Id) {
-        self.files.update(&mut self.session, id, |file, session| file.cancel_lock(session, ticket));
-    }
-
-    /// Whether some write to it has returned and is not committed.
-    pub fn is_dirty(&self, id: Id) -> bool {
-        self.files.files.get(&id).is_some_and(File::is_dirty)
-    }
-
-    /// Whether this client may buffer writes to the file, so that no other can be making any.
-    pub fn is_sole_writer(&self, id: Id) -> bool {
-        self.files.files.get(&id).is_some_and(|file| file.may_buffer(&self.session))
-    }
-
-    /// `None` while other clients may be writing to the file.
-    pub fn tenure(&self, id: Id) -> Option<Tenure> {
-        self.files.files.get(&id)?.tenure()
-    }
-
-    pub fn dirty_files(&self) -> Vec<Id> {
-        self.files.files.iter().filter(|(_, file)| file.is_dirty()).map(|(id, _)| *id).collect()
-    }
-
-    /// Done once every write to the file that has returned is committed or lost.
-    pub fn flush_and_wait(&mut self, ticket: Ticket, id: Id) {
-        if self.is_dirty(id) {
-            let waiter = Waiter::Caller(ticket);
-            self.files.update(&mut self.session, id, |file, session| {
-                file.flush_and_wait(session, waiter)
-            });
-        } else {
-            self.session.turn.done(ticket, Ok(Answer::at(0)));
-        }
-    }
-
-    /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). Retrying is the driver's job.
-    pub fn urgency(&self, id: Id, block: BlockId) -> crate::Urgency {
-        self.files.files.get(&id).map_or(crate::Urgency::Unwanted, |file| file.urgency(block))
-    }
-
-    pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {
-        // Its batch was given up before any flush could name it.
-        if result.is_ok() && !self.files.files.get(&id).is_some_and(|it| it.is_uploading(block)) {
-            self.session.turn.effects.push(Effect::Discard { file: id, block });
-        }
-        self.files.update(&mut self.session, id, |file, session| {
-            file.uploaded(session, block, result);
-        });
-    }
-}
-
 impl Files {
     pub fn is_empty(&self) -> bool {
         self.files.is_empty()
     }
 
-    pub fn reserve_handle(&mut self, generation: Generation, access: Access) -> Handle {
-        self.last_handle += 1;
-        let opening = Opening {
-            id: None,
-            access,
-            generation,
-            fails_reads: false,
-            fail_next_write: None,
-            fail_next_sync: None,
-        };
-        self.handles.insert(Handle(self.last_handle), opening);
-        Handle(self.last_handle)
+    pub fn is_open(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.handles > 0)
     }
 
-    /// The handle and its file, if it may still change anything.
-    fn opening(&mut self, session: &Session, handle: Handle) -> Result<(Id, &mut Opening), Error> {
-        let opening = self.handles.get_mut(&handle).ok_or(Error::BadHandle)?;
-        if opening.is_old(session) && !is_off(Defence::OldHandlesAreFenced) {
-            return Err(Error::Lost);
+    pub fn is_dirty(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(File::is_dirty)
+    }
+
+    pub fn is_sole_writer(&self, session: &Session, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.may_buffer(session))
+    }
+
+    pub fn tenure(&self, id: Id) -> Option<Tenure> {
+        self.files.get(&id)?.tenure()
+    }
+
+    pub fn has_record_lock(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.locks.has_record_lock())
+    }
+
+    pub fn dirty_files(&self) -> Vec<Id> {
+        self.files.iter().filter(|(_, file)| file.is_dirty()).map(|(id, _)| *id).collect()
+    }
+
+    pub fn flush_and_wait(&mut self, session: &mut Session, ticket: Ticket, id: Id, to_read: bool) {
+        if self.is_dirty(id) {
+            let waiter = if to_read { Waiter::Reader(ticket) } else { Waiter::Caller(ticket) };
+            self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
+        } else {
+            session.turn.done(ticket, Ok(Answer::at(0)));
         }
-        Ok((opening.id.ok_or(Error::BadHandle)?, opening))
+    }
+
+    pub fn urgency(&self, id: Id, block: BlockId) -> Urgency {
+        self.files.get(&id).map_or(Urgency::Unwanted, |file| file.urgency(block))
+    }
+
+    pub fn uploaded(
+        &mut self,
+        session: &mut Session,
+        id: Id,
+        block: BlockId,
+        result: Result<BlockHash, Error>,
+    ) {
+        // Its batch was given up before any flush could name it.
+        if result.is_ok() && self.urgency(id, block) == Urgency::Unwanted {
+            session.turn.effects.push(Effect::Discard { file: id, block });
+        }
+        self.update(session, id, |file, session| file.uploaded(session, block, result));
+    }
+
+    pub fn cancel_lock(&mut self, session: &mut Session, ticket: Ticket, id: Id) {
+        self.update(session, id, |file, session| file.cancel_lock(session, ticket));
     }
 
     fn entry(&mut self, session: &Session, id: Id) -> &mut File {
         self.files.entry(id).or_insert_with(|| File::new(id, session))
-    }
-
-    fn bind(&mut self, session: &mut Session, handle: Handle, id: Id) {
-        let Some(opening) = self.handles.get_mut(&handle) else { return };
-        opening.id = Some(id);
-        let is_writer = opening.access == Access::Write && !opening.is_old(session);
-        self.entry(session, id).opened(session, handle, is_writer);
-    }
-
-    fn close(&mut self, session: &mut Session, handle: Handle) {
-        if let Some(id) = self.handles.remove(&handle).and_then(|opening| opening.id) {
-            self.update(session, id, |file, session| file.closed(session, handle));
-        }
     }
 
     pub fn close_all(&mut self, session: &mut Session) {
@@ -260,13 +154,19 @@ impl Files {
             self.close(session, handle);
         }
         for dir in self.files.keys().copied().filter(Id::is_directory).collect::<Vec<_>>() {
-            self.recalled(session, dir);
+            self.update(session, dir, File::recall);
         }
     }
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {
         self.entry(session, id);
-        self.update(session, id, |file, _| file.jobs.push_back(job));
+        self.update(session, id, |file, session| {
+            // It will wait for kept writes, or behind a job that does, until the store has answered.
+            if !job.is_write_back() && (!job.overtakes_kept_writes() || !file.jobs.is_empty()) {
+                file.try_again(session);
+            }
+            file.jobs.push_back(job);
+        });
     }
 
     pub fn set_attr(&mut self, session: &mut Session, ticket: Ticket, id: Id, change: AttrChange) {
@@ -298,11 +198,13 @@ impl Files {
     pub fn flush_requested(&mut self, session: &mut Session, id: Id, link: LinkId, nonce: u64) {
         if id.is_directory() {
             // It is no longer ours alone, and the reader would like to cache it.
-            self.recalled(session, id);
+            self.update(session, id, File::recall);
         }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
-            let waiter = Waiter::FlushRequest { link, nonce };
-            self.update(session, id, |file, session| file.flush_and_wait(session, waiter));
+            self.update(session, id, |file, session| {
+                file.reconcile_if_overtaken(session);
+                file.flush_and_wait(session, Waiter::FlushRequest { link, nonce });
+            });
         } else {
             session.turn.send(link, ToShard::FlushDone { id, nonce });
         }
@@ -323,14 +225,25 @@ impl Files {
     }
 
     /// A change of ours has ended our capability for the inode, and may not have brought a new one.
-    pub fn inode_changed(&mut self, session: &mut Session, id: Id) {
+    /// If it `was_of_names`, the file may have been removed.
+    pub fn inode_changed(&mut self, session: &mut Session, id: Id, was_of_names: bool) {
+        if was_of_names && self.files.get(&id).is_some_and(File::is_kept) {
+            self.update(session, id, File::reconcile_if_overtaken);
+        }
         if self.files.get(&id).is_some_and(|file| file.lacks_a_hold(session)) {
             self.update(session, id, |file, session| file.watch_unless_cached(session));
         }
     }
 
-    pub fn recalled(&mut self, session: &mut Session, id: Id) {
-        self.update(session, id, |file, session| file.recall(session));
+    pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId) {
+        self.update(session, id, |file, session| {
+            file.recall(session);
+            // If the writes are refused only later, the shard will have repeated its recall.
+            if file.is_kept() {
+                file.reconcile_if_overtaken(session);
+                file.flush_and_wait(session, Waiter::Recall(link));
+            }
+        });
     }
 
     pub fn poll(&mut self, session: &mut Session) {
@@ -351,7 +264,7 @@ impl Files {
             let inode = Arc::make_mut(&mut attr);
             let size = file.size_over(inode.size);
             // Too much if it overwrites, but never too little: `tar -S` skips a file with none.
-            let buffered = file.buffered_layers().flat_map(|layer| layer.iter()).map(|it| it.len);
+            let buffered = file.buffered_layers().map(|layer| layer.bytes());
             inode.stored = (inode.stored + buffered.sum::<u64>()).min(size);
             inode.size = size;
             file.lay_attributes_over(inode);
@@ -359,11 +272,17 @@ impl Files {
         attr
     }
 
-    pub fn view(&self, id: Id, cached: &CachedInode, range: Range<u64>) -> Option<View> {
+    /// Lays the buffered writes over what is committed.
+    pub fn view(
+        &self,
+        id: Id,
+        (attr, layout): (&Attr, &KnownLayout),
+        range: Range<u64>,
+    ) -> Option<View> {
         let Some(file) = self.files.get(&id).filter(|file| file.is_dirty()) else {
-            return cached.layout.view(&cached.attr, cached.attr.size, range);
+            return layout.view(attr, attr.size, range);
         };
-        let mut view = cached.layout.view(&cached.attr, file.size_over(cached.attr.size), range)?;
+        let mut view = layout.view(attr, file.size_over(attr.size), range)?;
         view.overlay(file.buffered_layers());
         Some(view)
     }
@@ -371,7 +290,8 @@ impl Files {
     /// Every change to a file goes through here, and is followed by whatever it makes possible.
     fn update(&mut self, session: &mut Session, id: Id, act: impl FnOnce(&mut File, &mut Session)) {
         self.update_one(session, id, act);
-        while self.dirty < session.config.dirty_bytes.max(1)
+        // While some writes are kept the others go straight through, and need no room.
+        while (self.dirty < session.config.dirty_bytes.max(1) || !session.retries.is_empty())
             && let Some(id) = self.stalled.pop_first()
         {
             self.update_one(session, id, |_, _| {});
@@ -397,29 +317,34 @@ impl Files {
         let others = self.dirty - file.cost();
         act(file, session);
         session.turn.write_lease.set_claim(id, file.claim());
-        if file.advance(session, session.config.dirty_bytes.max(1).saturating_sub(others)) {
+        if file.advance(session, others) {
             self.stalled.insert(id);
         }
         self.dirty = others + file.cost();
         self.any_unsealed |= !file.buffer.is_empty();
         session.turn.write_lease.set_claim(id, file.claim());
+        file.enter_for_retries(session);
         if let Some(loss) = file.loss.take() {
             for handle in &file.writers {
-                let opening = self.handles.get_mut(handle).expect("only open handles are listed");
-                opening.fail_next_write = Some(loss.clone());
-                opening.fail_next_sync = Some(loss.clone());
+                self.handles.get_mut(handle).expect("only open handles are listed").lost(&loss);
             }
         }
         if file.is_finished() {
             self.files.remove(&id);
         }
     }
-}
 
-impl Opening {
-    /// Whether it was opened before the client last expired.
-    fn is_old(&self, session: &Session) -> bool {
-        self.generation != session.turn.write_lease.generation()
+    pub fn check_invariants(&self, session: &Session) {
+        assert_eq!(self.dirty, self.files.values().map(File::cost).sum());
+        let bound = self.handles.values().filter(|opening| opening.is_bound()).count();
+        assert_eq!(bound, self.files.values().map(|file| file.handles).sum());
+        let kept = self.files.values().filter(|file| file.is_kept()).map(|file| file.id);
+        assert!(kept.eq(session.retries.files()), "some kept writes would never be sent");
+        for file in self.files.values() {
+            assert!(file.writers.iter().all(|writer| self.handles.contains_key(writer)));
+            assert!(file.batches.iter().skip(1).all(|batch| batch.is_accepted()));
+            file.check_kept();
+        }
     }
 }
 

@@ -34,7 +34,7 @@ impl File {
     }
 
     /// A hold whose release is on its way covers nothing, though the file is open again.
-    fn keeps_its_hold(&self) -> bool {
+    pub fn keeps_its_hold(&self) -> bool {
         let is_releasing = matches!(
             self.change,
             Some(Change::Release(Release::Hold) | Change::Flush { then: Some(Release::Hold), .. })

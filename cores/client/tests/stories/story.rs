@@ -119,10 +119,12 @@ impl Story {
                 Effect::Close(_)
                 | Effect::Unlocked { .. }
                 | Effect::Expired
+                | Effect::Keeping { .. }
                 | Effect::AnswersLost { .. }
                 | Effect::Lost { .. } => {}
             }
         }
+        self.core.check_invariants();
         result
     }
 

@@ -1,5 +1,5 @@
 use baton_client_core::{Access, Error, Write};
-use baton_protocol::message::{Request, ToClient, ToShard};
+use baton_protocol::message::{Greeting, Request, ToClient, ToShard};
 use baton_protocol::{
     AttrChange, Error as Refusal, Extent, Flush, Grant, Lock, LockKind, LockMode, Op, Outcome,
     Release, Timestamp, Token, WINDOW,
@@ -139,7 +139,7 @@ fn blocks_upload_side_by_side_and_commit_in_order() {
 }
 
 #[test]
-fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_and_no_others() {
+fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_only_if_they_are_cut_off() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
     for window in 0..4 {
@@ -147,15 +147,23 @@ fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_and_no_others
         story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
     }
     let [sent, refused, early, late] = story.uploads[..] else { panic!("{:?}", story.uploads) };
-    let full = Err(baton_client_core::Error::StoreFull);
-    for (block, result) in [(sent, Ok(())), (early, Ok(())), (refused, full), (late, Ok(()))] {
+    for (block, result) in [(sent, Ok(())), (early, Ok(())), (refused, Err(Error::StoreFull))] {
         story.act(|core| core.uploaded(frame().id, block, result.map(|()| Default::default())));
     }
+    let first = story.request(A);
+    story.refuse(&first, Refusal::NoSpace);
+    assert_eq!(story.discards, []);
+
+    let change = AttrChange { size: Some(1), ..AttrChange::default() };
+    let truncate = story.ask(A, Op::SetAttr { id: frame().id, change });
+    story.reply(A, &truncate, Outcome::Done, vec![frame_fact(1, 1)]);
+    story.act(|core| core.uploaded(frame().id, late, Ok(Default::default())));
     assert_eq!(story.discards, [early, late]);
 
-    let flush = story.request(A);
-    story.refuse(&flush, baton_protocol::Error::NoSpace);
-    assert_eq!(story.discards, [early, late, sent]);
+    flush_and_wait(&mut story);
+    let left = story.request(A);
+    let [extent] = &flush(&left).extents[..] else { panic!("{left:?}") };
+    assert_eq!((extent.block(), extent.len), (Some(sent), 1));
 }
 
 #[test]
@@ -207,22 +215,73 @@ fn a_writer_frozen_past_its_lease_learns_of_the_loss_and_the_client_carries_on()
 }
 
 #[test]
-fn a_full_store_leaves_no_gap_and_fails_every_sync_until_the_bytes_are_written_again() {
+fn a_full_store_leaves_no_gap_and_fails_every_sync_and_write_until_it_takes_the_block() {
     let mut story = Story::with(|config| config.inline_bytes = 0);
     let (handle, _) = story.start_writing(BUFFERING);
     let sync = flush_and_wait(&mut story);
     story.append(handle, "two");
     let block = story.uploads[0];
-    story.act(|core| core.uploaded(frame().id, block, Err(Error::StoreFull)));
-    assert!(story.outcome(sync).is_some());
-    assert_eq!(story.core.report_loss(handle), Err(Error::StoreFull));
+    let refuse = |story: &mut Story| {
+        story.act(|core| core.uploaded(frame().id, block, Err(Error::StoreFull)))
+    };
+    refuse(&mut story);
+    let (refused, again) = (story.append(handle, "three"), flush_and_wait(&mut story));
+    refuse(&mut story);
+    assert!(
+        [sync, refused, again].iter().all(|it| story.outcome(*it) == Some(Err(Error::StoreFull)))
+    );
+    assert_eq!((story.cached_size(), story.requests()), (Some(6), vec![]));
 
-    let again = story.append(handle, "one");
-    assert_eq!(story.outcome(again), Some(Ok(0)));
-    assert_eq!(story.core.report_loss(handle), Err(Error::StoreFull), "an append repairs nothing");
-    let both = Write::At(0, "onetwo".into());
-    let again = story.begin(|core, ticket| core.write(ticket, handle, both, Default::default()));
-    assert_eq!((story.outcome(again), story.core.report_loss(handle)), (Some(Ok(0)), Ok(())));
+    let sync = flush_and_wait(&mut story);
+    assert_eq!(story.uploads, [block; 3]);
+    story.act(|core| core.uploaded(frame().id, block, Ok(Default::default())));
+    let (first, next) = (story.request(A), story.uploads[3]);
+    story.act(|core| core.uploaded(frame().id, next, Ok(Default::default())));
+    story.commit(&first, 0, 3, 1);
+    let second = story.request(A);
+    assert_eq!(story.outcome(sync), None);
+    story.commit(&second, 0, 6, 2);
+    assert_eq!((story.outcome(sync), story.core.report_loss(handle)), (Some(Ok(0)), Ok(())));
+}
+
+#[test]
+fn write_backs_that_the_store_refuses_are_accepted_up_to_a_bound_and_a_lock_passes_the_rest() {
+    let mut story = Story::with(|config| config.dirty_bytes = 1 << 20);
+    let (handle, _) = story.start_writing(BUFFERING);
+    flush_and_wait(&mut story);
+    let first = story.request(A);
+    story.refuse(&first, Refusal::NoSpace);
+    let pages = (0..6).map(|number| Write::Back(number << 20, vec![7; 1 << 20].into()));
+    let tickets = Vec::from_iter(
+        pages.map(|it| story.begin(|core, ticket| core.write(ticket, handle, it, Timestamp(1)))),
+    );
+    let accepted = tickets.iter().filter_map(|ticket| story.outcome(*ticket));
+    assert_eq!(Vec::from_iter(accepted.map(Result::unwrap)), [0, 1 << 20, 2 << 20, 3 << 20]);
+
+    let mode = LockMode::Exclusive;
+    let lock = Lock { kind: LockKind::Flock, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    story.begin(|core, ticket| core.lock(ticket, handle, lock));
+    let reconcile = story.request(A);
+    story.reply(A, &reconcile, Outcome::Done, vec![frame_fact(0, 0)]);
+    let again = story.request(A);
+    story.refuse(&again, Refusal::NoSpace);
+    assert!(matches!(story.request(A).op, Op::Lock { .. }));
+}
+
+#[test]
+fn a_flush_that_was_sent_before_an_expiry_is_not_kept_and_sent_again_after_it() {
+    for refusal in [Refusal::NoSpace, Refusal::PastGrant, Refusal::Truncated] {
+        let mut story = Story::new();
+        story.start_writing(BUFFERING);
+        flush_and_wait(&mut story);
+        let old = story.request(A);
+        let evicted = Greeting { evicted: Some(Timestamp(1)), ..Greeting::default() };
+        story.hear(A, ToClient::Greeting(evicted));
+        story.requests();
+        story.refuse(&old, refusal);
+        assert!(matches!(story.request(A).op, Op::Release { .. }));
+        assert_eq!(story.core.check_complete(frame().id), Err(Error::Lost));
+    }
 }
 
 #[test]

@@ -93,9 +93,11 @@ impl<'a> Facts<'a> {
         Facts { view, caps, listings, client, session, now, told: Vec::new(), left_out: None }
     }
 
-    /// Whether somebody else may have writes to `id` that the shard has not seen.
+    /// Whether somebody else may have writes to `id` that the shard has not seen. A writer that has yet
+    /// to hear of a truncate counts as somebody else, since it would lay its buffer over the inode.
     pub fn is_buffered_elsewhere(&self, id: Id) -> bool {
-        self.view.own.buffering(id).is_some_and(|(writer, _)| writer != self.session)
+        let buffer = self.view.own.buffering(id);
+        buffer.is_some_and(|(writer, hold)| writer != self.session || hold.truncated_to.is_some())
     }
 
     pub fn name(&mut self, dir: Id, name: &Name) -> Result<Option<Entry>, Halt> {

@@ -16,7 +16,7 @@ use crate::namespace::Change;
 use crate::sessions::Sessions;
 use crate::state::{Edit, Step};
 use crate::timing::Timing;
-use crate::waiting::{Admitted, MaintenanceJob, Wait};
+use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
 use crate::writers::{Callbacks, Evictions, Liveness, LockQueues};
 
 /// All that the shard knows of its clients besides what is logged.
@@ -109,14 +109,15 @@ impl Clients {
         Ok(())
     }
 
-    /// `Ok` once no session but this one may buffer changes to `id`.
+    /// `Ok` once no session but the request's may buffer changes to `id`.
     pub fn recall_buffer(
         &mut self,
         cx: &mut Context,
         id: Id,
-        session: SessionId,
-    ) -> Result<(), Wait> {
-        self.callbacks.recall_buffer(cx, &mut self.sessions, id, session)
+        request: &Admitted,
+    ) -> Result<(), Halt> {
+        self.callbacks.check_not_kept(cx, id, request)?;
+        Ok(self.callbacks.recall_buffer(cx, &mut self.sessions, id, request.session)?)
     }
 
     /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
@@ -128,7 +129,7 @@ impl Clients {
     ) -> Result<(), Wait> {
         ends.iter().try_for_each(|cap| match *cap {
             Cap::Name(dir, _) | Cap::Inode(dir) if dir.is_directory() => {
-                self.recall_buffer(cx, dir, session)
+                self.callbacks.recall_buffer(cx, &mut self.sessions, dir, session)
             }
             _ => Ok(()),
         })
@@ -140,8 +141,14 @@ impl Clients {
         cx: &mut Context,
         id: Id,
         read: &Admitted,
-    ) -> Result<(), Wait> {
-        self.callbacks.see_buffered_writes(cx, (&mut self.sessions, &self.liveness), id, read)
+    ) -> Result<(), Halt> {
+        self.callbacks.check_not_kept(cx, id, read)?;
+        Ok(self.callbacks.see_buffered_writes(
+            cx,
+            (&mut self.sessions, &self.liveness),
+            id,
+            read,
+        )?)
     }
 
     /// The client has unmounted, and caches nothing any more.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Ino, Kind, LockMode, Op, Outcome, Source, Token,
+    AttrChange, Delegation, Error, Flush, Id, Ino, Kind, LockMode, Op, Outcome, Source, Token,
 };
 
 use super::{Handler, Response};
@@ -113,14 +113,16 @@ impl Handler<'_> {
             return Err(Error::NoSpace.into());
         }
         let (who, needs) = (admitted.rights.confined_to.as_ref(), self.judge(admitted)?);
+        if let Op::SetAttr { id, .. } | Op::Flush(Flush { id, .. }) = *op {
+            self.draft().check_reconciled(id, session)?;
+        }
+        let mut overtakes = false;
         match *op {
-            Op::SetAttr { id, ref change } => {
-                let buffer = self.cx.state.own.buffering(id);
-                let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
-                let a_write_could_undo_it =
-                    change.size.is_some() || change.mtime.is_some() || change.gives_capabilities();
-                if a_write_could_undo_it || is_delegated {
-                    self.clients.recall_buffer(self.cx, id, session)?;
+            Op::SetAttr { id, ref change } => overtakes = self.recall_for(id, change, admitted)?,
+            Op::Register(ref create) if self.cx.store_is_full() => {
+                // This create has returned already, but the next can hear that there is no room.
+                if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
+                    client.send(ToClient::Recall { id: create.dir }, &mut self.cx.io);
                 }
             }
             Op::Flush(ref flush) if flush.extents.len() > BULK_EXTENTS => {
@@ -137,7 +139,7 @@ impl Handler<'_> {
             }
             Op::Acquire { id, write_to: Some(_), token } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
-                self.clients.recall_buffer(self.cx, id, session)?;
+                self.clients.recall_buffer(self.cx, id, admitted)?;
             }
             _ => {}
         }
@@ -168,6 +170,14 @@ impl Handler<'_> {
             }
             Op::SetAttr { id, ref change } => {
                 written = draft.set_attr(id, change)?;
+                if let Some(size) = change.size.filter(|_| overtakes) {
+                    draft.overtake_buffer(id, size);
+                }
+            }
+            Op::Reconcile { id, token, is_closed } => {
+                let is_unused = is_closed
+                    && self.clients.callbacks.expected_holders(id).all(|it| it == session);
+                outcome = draft.reconcile((id, session), token, is_unused)?;
             }
             Op::Acquire { id, token, write_to } => {
                 let hold =
@@ -246,6 +256,28 @@ impl Handler<'_> {
         Ok((draft.change, outcome, written))
     }
 
+    /// Waits for the buffered changes that could undo a change of attributes. Returns whether the
+    /// change is a truncate that overtakes them instead, because they cannot be flushed.
+    fn recall_for(
+        &mut self,
+        id: Id,
+        change: &AttrChange,
+        request: &Admitted,
+    ) -> Result<bool, Halt> {
+        let buffer = self.cx.state.own.buffering(id);
+        let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
+        if !change.must_follow_writes() && !is_delegated {
+            return Ok(false);
+        }
+        // The holder of a delegation may have buffered a mode or an owner too.
+        let sets_more = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
+        let may_overtake = change.size.is_some() && !(is_delegated && sets_more);
+        match self.clients.recall_buffer(self.cx, id, request) {
+            Err(Halt::Refuse(Error::Kept { .. })) if may_overtake => Ok(true),
+            recalled => recalled.map(|()| false),
+        }
+    }
+
     /// Enforces the limits that bound the work which is not done a step at a time.
     fn check_room(&self, op: &Op, change: &Change) -> Result<(), Error> {
         let limits = &self.cx.config.limits;
@@ -309,7 +341,9 @@ impl Handler<'_> {
                 inodes.dedup();
                 (vec![(it.from_dir, &it.from_name), (it.to_dir, &it.to_name)], inodes)
             }
-            (Op::SetAttr { id, .. } | Op::Acquire { id, .. }, _) => (Vec::new(), vec![*id]),
+            (Op::SetAttr { id, .. } | Op::Acquire { id, .. } | Op::Reconcile { id, .. }, _) => {
+                (Vec::new(), vec![*id])
+            }
             (&Op::Flush(Flush { id, .. }), _) => {
                 // Only a buffering writer is sure to want the inode, and it knows the layout
                 // already.

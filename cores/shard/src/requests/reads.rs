@@ -86,12 +86,20 @@ impl Handler<'_> {
 
     fn read_namespace(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
+        let mut outcome = Outcome::Done;
         match *op {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::Lookup { dir: id, .. }
             | Op::ReadDir { dir: id, .. } => {
-                self.clients.see_buffered_writes(self.cx, id, admitted)?;
+                self.draft().check_reconciled(id, session)?;
+                match (self.clients.see_buffered_writes(self.cx, id, admitted), op) {
+                    // Linux asks for a file's attributes before it removes or truncates it.
+                    (Err(Halt::Refuse(Error::Kept { is_full })), Op::GetAttr { .. }) => {
+                        outcome = Outcome::Kept { is_full };
+                    }
+                    (seen, _) => seen?,
+                }
             }
             // A buffering writer is asking for its capability back. A change that still waits for
             // other holders of that capability goes first, and the writer writes through meanwhile.
@@ -106,7 +114,6 @@ impl Handler<'_> {
         let (latest, reads_await) = (self.cx.log.latest, self.cx.read_barrier());
         let (mut facts, ownership) = self.facts(admitted);
         facts.view.saw(reads_await);
-        let mut outcome = Outcome::Done;
         match *op {
             Op::Lookup { dir, .. } | Op::ReadDir { dir, .. } if !dir.is_directory() => {
                 return Err(Error::NotDirectory.into());

@@ -13,6 +13,7 @@ use super::Sessions;
 use super::client::ClientSession;
 use crate::context::Context;
 use crate::ids::ClientId;
+use crate::io::StoreRefusal;
 use crate::state::Lsn;
 
 /// Who must have an edit before a reply may show it.
@@ -133,6 +134,12 @@ impl Sessions {
     /// and gets the same answer if it asks again once the log has gone on.
     pub fn drop_stranded_replies(&mut self, cx: &mut Context) {
         let Some(cause) = cx.log_refusal() else { return };
+        let is_full = cause == StoreRefusal::Full;
+        for id in &self.inquiring {
+            if let Some(client) = self.all.get_mut(id) {
+                client.send(ToClient::CannotSettle { is_full }, &mut cx.io);
+            }
+        }
         for (_, id) in std::mem::take(&mut self.parked) {
             let Some(client) = self.all.get_mut(&id) else { continue };
             for (_, reply) in std::mem::take(&mut client.parked) {

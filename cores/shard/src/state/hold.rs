@@ -22,6 +22,8 @@ pub struct Hold {
     pub heard: ServiceTime,
     /// The hold is honoured no more, and ends as soon as the shard may change things.
     pub is_evicted: bool,
+    /// A truncate to this size has overtaken the holder's buffer, and the holder has yet to hear.
+    pub truncated_to: Option<u64>,
 }
 
 impl Hold {
@@ -33,6 +35,7 @@ impl Hold {
             next_block: 0,
             heard: ServiceTime::default(),
             is_evicted: false,
+            truncated_to: None,
         }
     }
 
@@ -58,7 +61,8 @@ impl Hold {
             Release::Write => None,
             Release::Hold => return None,
         };
-        Some(self)
+        // Nothing is buffered any more that a truncate could have overtaken.
+        Some(Hold { truncated_to: None, ..self })
     }
 
     /// Replaces whatever the lock's owner had in its range, and joins it to neighbours like it.

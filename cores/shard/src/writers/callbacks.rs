@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::ToClient;
-use baton_protocol::{Id, SessionId};
+use baton_protocol::{Error, Id, SessionId};
 
 use super::liveness::Liveness;
 use crate::context::Context;
 use crate::sessions::Sessions;
-use crate::state::ServiceTime;
+use crate::state::{Hold, ServiceTime};
 use crate::waiting::{Admitted, Wait};
 
 /// Beyond this many, a session counts as watching a file only once it has its hold.
@@ -23,6 +23,8 @@ struct FlushRequest {
     answered: u64,
     /// The nonce in flight, and when it was last sent.
     asked: Option<(u64, ServiceTime)>,
+    /// When the writer last said that it is keeping its writes, and whether the store is full.
+    keeping: Option<(u64, bool)>,
 }
 
 #[derive(Default)]
@@ -167,6 +169,26 @@ impl Callbacks {
         Err(Wait::File(id))
     }
 
+    /// The writer cannot flush. That answers the requests that have arrived so far, and no later one.
+    pub fn keeping(&mut self, cx: &mut Context, id: Id, writer: SessionId, is_full: bool) {
+        // After a truncate it may have nothing left to keep, so it is asked again once it has heard.
+        let is_current = |(of, hold): (_, &Hold)| of == writer && hold.truncated_to.is_none();
+        if cx.state.own.buffering(id).is_some_and(is_current) {
+            let request = self.flush_requests.entry((id, writer)).or_default();
+            (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
+            self.hold_changed(cx, id);
+        }
+    }
+
+    /// Fails with `Error::Kept` if the request would wait for writes that cannot be flushed.
+    pub fn check_not_kept(&self, cx: &Context, id: Id, request: &Admitted) -> Result<(), Error> {
+        let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != request.session);
+        match writer.and_then(|(writer, _)| self.flush_requests.get(&(id, writer))?.keeping) {
+            Some((said, is_full)) if request.arrived <= said => Err(Error::Kept { is_full }),
+            _ => Ok(()),
+        }
+    }
+
     /// Wakes whoever waits for the file's buffer.
     pub fn hold_changed(&mut self, cx: &mut Context, id: Id) {
         self.recalls.remove(&id);
@@ -192,6 +214,7 @@ impl Callbacks {
                 "an answer covers reads that are yet to come"
             );
             assert!(request.asked.is_none_or(|(nonce, _)| nonce <= self.arrivals));
+            assert!(request.keeping.is_none_or(|(said, _)| said <= self.arrivals));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    Error, Extent, FILE_SIZE_MAX, Flush, Grant, Id, Kind, Lock, SessionId, Token,
+    Error, Extent, FILE_SIZE_MAX, Flush, Grant, Id, Kind, Lock, Outcome, SessionId, Token,
 };
 
 use super::lock_queue::{are_in_conflict, locks_on};
@@ -63,6 +63,42 @@ impl Draft<'_> {
         let grant = hold.grant;
         self.set_hold(id, session, Some(hold));
         Ok(grant)
+    }
+
+    /// Fails if the session must first hear of a truncate that has overtaken its buffer.
+    pub fn check_reconciled(&self, id: Id, session: SessionId) -> Result<(), Error> {
+        let hold = self.own.holds.get(&(id, session));
+        hold.and_then(|hold| hold.truncated_to).map_or(Ok(()), |_| Err(Error::Truncated))
+    }
+
+    /// Notes that a truncate to `size` comes after all that the file's writer has buffered.
+    pub fn overtake_buffer(&mut self, id: Id, size: u64) {
+        if let Some((writer, hold)) = self.own.buffering(id) {
+            let truncated_to = Some(hold.truncated_to.map_or(size, |other| other.min(size)));
+            self.set_hold(id, writer, Some(Hold { truncated_to, ..hold.clone() }));
+        }
+    }
+
+    /// Tells a holder what has overtaken its buffer. `is_unused` if nobody is known to have the
+    /// file open. See [`Op::Reconcile`](baton_protocol::Op::Reconcile).
+    pub fn reconcile(
+        &mut self,
+        (id, session): (Id, SessionId),
+        token: Token,
+        is_unused: bool,
+    ) -> Result<Outcome, Halt> {
+        let mut hold = self.hold(id, session, token)?;
+        let is_alone = self.own.holds_on(id).all(|(of, _)| of == session);
+        if let Some(size) = hold.truncated_to.take() {
+            self.set_hold(id, session, Some(hold));
+            Ok(Outcome::Truncated { size })
+        } else if is_unused && is_alone && !id.is_directory() && self.own.orphans.contains_key(&id)
+        {
+            self.reap(id, false)?;
+            Ok(Outcome::Removed)
+        } else {
+            Ok(Outcome::Done)
+        }
     }
 
     /// Of the other owners' locks that stand in the way of `wanted`, the one that starts lowest.

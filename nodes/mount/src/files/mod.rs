@@ -130,11 +130,16 @@ impl Files {
         }
         // An asynchronous write with `RWF_APPEND` lands at the size that the kernel believes.
         if open.uses_pages() || flags & libc::O_APPEND == 0 {
-            let mut attr = open.file.attr().await?;
+            // Whoever only writes may be about to truncate writes that another mount is keeping.
+            let fetch = async || match open.uses_pages() {
+                true => self.client.getattr_for_reading(id).await,
+                false => self.client.getattr(id).await,
+            };
+            let mut attr = fetch().await?;
             // Nothing will be revoked from us, so only a hold tells the file's writers of us.
             if attr.valid_for.is_zero() {
                 open.file.watch().await;
-                attr = open.file.attr().await?;
+                attr = fetch().await?;
             }
             self.caches.show_new_bytes(node, &attr.value).await;
         }

@@ -49,7 +49,7 @@ impl Files {
     /// which may be older than another mount's data. The request is that of `ftruncate`. So unless
     /// the file has that size anyway, we fail. A rollback ignores that, and a program can try again.
     async fn possible_rollback(&self, (node, id): (NodeId, Id), size: u64) -> Result<Leased<Attr>> {
-        let attr = self.client.getattr(id).await?;
+        let attr = self.client.getattr_for_reading(id).await?;
         if attr.value.size == size {
             return Ok(attr);
         }

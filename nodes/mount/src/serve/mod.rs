@@ -122,7 +122,8 @@ impl FileSystem {
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.long_names.then(|| self.caches.clone().shed());
-        tokio::join!(sweep, OptionFuture::from(shed), self.locks.watch_for_abandoned_locks());
+        let (locks, losses) = (self.locks.watch_for_abandoned_locks(), self.client.log_losses());
+        tokio::join!(sweep, OptionFuture::from(shed), locks, losses);
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -305,7 +306,11 @@ impl FileSystem {
             FsyncDir => done(client.sync_file(id).await),
 
             GetAttr { handle } => {
-                let attr = client.getattr(id).await?;
+                // With a handle, the kernel is about to read or to seek to the end.
+                let attr = match handle {
+                    Some(_) => client.getattr_for_reading(id).await?,
+                    None => client.getattr(id).await?,
+                };
                 names.before_attributes(&context, !attr.valid_for.is_zero()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,

@@ -1,6 +1,7 @@
 //! A mount that expires while another takes its place, and a mount that loses writes.
 
 mod calls;
+mod losses;
 mod nodes;
 
 use std::fs::{self, File, Permissions};
@@ -416,7 +417,7 @@ fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed(
     let ballast = disk.path().join("ballast");
     let room = rustix::fs::statvfs(cluster.mount(0)).map(|it| it.f_bavail * it.f_frsize).unwrap();
     rustix::fs::fallocate(read_write(&ballast), FallocateFlags::empty(), 0, room).unwrap();
-    // The first that returns and then finds no room is lost.
+    // The first that returns and then finds no room is kept.
     let mut offset = 0;
     while file.write_all_at(&vec![b'A'; 1 << 20], offset).is_ok() && offset < 96 << 20 {
         offset += 1 << 20;

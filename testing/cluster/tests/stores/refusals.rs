@@ -149,12 +149,15 @@ fn keys_that_are_withdrawn_and_given_back_give_eio_and_lose_nothing_that_was_syn
     assert_eq!(errno(fs::read(cluster.mount(1).join("plate"))), libc::EIO);
     assert_eq!(errno(publish(&cluster.mount(0).join("new"), &plate)), libc::EIO);
     await_problem(&cluster, Kind::StoreRefuses);
-    await_problem(&cluster, Kind::LostWrites);
+    assert!(cluster.log("mount-0").contains("writes are being kept"));
     assert!(cluster.log("mount-1").contains("UserSuspended"), "the mount does not say why");
 
     CEPH.tool("radosgw-admin", &["user", "enable", "--uid", "withdrawn"]);
     await_recovery(&cluster);
     assert_holds(&cluster.mount(1).join("plate"), &plate);
+    eventually("the kept write is stored", || fs::read(cluster.mount(1).join("new")).is_ok());
+    let kept = fs::read(cluster.mount(1).join("new")).unwrap();
+    assert!(!kept.is_empty() && plate.starts_with(&kept));
 }
 
 #[test]

@@ -156,7 +156,8 @@ impl<'a> File<'a> {
         }
     }
 
-    /// A sync that succeeds vouches for all before it, back to the last failure that was reported.
+    /// A sync that succeeds vouches for all before it, back to the last loss that was reported. A
+    /// store that is full or refuses loses nothing.
     /// And changes through one handle commit in order, so each vouches for those before it.
     fn learn_from_syncs(&mut self, syncs_of_all: &BTreeMap<usize, Vec<&Call>>) {
         let mut own = BTreeMap::<usize, Vec<&Call>>::new();
@@ -168,12 +169,13 @@ impl<'a> File<'a> {
             }
             let everywhere = syncs_of_all.get(&write.client).into_iter().flatten();
             let own = own[&write.client].iter().chain(everywhere).filter(|it| it.end > write.start);
-            let failed =
-                own.clone().filter(|call| matches!(call.told, Told::Failed(_) | Told::Nothing));
+            let failed = own.clone().filter(|call| match &call.told {
+                Told::Failed(error) => !error.is_refusal_by_the_store(),
+                told => matches!(told, Told::Nothing),
+            });
             let first_failure = failed.map(|call| call.start).min().unwrap_or(NEVER);
             let shares_its_fate = |later: &Call| {
-                let never_lost =
-                    || !self.history.may_have_lost(write.client, write.start..later.end);
+                let never_lost = || !self.history.may_have_expired(write.client, later.end);
                 let same_handle =
                     later.ask.handle().is_some() && later.ask.handle() == write.ask.handle();
                 later.start > write.end
@@ -203,14 +205,16 @@ impl<'a> File<'a> {
     /// client's buffer `since` then.
     pub fn buffer_binds(&self, earlier: &Call, since: Duration, observer: &Call) -> bool {
         let (history, writer) = (self.history, earlier.client);
-        let may_lose = history.may_have_lost(writer, since..observer.end);
+        let may_lose = history.may_have_expired(writer, observer.end);
         earlier.succeeded()
             && earlier.end < observer.start
             && match writer == observer.client {
                 true => !may_lose,
                 false => {
-                    history.answered(writer, earlier.start..observer.end)
-                        && !history.found_no_room(writer, since..observer.end)
+                    // Attributes are shown without kept writes, so that the file can be removed.
+                    let may_lack_it = matches!(observer.ask, Ask::Stat { .. })
+                        && history.may_have_kept(since..observer.end);
+                    history.answered(writer, earlier.start..observer.end) && !may_lack_it
                 }
             }
     }

@@ -1,32 +1,31 @@
-//! A call on a file fails only for a reason that the promises allow.
+//! A call on a file fails only for a reason that the promises allow, and only while that lasts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use baton_client::Error;
 use baton_protocol::Error as Refusal;
 
 use super::{Verdict, violation};
-use crate::history::{Ask, Call, History, Told, Victim};
+use crate::history::{Ask, Call, History, Told};
 
 pub(super) fn check(history: &History) -> Verdict {
     a_lost_handle_stays_lost(history)?;
     for call in &history.calls {
         let Told::Failed(error) = &call.told else { continue };
         let expired = || history.may_have_expired(call.client, call.end);
-        let troubled = |victim| !history.troubled(victim, Duration::ZERO..call.end).is_zero();
         let on_open_file = call.ask.handle().is_some() || call.ask.is_sync();
         let (allowed, what) = match error {
             Error::Lost => (expired(), "a client that was reachable lost its write lease"),
             Error::Refused(Refusal::Stale) if on_open_file => (
-                expired() || found_no_room(history, call),
+                expired() || was_freed_with_kept_writes(history, call),
                 "an open file vanished from under a client that was reachable",
             ),
+            // Had the store cost a write, the syncs of its file would go on blaming it.
             Error::StoreFull | Error::Refused(Refusal::NoSpace) => {
-                (troubled(Victim::Room), "a call blamed a store that had room")
+                (history.store_said_no(true, call), "a call blamed a store that had room")
             }
             Error::Store(_) => (
-                history.store_refused.iter().any(|during| during.start < call.end),
+                history.store_said_no(false, call),
                 "a call blamed a store that had refused nothing",
             ),
             Error::Refused(Refusal::Locked) => (matches!(call.ask, Ask::Lock { .. }), UNEXPECTED),
@@ -51,13 +50,16 @@ pub(super) fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// Whether the file's create was buffered, and may since have met a full store.
-fn found_no_room(history: &History, call: &Call) -> bool {
-    history.calls.iter().any(|create| {
-        matches!(create.told, Told::Entry(Some(entry)) if Some(entry.id) == call.ask.file())
-            && history.may_be_buffered(create)
-            && history.found_no_room(create.client, create.start..call.end)
-    })
+/// A file that is removed while its writes are kept is freed unless another client holds it, and a
+/// client takes a hold only within a read lease of opening the file.
+fn was_freed_with_kept_writes(history: &History, call: &Call) -> bool {
+    let before = || {
+        history.calls.iter().filter(|it| it.ask.file() == call.ask.file() && it.start < call.end)
+    };
+    let is_write = |it: &&Call| matches!(it.ask, Ask::Write { .. } | Ask::Append { .. });
+    let mut writes =
+        before().filter(is_write).filter(|it| it.client != call.client && it.succeeded());
+    writes.any(|write| history.may_have_kept(write.start..call.end))
 }
 
 /// Otherwise its later writes would land on top of the gap.

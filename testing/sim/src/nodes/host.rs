@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::gateway::KeylessRoutes;
 use super::{Cluster, Settings};
-use crate::world::{Pid, Store, moment, world};
+use crate::world::{Pid, Store};
 
 pub struct SimulatedHost {
     number: usize,
@@ -74,6 +74,10 @@ impl Host for SimulatedHost {
         self.has_witnesses
     }
 
+    fn checks_invariants(&self) -> bool {
+        true
+    }
+
     fn new_session(&self) -> SessionId {
         session_of(self.number)
     }
@@ -97,19 +101,12 @@ impl Host for SimulatedHost {
     }
 
     fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
-        let client = self.number;
-        let note = move |error: &StoreError| {
-            if matches!(error, StoreError::Full | StoreError::Refused(_)) {
-                world().store.refusals.borrow_mut().push((client, moment()));
-            }
-        };
-        let put = match &self.routes {
+        match &self.routes {
             Some(routes) => routes.clone().upload(upload).boxed(),
             None => {
                 Store::execute(self.pid, upload.into_put()).map_ok(|_| Uploaded::Stored).boxed()
             }
-        };
-        put.inspect_err(note).boxed()
+        }
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

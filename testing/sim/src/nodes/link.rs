@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_client::Link;
 use baton_protocol::message::{Reply, Rights, ToClient, ToShard};
 use baton_protocol::witness::LogMark;
-use baton_protocol::{Error, Op, ShardId};
+use baton_protocol::{Op, ShardId};
 use baton_shard::{Input, LinkId};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -141,9 +141,6 @@ fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
             }
         }
         trace!(pid.machine(), "<- s{shard} {message:?}");
-        if matches!(message, ToClient::Reply(reply) if reply.outcome == Err(Error::NoSpace)) {
-            world().store.refusals.borrow_mut().push((client, moment()));
-        }
     });
     Link { send: Box::new(send), receive: receive.boxed() }
 }

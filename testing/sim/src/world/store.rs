@@ -41,9 +41,6 @@ pub struct Store {
     pub stalled_until: Cell<Duration>,
     /// Versions are hashes of the content, as with S3, so that an old one can match again.
     pub etags: Cell<bool>,
-    /// When each client heard that an upload had found no room or was refused, which may be after
-    /// the store has recovered.
-    pub refusals: RefCell<Vec<(usize, Duration)>>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
     /// Each key that was ever damaged, with the true object until it is put back, replaced or deleted.
     damaged: RefCell<BTreeMap<String, Option<(Bytes, Version)>>>,
@@ -58,7 +55,6 @@ impl Default for Store {
             refusing: Cell::default(),
             stalled_until: Cell::default(),
             etags: Cell::default(),
-            refusals: RefCell::default(),
             objects: RefCell::default(),
             damaged: RefCell::default(),
             writes: Cell::default(),

@@ -3,8 +3,8 @@
 use baton_client::{Client, Error, File};
 use baton_protocol::message::ToShard;
 use baton_protocol::{AttrChange, Id, Kind, NewInode, Op, Timestamp};
-use baton_sim::nodes::{Actor, name};
-use baton_sim::world::{Gate, Room, Rule, ms, now, secs, sleep, within};
+use baton_sim::nodes::{Actor, Settings, name};
+use baton_sim::world::{Gate, Rule, ms, now, secs, sleep, within};
 
 use crate::stage::*;
 
@@ -151,24 +151,29 @@ fn no_delegation_is_given_in_a_directory_whose_names_another_client_caches() {
 
 #[test]
 fn a_create_that_has_heard_its_own_refusal_does_not_succeed() {
-    tell(async |stage| {
+    // The directory's hold is all that one client may have.
+    let limits = baton_shard::Limits { holds: 4, ..Default::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
         // With so small a cache, a create soon has to ask for the attributes of what it has made.
         let tar = stage.cluster.client_with(0, |options| {
             (options.buffer_names, options.cached_facts) = (true, 8);
         });
         let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
-        let full = stage.cluster.fill_store(Room::OnlyToDelete);
-        let mut buffered = 0;
-        let refused = loop {
+        let (mut buffered, mut open) = (0, Vec::new());
+        let (last, outcome) = loop {
             let (name, began) = (name(&format!("file{buffered}")), now());
-            let outcome = tar.client.create(dir, &name, NewInode::default()).await;
+            let outcome = tar.client.create_open(dir, &name, NewInode::default()).await;
             if now() > began {
-                break outcome.map(drop);
+                break (name, outcome);
             }
+            open.push(outcome);
             buffered += 1;
         };
-        assert_eq!((buffered > 0, refused), (true, Err(baton_protocol::Error::NoSpace.into())));
-        full.heal();
+        assert!(buffered > 0 && tar.client.stats().lost_writes > buffered, "it was not refused");
+        // It is then made the plain way, which may find the room that the directory's hold had.
+        let found = stage.operator.client.lookup(dir, &last).await.unwrap().value;
+        assert_eq!(outcome.ok().map(|(made, _)| made.entry.value), found);
+        drop(tar.client.unlink(dir, &last).await);
     });
 }
 

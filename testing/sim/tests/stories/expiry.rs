@@ -8,7 +8,7 @@ use baton_protocol::sabotage::Defence;
 use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, name};
-use baton_sim::world::{Room, Traffic, ms, secs, sleep};
+use baton_sim::world::{Traffic, ms, secs, sleep};
 
 use crate::defences::needs;
 use crate::stage::*;
@@ -32,15 +32,16 @@ async fn succeed(stage: &Stage) {
     stage.publish().await;
 }
 
-/// A client with a closed file `draft` in `dir`, whose only write a full store has refused.
+/// A client with a closed file `draft` in `dir`, whose only write an expiry has lost.
 async fn lose_a_write(stage: &Stage, dir: Id) -> (Actor, Entry) {
     let writer = stage.cluster.client();
     let file = writer.create_open(dir, &name("draft")).await.unwrap();
-    let full = stage.cluster.fill_store(Room::OnlyForMetadata);
+    let cut = stage.cluster.isolate_client(&writer);
     file.write(0..40).await.unwrap();
     let entry = Entry { id: file.id, ino: Ino(file.id.serial()), kind: Kind::File };
     drop(file);
-    full.lasting(secs(2)).await;
+    cut.lasting(WRITE_LEASE + 2 * READ_LEASE).await;
+    sleep(2 * READ_LEASE).await;
     (writer, entry)
 }
 
@@ -185,7 +186,7 @@ fn a_loss_ends_when_the_file_is_written_again_or_emptied_or_removed_by_anybody()
     for way in 0..4 {
         tell(async move |stage| {
             let (writer, draft) = lose_a_write(&stage, stage.shot).await;
-            assert_eq!(writer.sync_all().await, Err(Error::StoreFull));
+            assert_eq!(writer.sync_all().await, Err(Error::Lost));
             assert_eq!(writer.client.stats().lost_writes, 1);
             match way {
                 0 => writer.open(draft.id, Access::Write).write(0..40).await.map(drop),

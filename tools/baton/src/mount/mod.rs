@@ -154,6 +154,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     tokio::spawn(fail_once_revoked(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, &addresses);
+    crate::losses::answer_for(&mountpoint, mount.client().clone());
     endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
     background::announce_ready();
 

@@ -20,8 +20,7 @@ pub(super) fn allow_for_silence(history: &History, ops: &mut Vec<Op>) {
             continue;
         }
         let landed = synced(history, create, id).min(witnessed(history, ops, create, (place, id)));
-        let may_be_lost =
-            landed == NEVER && history.may_have_lost(create.client, create.start..NEVER);
+        let may_be_lost = landed == NEVER && history.may_have_expired(create.client, NEVER);
         for (op, excused) in ops.iter().zip(&mut excused) {
             let Call { client, start, end, .. } = *op.call;
             let is_in_doubt = match client == create.client {
@@ -68,7 +67,7 @@ fn witnessed(history: &History, ops: &[Op], create: &Call, (place, id): (Place, 
             is_here
                 && has_waited
                 && call.start > create.end
-                && !history.may_have_lost(create.client, create.start..call.end)
+                && !history.may_have_expired(create.client, call.end)
         };
         call.client != create.client
             && call.succeeded()

@@ -127,7 +127,7 @@ fn nor_does_one_that_gives_an_importer_no_pages_cost_it_more() {
 }
 
 #[test]
-fn the_kernel_forgets_the_size_of_a_write_that_found_no_room() {
+fn the_kernel_forgets_the_size_of_a_kept_write_that_another_client_cuts_off() {
     tell_with(Settings { mounts: 1.0, ..Settings::default() }, async |stage| {
         let (writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
@@ -135,9 +135,10 @@ fn the_kernel_forgets_the_size_of_a_write_that_found_no_room() {
         file.write(0..100).await.unwrap();
         assert_eq!(writer.stat(stage.file).await.unwrap().size, 100);
         assert_eq!(file.sync().await, Err(Error::StoreFull));
-        full.heal();
-        sleep(ms(50)).await;
+        assert_eq!(writer.stat(stage.file).await.unwrap().size, 100);
+        stage.operator.truncate(stage.file, 4).await.unwrap();
         assert_eq!(writer.stat(stage.file).await.unwrap().size, 4);
+        full.heal();
     });
 }
 

@@ -6,61 +6,28 @@
 //! - A change that somebody is waiting for is *withdrawn*, so that it is not made long after its
 //!   caller was told that it had failed. If it may have been made already, the error says so.
 //! - Writes that have returned stay buffered, and their flush is sent again until it succeeds.
-//! - A full store fails neither reads, nor removals, nor locks. They wait for room.
 
 use baton_protocol::message::{Fate, Reply};
-use baton_protocol::{Error as Refusal, Op, Seq};
+use baton_protocol::{Error as Refusal, Seq};
 
+use super::Core;
+use crate::LinkId;
+use crate::error::StoreRefusal;
+use crate::files::Files;
 use crate::requests::Purpose;
-use crate::{Core, Error, LinkId};
-
-/// How a shard's store says no.
-#[derive(Clone, Copy)]
-pub(crate) struct StoreRefusal {
-    pub is_full: bool,
-}
-
-impl StoreRefusal {
-    /// For a call that has changed nothing.
-    pub fn error(self) -> Error {
-        match self.is_full {
-            true => Error::StoreFull,
-            false => Error::Store("it refuses the server; `baton status` says why".into()),
-        }
-    }
-
-    pub fn unknown_outcome(self) -> Error {
-        Error::OutcomeUnknown { is_full: self.is_full }
-    }
-
-    /// Whether the caller of `op` gets an error, rather than waiting.
-    pub fn fails(self, op: &Op) -> bool {
-        match op {
-            Op::Unlink { .. } => !self.is_full,
-            Op::Sync { .. } => true,
-            op => !self.is_full || op.is_change(),
-        }
-    }
-}
 
 impl Core {
     /// The shard has dropped a request.
-    pub(crate) fn stranded(&mut self, (link, seq): (LinkId, Seq), why: StoreRefusal, fate: Fate) {
+    pub(super) fn stranded(&mut self, (link, seq): (LinkId, Seq), why: StoreRefusal, fate: Fate) {
         let session = &mut self.session;
         let (turn, links) = (&mut session.turn, &mut session.links);
         let Some(pending) = session.requests.rest(turn, links, (link, seq)) else { return };
         let (id, purpose) = (pending.op.target(), pending.purpose);
-        let (caller, may_withdraw) = match purpose {
-            Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
-                (Some(ticket), why.fails(&pending.op))
-            }
-            _ => {
-                session.stranded.insert(id, why);
-                turn.wake_by(turn.now + session.config.leases.read / 16);
-                (None, matches!(purpose, Purpose::FileChange(_)) && self.files.may_withdraw(id))
-            }
-        };
-        if !may_withdraw {
+        if purpose.caller().is_none() {
+            self.stranded.insert(id, why);
+            turn.wake_by(turn.now + session.config.leases.read / 16);
+        }
+        if !has_caller(&self.files, purpose) {
             return;
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();
@@ -73,7 +40,7 @@ impl Core {
             }
         } else if fate != Fate::Unmade {
             pending.is_abandoned = true;
-            match caller {
+            match purpose.caller() {
                 Some(ticket) => turn.done(ticket, Err(why.unknown_outcome())),
                 None => self.files.abandon_change(session, id, why),
             }
@@ -83,16 +50,22 @@ impl Core {
     }
 
     /// Fails the calls that wait behind the files' stranded requests. One pass serves for many.
-    pub(crate) fn fail_stranded_calls(&mut self) {
-        let stranded = std::mem::take(&mut self.session.stranded);
+    pub(super) fn fail_stranded_calls(&mut self) {
+        let stranded = std::mem::take(&mut self.stranded);
         let Some(&any) = stranded.values().next() else { return };
         // A hold that cannot be confirmed makes all of the client's changes wait, on every shard.
         let everywhere = self.is_in_doubt().then_some(any);
         if let Some(why) = everywhere {
-            self.session.requests.withdraw_calls(why);
+            self.session.requests.withdraw_calls(why, |purpose| has_caller(&self.files, purpose));
         }
-        self.files.fail_waiting_calls(&mut self.session, any, |id| {
+        self.files.fail_waiting_calls(&mut self.session, |id| {
             stranded.get(&id).or(stranded.get(&id.home())).copied().or(everywhere)
         });
     }
+}
+
+/// Whether somebody is waiting for the request, and can be told that it has failed.
+fn has_caller(files: &Files, purpose: Purpose) -> bool {
+    purpose.caller().is_some()
+        || matches!(purpose, Purpose::FileChange(id) if files.may_withdraw(id))
 }

@@ -1,0 +1,168 @@
+//! The calls on open files, and on files that have something buffered.
+
+use std::ops::Range;
+
+use baton_protocol::permission::Permit;
+use baton_protocol::{AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Timestamp};
+
+use super::{Core, Moment};
+use crate::losses::Missing;
+use crate::{
+    Access, Answer, Attr, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
+};
+
+impl Core {
+    pub fn open(&mut self, id: Id, access: Access) -> Handle {
+        self.open_in(self.generation(), id, access)
+    }
+
+    /// For a call that began in `generation`, which may be over by now.
+    pub fn open_in(&mut self, generation: Generation, id: Id, access: Access) -> Handle {
+        let handle = self.files.reserve_handle(generation, access);
+        self.files.bind(&mut self.session, handle, id);
+        handle
+    }
+
+    /// Shows the permit with each request about the file, until the handle is closed.
+    pub fn keep_permit(&mut self, open: (Id, Handle), permit: Permit) {
+        self.session.requests.keep_permit(open, permit);
+    }
+
+    /// What is left is flushed and released in the background.
+    pub fn close(&mut self, handle: Handle) {
+        self.files.close(&mut self.session, handle);
+    }
+
+    /// Fails if the file was being written through the handle when the client expired, since a read
+    /// might not show what was written. Other old handles read on.
+    pub fn check_open(&mut self, handle: Handle) -> Result<(), Error> {
+        if self.files.reads_on(handle) { Ok(()) } else { self.check_generation(handle) }
+    }
+
+    /// Fails if the handle was opened before the client expired.
+    pub fn check_generation(&mut self, handle: Handle) -> Result<(), Error> {
+        self.files.check_generation(&self.session, handle).map(drop)
+    }
+
+    pub fn write(&mut self, ticket: Ticket, handle: Handle, write: Write, mtime: Timestamp) {
+        self.files.write(&mut self.session, ticket, handle, write, mtime);
+    }
+
+    /// Never waits for another holder: it fails with `Locked`.
+    pub fn lock(&mut self, ticket: Ticket, handle: Handle, lock: Lock) {
+        self.files.lock(&mut self.session, ticket, handle, lock);
+    }
+
+    /// The caller of [`Core::lock`] has gone without its answer, so it must not get the lock.
+    pub fn cancel_lock(&mut self, ticket: Ticket, id: Id) {
+        self.files.cancel_lock(&mut self.session, ticket, id);
+    }
+
+    /// Done once the open file has a hold, or at once if that is long overdue.
+    pub fn watch(&mut self, ticket: Ticket, id: Id) {
+        self.files.watch(&mut self.session, id, Some(ticket));
+    }
+
+    /// Whether some write to it has returned and is not committed.
+    pub fn is_dirty(&self, id: Id) -> bool {
+        self.files.is_dirty(id)
+    }
+
+    /// Whether this client may buffer writes to the file, so that no other can be making any.
+    pub fn is_sole_writer(&self, id: Id) -> bool {
+        self.files.is_sole_writer(&self.session, id)
+    }
+
+    /// `None` while other clients may be writing to the file.
+    pub fn tenure(&self, id: Id) -> Option<Tenure> {
+        self.files.tenure(id)
+    }
+
+    /// Whether this client has an `fcntl` lock on the file.
+    pub fn has_record_lock(&self, id: Id) -> bool {
+        self.files.has_record_lock(id)
+    }
+
+    pub fn dirty_files(&self) -> Vec<Id> {
+        self.files.dirty_files()
+    }
+
+    /// Done once every write to the file that has returned is committed or lost. Fails if the store
+    /// refuses them, and they are then kept.
+    pub fn flush_and_wait(&mut self, ticket: Ticket, id: Id) {
+        self.files.flush_and_wait(&mut self.session, ticket, id, false);
+    }
+
+    /// The same for a caller who is about to ask the file's shard. If the outcome is `Outcome::Kept`,
+    /// the answer will lack writes, which [`Core::attr_with_kept_writes`] and
+    /// [`Core::view_with_kept_writes`] add.
+    pub fn flush_for_reading(&mut self, ticket: Ticket, id: Id) {
+        self.files.flush_and_wait(&mut self.session, ticket, id, true);
+    }
+
+    /// Lays the kept writes over an answer that was `asked` for then. `None` if they have since been
+    /// committed or cut off, so that the two may not fit together.
+    pub fn attr_with_kept_writes(&self, id: Id, asked: Moment, answer: &Answer) -> Option<Attr> {
+        let attr = answer.attr(id).filter(|_| self.files.is_unchanged_since(id, asked.0))?;
+        Some(self.files.with_buffered_writes(id, &attr))
+    }
+
+    /// See [`Core::attr_with_kept_writes`].
+    pub fn view_with_kept_writes(
+        &self,
+        (id, range): (Id, Range<u64>),
+        asked: Moment,
+        answer: &Answer,
+    ) -> Result<Option<View>, Error> {
+        if !self.files.is_unchanged_since(id, asked.0) {
+            return Ok(None);
+        }
+        let (attr, layout) = answer.known_layout(id)?;
+        self.files.view(id, (attr, &layout), range).map(Some).ok_or(Error::BadAnswer)
+    }
+
+    pub fn urgency(&self, id: Id, block: BlockId) -> Urgency {
+        self.files.urgency(id, block)
+    }
+
+    /// The outcome of an [`Effect::Upload`](crate::Effect::Upload). The driver waits out a slow
+    /// store itself, and reports one that is full or refuses.
+    pub fn uploaded(&mut self, id: Id, block: BlockId, result: Result<BlockHash, Error>) {
+        self.files.uploaded(&mut self.session, id, block, result);
+    }
+
+    /// Creates a file or symlink without waiting for anybody, if a delegation allows that. With
+    /// `open`, it is also opened for writing.
+    pub fn create_buffered(
+        &mut self,
+        place: (Id, &Name),
+        new: &NewInode,
+        open: bool,
+        at: Timestamp,
+    ) -> Option<(Entry, Option<Handle>)> {
+        self.files.create_buffered(&mut self.session, place, new, open, at)
+    }
+
+    /// Makes the change ride in the next flush, if a delegation allows that.
+    pub fn set_attr_buffered(&mut self, id: Id, change: &AttrChange, at: Timestamp) -> bool {
+        self.files.set_attr_buffered(&mut self.session, id, change, at)
+    }
+
+    /// Whether no other client can be caching names in the directory.
+    pub fn has_delegation(&self, dir: Id) -> bool {
+        self.files.has_delegation(dir)
+    }
+
+    /// Whether the shard has refused a file that has only just been born. A lost lease does not
+    /// count, since it may have been lost after the create. If it has, the caller must make the
+    /// create again and report the outcome, so the name is missed by nobody.
+    pub fn take_refusal(&mut self, id: Id, name: &Name) -> bool {
+        let losses = &mut self.session.losses;
+        let was_refused = matches!(losses.check(id), Err(Error::Refused(_)));
+        if was_refused {
+            losses.forget(id);
+            losses.repair(id.home(), Missing::Name(name.hashed()));
+        }
+        was_refused
+    }
+}

@@ -1,0 +1,199 @@
+//! What the shards say.
+
+use baton_protocol::message::{Cap, Reply, ToClient, ToShard};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Error as Refusal, Id, NameHash, Op, Outcome, Tick};
+
+use super::Core;
+use crate::answer::Learned;
+use crate::error::StoreRefusal;
+use crate::links::Heard;
+use crate::losses::Missing;
+use crate::requests::{Pending, Purpose};
+use crate::session::Session;
+use crate::{Answer, Effect, Error, LinkId};
+
+impl Core {
+    pub fn receive(&mut self, link: LinkId, message: ToClient) {
+        let Session { turn, links, .. } = &mut self.session;
+        turn.stats.messages += 1;
+        let heard = links.heard(turn, link);
+        if matches!(heard, Heard::Closed) {
+            return;
+        }
+        if let ToClient::Greeting(greeting) = &message {
+            links.saw_clock(turn.now, link.shard, greeting.clock);
+            // This comes before anything is sent again by the new link.
+            if greeting.evicted.is_some_and(|ordered| turn.write_lease.is_new_eviction(ordered))
+                && !is_off(Defence::EvictionsAreAnnounced)
+            {
+                self.expire();
+            }
+        }
+        let Session { config, turn, links, cache, requests, unsettled, .. } = &mut self.session;
+        if matches!(heard, Heard::Greeting) {
+            if config.waits_for_store {
+                turn.send(link, ToShard::WaitForStore);
+            }
+            unsettled.relinked(turn, link);
+            requests.relinked(turn, links, link.shard);
+        }
+        if let ToClient::Reply(Reply { lease, .. }) | ToClient::Renewed { lease, .. } = message {
+            links.promised(link.shard, turn.now + lease);
+        }
+        if let ToClient::Reply(Reply { early: Some(mark), .. }) = message {
+            unsettled.shown(link.shard, mark);
+        }
+        match message {
+            ToClient::Reply(Reply { seq, outcome: Err(Refusal::Overdue), .. }) => {
+                requests.overdue(turn, links, (link, seq));
+            }
+            ToClient::Reply(reply) => {
+                let was_in_doubt = self.is_in_doubt();
+                self.replied(link, reply);
+                if self.session.has_expired {
+                    self.expire();
+                } else if was_in_doubt && !self.is_in_doubt() {
+                    self.files.poll(&mut self.session);
+                }
+            }
+            ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
+            ToClient::CannotSettle { is_full } => {
+                unsettled.fail_syncs(turn, link.shard, &StoreRefusal { is_full }.error());
+            }
+            ToClient::Clock(clock) => links.saw_clock(turn.now, link.shard, clock),
+            ToClient::Redirect { seq, subtree, shard } => {
+                requests.redirected(turn, links, (link, seq), (subtree, shard));
+            }
+            ToClient::Greeting(greeting) => requests.map.greeted(link.shard, greeting.owners),
+            ToClient::Resumed => requests.distrust_sent(Some(link)),
+            ToClient::Renewed { nonce, lease } => {
+                let asked = if is_off(Defence::LeaseFromSending) { turn.now } else { Tick(nonce) };
+                links.extend_lease(link, asked.min(turn.now), lease);
+            }
+            ToClient::Revoke { number, cap } => {
+                turn.stats.revocations += 1;
+                cache.revoke(cap);
+                cache.stale.extend(requests.told(cap));
+                self.session.pass_on_stale();
+                // Ahead of the acknowledgement, so that the writer's first flush knows of us.
+                if let Cap::Inode(id) = cap {
+                    self.files.revoked(&mut self.session, id, link);
+                }
+                self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
+            }
+            ToClient::FlushRequest { id, nonce } => {
+                requests.flush_requested_by(turn, links, link.shard, id);
+                self.files.flush_requested(&mut self.session, id, link, nonce);
+            }
+            ToClient::CatchUp { id, nonce } => {
+                turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
+            }
+            ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
+            ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
+            ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
+            ToClient::StoreRefuses { seq, is_full, fate } => {
+                self.stranded((link, seq), StoreRefusal { is_full }, fate);
+            }
+            ToClient::AckRequest { bytes } => turn.send(link, ToShard::Ack { bytes }),
+            ToClient::Moved { .. } if is_off(Defence::MovedCapsTheLease) => {}
+            ToClient::Moved { id, region, to } => {
+                requests.map.moved(&region, to);
+                cache.moved(link, links.lease_until(link), id, &region);
+                links.follow_move(turn, link.shard, to);
+                if is_off(Defence::OnlyTheImporterAdopts)
+                    && let Some(importer) = links.current(to)
+                {
+                    cache.adopted(importer, id, &region);
+                }
+            }
+            ToClient::Adopted { id, region } => {
+                requests.map.moved(&region, link.shard);
+                if !cache.adopted(link, id, &region) && !is_off(Defence::LateGrantsAreRefused) {
+                    requests.distrust_sent(None);
+                }
+            }
+        }
+    }
+
+    pub(super) fn replied(&mut self, link: LinkId, reply: Reply) {
+        let session = &mut self.session;
+        let pending = session.requests.answered(&mut session.turn, &mut session.links, reply.seq);
+        let Some(pending) = pending else { return };
+        let facts = reply.facts.into_iter().filter_map(Learned::decode).collect::<Vec<_>>();
+        let asked = pending.first_sent.expect("only what was sent is answered");
+        session.links.extend_lease(link, asked, reply.lease);
+        session.learn(link, asked, &pending, reply.outcome.as_ref().ok(), &facts);
+        if let Ok(outcome) = &reply.outcome {
+            session.unsettled.made((link.shard, reply.early), (reply.seq, &pending.op), outcome);
+        }
+
+        let answer = reply.outcome.map(|outcome| Answer { outcome, offset: 0, facts });
+        let is_void = reply.seq < session.turn.write_lease.void_below();
+        let answer = answer.map_err(|refusal| error_for(refusal, &pending, is_void));
+        if let (Some((dir, name)), Ok(_)) = (name_made_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
+        }
+        if let (Some((dir, name)), Ok(_)) = (name_removed_by(&pending.op), &answer) {
+            session.losses.repair(dir, Missing::Name(name));
+        }
+        match pending.purpose {
+            Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _) => {
+                if let Ok(Answer { outcome: Outcome::Created { entry, grant }, .. }) = &answer {
+                    let handle = pending.purpose.handle();
+                    self.files.created(session, handle, entry.id, (reply.seq, asked), *grant);
+                }
+                if matches!(answer, Err(Error::Refused(Refusal::Truncated))) {
+                    self.files.truncated(session, pending.op.target());
+                }
+                session.turn.done(ticket, answer);
+            }
+            Purpose::AsyncCreate(id) => {
+                let (_, name) = name_made_by(&pending.op).expect("a create makes a name");
+                self.files.registered(session, (id, name), answer);
+            }
+            Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
+            Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
+        }
+        for cap in pending.handled {
+            if let Cap::Inode(id) = cap {
+                self.files.inode_changed(session, id, pending.purpose.caller().is_some());
+            }
+        }
+    }
+}
+
+/// What a shard's refusal means for the request's caller. A request `is_void` if the client has
+/// expired since it was made.
+fn error_for(refusal: Refusal, pending: &Pending, is_void: bool) -> Error {
+    // These ask for the request to be made again, as a new one.
+    let is_for_now = matches!(refusal, Refusal::PastGrant | Refusal::Truncated);
+    match (refusal, pending.withdrawn) {
+        // It tells of the expiry that we know of, and not of another.
+        (Refusal::Expired, _) if is_void && pending.op.is_guarded() => Error::Lost,
+        _ if is_void && pending.op.is_guarded() && is_for_now => Error::Lost,
+        // Nor may the writes of an earlier generation be kept and sent again.
+        _ if is_void && matches!(pending.op, Op::Flush(_)) => Error::Lost,
+        (_, Some(why)) if is_for_now || refusal == Refusal::Withdrawn => why.error(),
+        (Refusal::Withdrawn, None) => Error::BadAnswer,
+        (Refusal::Kept { is_full }, _) => Error::of_kept_writes(is_full),
+        (refusal, _) => Error::Refused(refusal),
+    }
+}
+
+fn name_made_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Create { dir, name, .. } | Op::Link { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Register(create) => Some((create.dir, create.name.hashed())),
+        Op::Rename(rename) => Some((rename.to_dir, rename.to_name.hashed())),
+        _ => None,
+    }
+}
+
+fn name_removed_by(op: &Op) -> Option<(Id, NameHash)> {
+    match op {
+        Op::Unlink { dir, name, .. } => Some((*dir, name.hashed())),
+        Op::Rename(rename) => Some((rename.from_dir, rename.from_name.hashed())),
+        _ => None,
+    }
+}

@@ -1,0 +1,246 @@
+//! The core itself. Calls and messages come in here, and go to the part that they concern.
+
+mod files;
+mod messages;
+mod stranded;
+mod syncs;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::message::{Listing, ToShard};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Entry, Id, Name, NameHash, Op, Seq, Tick};
+
+use crate::error::StoreRefusal;
+use crate::files::Files;
+use crate::requests::Purpose;
+use crate::session::Session;
+use crate::write_lease::NEVER;
+use crate::{
+    Attr, Config, DirPage, Effect, Error, Generation, Handle, Leased, LinkId, Stats, Ticket, View,
+};
+
+/// One life of one client.
+pub struct Core {
+    session: Session,
+    files: Files,
+    /// The files whose requests a shard has dropped since the last poll, because of its store.
+    stranded: BTreeMap<Id, StoreRefusal>,
+}
+
+/// A moment in a client's life, by the requests that it had made until then.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment(Seq);
+
+impl Core {
+    pub fn new(config: Config) -> Core {
+        Core { session: Session::new(config), files: Files::default(), stranded: BTreeMap::new() }
+    }
+
+    /// Sets the time of the calls that follow. Read the clock after their input has arrived.
+    pub fn at(&mut self, now: Tick) -> &mut Core {
+        self.session.turn.now = now;
+        self
+    }
+
+    /// What the driver must now do, in order.
+    pub fn effects(&mut self) -> Vec<Effect> {
+        while let Some((op, purpose, began)) = self.session.held_back.pop_front() {
+            match purpose {
+                Purpose::Call(ticket) | Purpose::CreateOpen(ticket, _)
+                    if op.is_guarded() && began != self.generation() =>
+                {
+                    self.session.turn.done(ticket, Err(Error::Lost));
+                }
+                _ => self.ask_in_order(op, purpose),
+            }
+        }
+        self.session.cache.shrink();
+        self.session.pass_on_stale();
+        std::mem::take(&mut self.session.turn.effects)
+    }
+
+    /// When to [`poll`](Core::poll) next. `None` while the client is idle.
+    pub fn wake(&self) -> Option<Tick> {
+        Some(self.session.turn.wake).filter(|wake| *wake != NEVER)
+    }
+
+    pub fn poll(&mut self) {
+        self.session.links.mute().into_iter().for_each(|link| self.unlinked(link));
+        self.session.turn.wake = NEVER;
+        self.fail_stranded_calls();
+        let session = &mut self.session;
+        self.files.poll(session);
+        self.files.retry(session);
+        session.requests.poll(&mut session.turn, &mut session.links);
+        session.unsettled.poll(&mut session.turn, &mut session.links);
+        session.links.poll(&mut session.turn);
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.session.turn.stats
+    }
+
+    pub fn moment(&self) -> Moment {
+        Moment(self.session.requests.last())
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.session.turn.write_lease.generation()
+    }
+
+    /// Whether the client may be about to expire, or may have expired without knowing it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.session.turn.write_lease.is_in_doubt(self.session.turn.now)
+    }
+
+    /// For how long the client may have been expired without knowing it.
+    pub fn lease_lapsed_for(&self) -> Option<std::time::Duration> {
+        self.session.turn.write_lease.lapsed_for(self.session.turn.now)
+    }
+
+    pub fn cached_name(&mut self, dir: Id, name: &Name) -> Option<Leased<Option<Entry>>> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.name(turn, links, dir, name).inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    pub fn cached_attr(&mut self, id: Id) -> Option<Leased<Attr>> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        let (cached, until) = cache.inode(turn, links, id)?;
+        let valid_for = until.min(cached.times_until) - turn.now;
+        (!valid_for.is_zero()).then(|| {
+            turn.stats.cache_hits += 1;
+            let valid_for = if self.files.is_changing(id) { Duration::ZERO } else { valid_for };
+            Leased { value: self.files.with_buffered_writes(id, &cached.attr), valid_for }
+        })
+    }
+
+    /// Whether a lease covers the directory's names that have been given out and not revoked.
+    pub fn has_lease_on(&mut self, dir: Id) -> bool {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.has_lease_on(turn, links, dir)
+    }
+
+    pub fn cached_page(&mut self, dir: Id, after: NameHash) -> Option<DirPage> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.page(turn, links, dir, after).inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    pub fn cached_view(&mut self, id: Id, range: Range<u64>) -> Option<View> {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        let (cached, _) = cache.inode(turn, links, id)?;
+        self.files
+            .view(id, (&cached.attr, &cached.layout), range)
+            .inspect(|_| turn.stats.cache_hits += 1)
+    }
+
+    /// Whether asking for the whole directory would only fetch what we have.
+    pub fn has_listing(&self, dir: Id) -> bool {
+        self.session.cache.has_listing(dir)
+    }
+
+    /// Called before asking for a file's layout: whether to ask for its neighbours' data as well.
+    pub fn wants_neighbours(&mut self, id: Id) -> bool {
+        self.session.cache.wants_neighbours(id)
+    }
+
+    /// Called when a read must wait for the store. May return the file's neighbours, as a hint of
+    /// what will be read next. It may be out of date.
+    pub fn had_to_fetch(&mut self, id: Id) -> Option<Arc<Listing>> {
+        self.session.cache.had_to_fetch(id)
+    }
+
+    /// Asks a shard. Requests that name a hold are the core's own business.
+    pub fn call(&mut self, ticket: Ticket, op: Op) {
+        match op {
+            Op::SetAttr { id, change } => {
+                self.files.set_attr(&mut self.session, ticket, id, change);
+            }
+            op => self.ask_in_order(op, Purpose::Call(ticket)),
+        }
+    }
+
+    /// Begins a new generation: fails every change that has not left, and voids those that have.
+    fn expire(&mut self) {
+        let session = &mut self.session;
+        session.turn.stats.expiries += 1;
+        session.turn.effects.push(Effect::Expired);
+        session.requests.void_all(&mut session.turn, &mut session.links);
+        session.has_expired = false;
+        self.files.expire(session);
+    }
+
+    fn ask_in_order(&mut self, op: Op, purpose: Purpose) {
+        if let Some((op, purpose)) = self.files.hold_back(&mut self.session, op, purpose) {
+            self.session.ask(op, purpose);
+        }
+    }
+
+    /// Asks for a `Create` with `write`. If that succeeds, the handle has the file open.
+    pub fn create_open(&mut self, ticket: Ticket, op: Op) -> Handle {
+        let handle = self.files.reserve_handle(self.generation(), crate::Access::Write);
+        self.ask_in_order(op, Purpose::CreateOpen(ticket, handle));
+        handle
+    }
+
+    /// An [`Effect::Dial`] has reached a shard, and nothing has been received from it yet.
+    pub fn connected(&mut self, link: LinkId) {
+        self.session.links.connected(&mut self.session.turn, link);
+    }
+
+    /// The link has ended, or could not be made.
+    pub fn unlinked(&mut self, link: LinkId) {
+        if self.session.links.broke(&mut self.session.turn, link)
+            && !is_off(Defence::BrokenLinksDropTheCache)
+        {
+            self.session.cache.unlinked(link);
+            // A file may move while we cannot be told, and its importer will wait for us only
+            // a read lease from when we were last heard. A flush finds it.
+            self.files.seal_all(&mut self.session);
+            // Open files need to be covered again, before a writer can overlook them.
+            self.files.poll(&mut self.session);
+        }
+    }
+
+    /// The upper cache has carried out an [`Effect::CatchUp`].
+    pub fn caught_up(&mut self, id: Id, (link, nonce): (LinkId, u64)) {
+        self.session.turn.send(link, ToShard::CaughtUp { id, nonce });
+    }
+
+    /// The upper cache has carried out an [`Effect::Forget`].
+    pub fn forgotten(&mut self, number: u64) {
+        self.session.upper.forgotten(&mut self.session.turn, number);
+    }
+
+    /// One more step towards the end of the session. Returns whether it has come: every file is
+    /// flushed and released, no cache has anything, and the shards have been told.
+    ///
+    /// If it `gives_up`, it does not wait for a store that says no, and the writes that are being
+    /// kept are lost.
+    pub fn wind_down(&mut self, gives_up: bool) -> bool {
+        let session = &mut self.session;
+        self.files.close_all(session);
+        if gives_up && self.files.give_up(session, !self.stranded.is_empty()) {
+            return true;
+        }
+        if !self.files.is_empty() || session.requests.has_changes() || !session.held_back.is_empty()
+        {
+            return false;
+        }
+        session.cache.clear();
+        session.pass_on_stale();
+        if session.upper.is_settled() {
+            session.links.say_goodbye(&mut session.turn);
+        }
+        session.upper.is_settled()
+    }
+
+    /// Panics if the parts of the client disagree. It holds whenever the effects have been taken.
+    pub fn check_invariants(&self) {
+        self.session.check_invariants();
+        self.files.check_invariants(&self.session);
+    }
+}

@@ -1,0 +1,113 @@
+//! What syncs, renames and operators are told of writes that are [lost](crate::losses), kept or
+//! [answered early](crate::unsettled).
+
+use std::ops::Range;
+
+use baton_protocol::witness::LogMark;
+use baton_protocol::{Id, ShardId};
+
+use super::{Core, Moment};
+use crate::losses::Missing;
+use crate::{Effect, Error, Handle, Ticket, Unstored};
+
+impl Core {
+    /// For `close`: fails if the handle's next `fsync` is already bound to.
+    pub fn check_writes(&mut self, handle: Handle) -> Result<(), Error> {
+        self.files.check_writes(&self.session, handle)
+    }
+
+    /// What `fsync` reports, once the file's writes are committed or lost.
+    pub fn report_loss(&mut self, handle: Handle) -> Result<(), Error> {
+        let id = self.files.report_loss(&self.session, handle)?;
+        self.check_complete(id)
+    }
+
+    /// The same, but only of what was lost while the handle was open.
+    pub fn report_own_loss(&mut self, handle: Handle) -> Result<(), Error> {
+        self.files.report_loss(&self.session, handle).map(drop)
+    }
+
+    pub fn may_write(&mut self, handle: Handle) -> bool {
+        self.files.is_writer(handle) && self.check_generation(handle).is_ok()
+    }
+
+    /// Fails if the file lacks a write that has been lost.
+    pub fn check_complete(&self, id: Id) -> Result<(), Error> {
+        self.session.losses.check(id)
+    }
+
+    /// Fails if the client has lost track of which files are incomplete.
+    pub fn check_losses_are_known(&self) -> Result<(), Error> {
+        self.session.losses.has_overflowed()
+    }
+
+    /// Fails once for any losses since the last time, whether or not they have been repaired.
+    pub fn report_any_loss(&mut self) -> Result<(), Error> {
+        self.session.losses.report_anywhere()
+    }
+
+    /// The incomplete files that follow `after`, in order.
+    pub fn incomplete_files(&self, after: Option<Id>) -> impl Iterator<Item = Id> {
+        self.session.losses.after(after)
+    }
+
+    /// The incomplete files, and then those whose writes are being kept.
+    pub fn unstored(&self) -> Vec<Unstored> {
+        self.session.losses.list().chain(self.files.kept()).collect()
+    }
+
+    /// The file has no name any more. Unless it is open here, nobody can miss what it lacks.
+    pub fn forget_loss(&mut self, id: Id) {
+        if !self.files.is_open(id) {
+            self.session.losses.forget(id);
+        }
+    }
+
+    /// A person accepts these files as they are, so they are no longer incomplete.
+    pub fn acknowledge_losses(&mut self, files: &[Id]) {
+        self.session.losses.acknowledge(files);
+    }
+
+    /// The upper cache has dropped writes of its own, which their callers believe to be made.
+    pub fn lost_above(&mut self, id: Id, bytes: Range<u64>, why: &Error) {
+        self.session.lose(id, why, vec![Missing::Bytes(bytes)]);
+    }
+
+    /// A program has stored into these bytes, and a [`Write::Back`](crate::Write::Back) through the
+    /// handle has written them. That makes up for whatever was lost there.
+    pub fn stored(&mut self, handle: Handle, bytes: Range<u64>) {
+        if let Ok(id) = self.files.check_generation(&self.session, handle) {
+            self.session.losses.repair(id, Missing::Bytes(bytes));
+        }
+    }
+
+    /// Whether the file's owner has stored all that it had done when a sync `began`. It has if it
+    /// has committed a flush that was asked for since then.
+    pub fn owner_has_stored(&self, id: Id, Moment(began): Moment) -> bool {
+        self.session.unsettled.has_flushed(id, began)
+    }
+
+    /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
+    pub fn settle(&mut self, ticket: Ticket) {
+        let session = &mut self.session;
+        session.unsettled.settle(&mut session.turn, &mut session.links, ticket);
+        if session.unsettled.has_syncs() {
+            session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
+        }
+    }
+
+    /// A hold that was lost with early replies is found to have expired when it is next used.
+    pub(super) fn settled(&mut self, shard: ShardId, kept: LogMark, is_final: bool) {
+        let session = &mut self.session;
+        let lost = session.unsettled.settled(&mut session.turn, shard, kept, is_final);
+        let Some(lost) = lost else { return };
+        session.turn.stats.lost_answers += 1;
+        session.turn.effects.push(Effect::AnswersLost { shard });
+        session.cache.clear();
+        session.losses.record_unplaced(&Error::Lost);
+        self.files.fail_next_syncs(&Error::Lost);
+        for (id, missing) in lost {
+            session.losses.record(id, &Error::Lost, [missing]);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! One step of the core: its time, and what the driver must do afterwards.
+
+use baton_protocol::message::ToShard;
+use baton_protocol::{BlockId, Id, ShardId, Tick};
+use bytes::Bytes;
+
+use crate::write_lease::{NEVER, WriteLease};
+use crate::{Answer, Config, Error, LinkId, Stale, Stats, Ticket};
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Connect, tell `connected`, and then pass each message to `receive`. Report failure, or the
+    /// end, to `unlinked`.
+    Dial(LinkId),
+    Send(LinkId, ToShard),
+    Close(LinkId),
+    /// Only the first for a ticket counts. Another can follow [`Error::OutcomeUnknown`].
+    Done(Ticket, Result<Answer, Error>),
+    /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
+    Watched(Id),
+    /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
+    CatchUp(Id, Option<(LinkId, u64)>),
+    /// Store the concatenated pieces as one block, and tell `uploaded`. A block that the store has
+    /// refused comes again, with the same bytes.
+    Upload {
+        file: Id,
+        block: BlockId,
+        pieces: Vec<Bytes>,
+    },
+    /// Delete a block that will never be committed. If that fails, the collector will.
+    Discard {
+        file: Id,
+        block: BlockId,
+    },
+    /// Make the upper cache drop these, and tell `forgotten`.
+    Forget {
+        number: u64,
+        stale: Vec<Stale>,
+    },
+    /// It is this owner's turn to take the lock for which it has queued.
+    Unlocked {
+        id: Id,
+        owner: u64,
+    },
+    /// The client has expired, and a new [`Generation`] has begun.
+    Expired,
+    /// The shard has lost changes that it had made for this client, or had shown it, in early replies.
+    AnswersLost {
+        shard: ShardId,
+    },
+    /// The store has begun to refuse writes that had returned to their callers. They are kept.
+    Keeping {
+        why: Error,
+    },
+    /// Changes to the file that had returned to their callers have been dropped.
+    Lost {
+        file: Id,
+        bytes: u64,
+        why: Error,
+    },
+}
+
+/// The time of the current step, and all that steps have to say to the driver.
+pub(crate) struct Turn {
+    pub now: Tick,
+    pub wake: Tick,
+    pub effects: Vec<Effect>,
+    pub stats: Stats,
+    pub write_lease: WriteLease,
+}
+
+impl Turn {
+    pub fn new(config: &Config) -> Turn {
+        let (effects, stats) = Default::default();
+        let write_lease = WriteLease::new(config.leases.write);
+        Turn { now: Tick(0), wake: NEVER, effects, stats, write_lease }
+    }
+
+    pub fn send(&mut self, link: LinkId, message: ToShard) {
+        self.stats.messages += 1;
+        self.effects.push(Effect::Send(link, message));
+    }
+
+    pub fn done(&mut self, ticket: Ticket, result: Result<Answer, Error>) {
+        self.effects.push(Effect::Done(ticket, result));
+    }
+
+    pub fn wake_by(&mut self, time: Tick) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Whether `time` has come. If not, we will be woken when it does.
+    pub fn reached(&mut self, time: Tick) -> bool {
+        if self.now < time {
+            self.wake_by(time);
+        }
+        self.now >= time
+    }
+}

@@ -1,0 +1,14 @@
+//! The shape of the crate, as its `lib.rs` describes it.
+
+use baton_layers::Sources;
+
+#[test]
+fn imports_run_one_way() {
+    #[rustfmt::skip]
+    let lowest_first = [
+        "error", "extents", "interface", "answer", "write_lease", "turn",
+        "links", "route", "lane", "requests", "cache", "upper",
+        "losses", "retries", "unsettled", "session", "files", "client",
+    ];
+    Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
+}

@@ -1,0 +1,181 @@
+//! Life after a lost write, and writes that a full store must not lose.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use baton_test_stores::Disk;
+use baton_testing::{Cluster, eventually, syncfs};
+use rustix::fs::FallocateFlags;
+
+use crate::{
+    Farm, Frozen, Mapping, SIZE, assert_eio, assert_holds, farm, lock, put, read_write, turn,
+};
+
+/// Has the first mount lose whatever `write` leaves in its buffers.
+fn lose(farm: &Farm, write: impl FnOnce()) {
+    let held = lock(&farm.here);
+    write();
+    let frozen = Frozen::new(farm);
+    drop((lock(&farm.there), frozen));
+    assert_eio(held.write_at(b"late", 0));
+}
+
+/// The state of each file that `baton losses` lists, with its path from `top`.
+fn losses((cluster, top): (&Cluster, &Path), below: &str, options: &[&str]) -> Vec<String> {
+    let path = top.join(below);
+    let report = cluster.json(&[&["losses", path.to_str().unwrap()], options].concat());
+    let describe = |file: &serde_json::Value| {
+        let path = Path::new(file["path"].as_str().unwrap_or_default());
+        let path = path.strip_prefix(top).unwrap_or(path);
+        format!("{} {}", file["state"].as_str().unwrap(), path.display())
+    };
+    let mut files = Vec::from_iter(report["files"].as_array().unwrap().iter().map(describe));
+    files.sort();
+    files
+}
+
+fn sql(database: &Path, statements: &str) -> String {
+    let output = Command::new("sqlite3").arg(database).arg(statements).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn losses_are_logged_and_listed_by_path_and_end_when_they_are_acknowledged() {
+    let farm = farm();
+    fs::create_dir(farm.here.join("shot")).unwrap();
+    put(&farm.here.join("born"), b'0');
+    fs::rename(farm.here.join("born"), farm.here.join("shot/moved")).unwrap();
+    let files = ["log", "shot/moved"].map(|name| read_write(&farm.here.join(name)));
+    lose(&farm, || files.iter().for_each(|file| file.write_all_at(b"line", 0).unwrap()));
+
+    let mount = (&farm.cluster, farm.here.as_path());
+    assert_eq!(losses(mount, "", &[]), ["lost log", "lost shot/moved"]);
+    eventually("the log names it", || farm.cluster.log("mount-0").contains("/work/shot/moved"));
+    assert_eq!(losses(mount, "shot", &["--acknowledge"]), ["acknowledged shot/moved"]);
+    read_write(&farm.here.join("shot/moved")).sync_all().unwrap();
+    (0..2).for_each(|_| assert_eio(syncfs(&farm.here)));
+    assert_eq!(losses(mount, "", &["--acknowledge"]), ["acknowledged log"]);
+    syncfs(&farm.here).unwrap();
+}
+
+#[test]
+fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replaces() {
+    let farm = farm();
+    let path = farm.here.join("f");
+    put(&path, b'0');
+    let (old, places) = (read_write(&path), || (0..200).map(|it| 16 * (it * 7 % 200)));
+    lose(&farm, || places().for_each(|at| old.write_all_at(b"A", at).unwrap()));
+    drop(old);
+
+    let new = read_write(&path);
+    places().skip(100).for_each(|at| new.write_all_at(b"B", at).unwrap());
+    let mapping = Mapping::of(&new);
+    places().take(100).skip(1).for_each(|at| mapping.store(at as usize, b'B'));
+    assert_eio(mapping.sync());
+    assert_eio(new.sync_all());
+    mapping.store(0, b'B');
+    mapping.sync().unwrap();
+}
+
+#[test]
+fn sqlite_recovers_on_the_mount_that_lost_its_writes_and_other_syncs_still_fail() {
+    for (mode, journal) in [("delete", "db-journal"), ("wal", "db-wal")] {
+        let farm = farm();
+        let database = farm.here.join("db");
+        let rows = "with recursive n(i) as (select 1 union all select i + 1 from n where i < 300)";
+        let fill = format!("create table t(x); {rows} insert into t select zeroblob(3000) from n");
+        sql(&database, &format!("pragma journal_mode={mode}; {fill}"));
+        let mut old = Command::new("sqlite3");
+        let old = old.arg(&database).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut old = old.spawn().unwrap();
+        // A small cache makes it sync its journal and write pages before it commits.
+        let update = "pragma cache_size=50; begin; update t set x = randomblob(3000); select 1;";
+        lose(&farm, || {
+            writeln!(old.stdin.as_mut().unwrap(), "{update}").unwrap();
+            BufReader::new(old.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        });
+        old.kill().and_then(|()| old.wait()).unwrap();
+        assert_eio(read_write(&farm.here.join(journal)).sync_all());
+
+        sql(&database, "insert into t values (zeroblob(3000))");
+        let check = "pragma integrity_check; select count(*) from t where x = zeroblob(3000)";
+        assert_eq!(sql(&database, check), "ok\n301\n");
+        assert_eq!(sql(&farm.there.join("db"), check), "ok\n301\n");
+    }
+}
+
+/// A cluster on the disk, and the roots of its two mounts.
+fn on(disk: &Disk) -> (Cluster, PathBuf, PathBuf) {
+    let cluster = Cluster::builder().option("--store", disk.path().to_str().unwrap()).start();
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
+    (cluster, here, there)
+}
+
+/// Takes the store's room with a file of somebody else's.
+fn fill(disk: &Disk, mount: &Path) -> File {
+    let ballast = read_write(&disk.path().join("ballast"));
+    let room = rustix::fs::statvfs(mount).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    rustix::fs::fallocate(&ballast, FallocateFlags::empty(), 0, room + (1 << 20)).unwrap();
+    ballast
+}
+
+#[track_caller]
+fn assert_no_space<T, E: Into<std::io::Error>>(result: Result<T, E>) {
+    assert_eq!(result.map(drop).map_err(|it| it.into().raw_os_error()), Err(Some(libc::ENOSPC)));
+}
+
+#[test]
+fn a_full_store_loses_nothing_and_another_mount_can_remove_and_truncate_what_is_kept() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (cluster, here, there) = on(&disk);
+    let names = ["kept", "cut", "removed"];
+    let files = names.map(|name| read_write(&here.join(name)));
+    put(&here.join("mapped"), b'0');
+    let mapping = Mapping::of(&read_write(&here.join("mapped")));
+    let ballast = fill(&disk, &here);
+    let frame = vec![b'A'; 512 << 10];
+    files.iter().for_each(|file| file.write_all_at(&frame, 0).unwrap());
+    files.into_iter().for_each(|file| assert_no_space(file.sync_all()));
+    eventually("small writes are refused too", || {
+        fs::create_dir(there.join(fastrand::u64(..).to_string())).is_err()
+    });
+    (0..SIZE).for_each(|at| mapping.store(at, b'M'));
+    assert_no_space(mapping.sync());
+
+    for name in names {
+        assert!(fs::read(here.join(name)).unwrap() == frame);
+        assert_no_space(fs::read(there.join(name)));
+    }
+    File::create(there.join("cut")).unwrap();
+    fs::remove_file(there.join("removed")).unwrap();
+    eventually("both are discarded", || {
+        losses((&cluster, &here), "", &["--acknowledge"]) == ["kept kept", "kept mapped"]
+    });
+
+    ballast.set_len(0).unwrap();
+    eventually("it is stored", || fs::read(there.join("kept")).is_ok_and(|it| it == frame));
+    syncfs(&here).unwrap();
+    assert_holds(&there.join("mapped"), b'M');
+    assert_eq!(fs::read(there.join("cut")).unwrap(), b"");
+}
+
+#[test]
+fn an_unmount_names_what_it_could_not_store() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (cluster, here, there) = on(&disk);
+    let file = read_write(&here.join("frame"));
+    fill(&disk, &here);
+    file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
+    drop(file);
+    cluster.terminate("mount-0");
+    let log = cluster.log("mount-0");
+    assert!(
+        log.contains("/frame were not stored") && log.contains("baton: some writes were lost"),
+        "{log}"
+    );
+    assert_eq!(fs::read(there.join("frame")).unwrap(), b"");
+}

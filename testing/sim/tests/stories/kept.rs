@@ -1,0 +1,319 @@
+//! Writes that have returned are kept while the store is full or refuses, and nobody waits for them.
+
+use baton_client::{Access, Error, RenameMode};
+use baton_protocol::store::StoreOp;
+use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_sim::faults::Fault;
+use baton_sim::nodes::{Actor, Opened, Settings, name};
+use baton_sim::world::{Refusing, Room, Traffic, ms, secs, sleep, within};
+
+use crate::stage::*;
+
+const LOCK: Lock =
+    Lock { kind: LockKind::Range, mode: LockMode::Exclusive, owner: 1, pid: 1, first: 0, last: 0 };
+
+/// The ways in which a store can say no while the shards can still log.
+#[derive(Clone, Copy)]
+enum No {
+    RoomForBlocks,
+    /// The write is so small that it travels in the flush.
+    RoomAtAll,
+    RightToWrite,
+}
+
+const EVERY_NO: [No; 3] = [No::RoomForBlocks, No::RoomAtAll, No::RightToWrite];
+
+impl No {
+    fn begin(self, stage: &Stage) -> Fault {
+        match self {
+            No::RoomForBlocks => stage.cluster.fill_store(Room::OnlyForMetadata),
+            No::RoomAtAll => stage.cluster.fill_store(Room::OnlyToDelete),
+            No::RightToWrite => stage.cluster.make_store_refuse(Refusing::Blocks),
+        }
+    }
+
+    fn cells(self) -> u64 {
+        if let No::RoomAtAll = self { 8 } else { 40 }
+    }
+}
+
+async fn in_time<T>(call: impl Future<Output = T>) -> T {
+    within(secs(4), call).await.expect("the call is still waiting")
+}
+
+async fn is_refused<T>(call: impl Future<Output = Result<T, Error>>) -> bool {
+    in_time(call).await.is_err_and(|error| error.is_refusal_by_the_store())
+}
+
+/// A client that is keeping a write to the start of the shot's file, and the write's stamp.
+async fn keep_a_write(stage: &Stage, no: No) -> (Actor, Opened, u32, Fault) {
+    let (writer, file) = stage.writer();
+    file.write(0..1).await.and(file.sync().await).unwrap();
+    let fault = no.begin(stage);
+    sleep(ms(200)).await;
+    let stamp = file.write(0..no.cells()).await.unwrap();
+    assert!(is_refused(file.sync()).await);
+    (writer, file, stamp, fault)
+}
+
+async fn read_elsewhere(stage: &Stage) -> Result<Vec<u32>, Error> {
+    stage.operator.open(stage.file, Access::Read).read(0..100).await
+}
+
+async fn outlast(stage: Stage, no: No) {
+    let (writer, file, stamp, fault) = keep_a_write(&stage, no).await;
+    drop(file);
+    sleep(3 * WRITE_LEASE).await;
+    fault.heal();
+    sleep(2 * READ_LEASE).await;
+    drop(writer.sync_all().await);
+    drop(read_elsewhere(&stage).await.inspect(|cells| {
+        assert!(
+            writer.client.stats().lost_writes > 0 || *cells == vec![stamp; no.cells() as usize]
+        );
+    }));
+}
+
+#[test]
+fn a_closed_file_is_stored_unasked_however_long_the_store_has_said_no() {
+    EVERY_NO.into_iter().for_each(|no| tell(async move |stage| outlast(stage, no).await));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_checkers_notice_a_write_that_is_dropped_or_that_outlives_a_truncate() {
+    use baton_protocol::sabotage::Defence;
+
+    use crate::defences::needs;
+    for no in EVERY_NO {
+        needs(Defence::RefusedWritesAreKept, "misses a write", async move |stage| {
+            outlast(stage, no).await
+        });
+    }
+    needs(Defence::TruncatesCutKeptWrites, "stale read", async |stage| {
+        let (_writer, file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        stage.operator.truncate(stage.file, 2).await.unwrap();
+        full.heal();
+        file.sync().await.and(read_elsewhere(&stage).await).unwrap();
+    });
+}
+
+#[test]
+fn calls_that_need_kept_writes_fail_in_time_and_the_others_go_on() {
+    for no in EVERY_NO {
+        tell(async move |stage| {
+            let (writer, file, stamp, fault) = keep_a_write(&stage, no).await;
+            let (from, to) = ((stage.shot, name("file")), (stage.shot, name("final")));
+            assert!(is_refused(file.write(0..1)).await && is_refused(writer.sync_all()).await);
+            assert!(is_refused(writer.utimens(stage.file, Timestamp(1))).await);
+            assert!(is_refused(writer.rename(from, to, RenameMode::Replace)).await);
+            assert_eq!(in_time(file.read(0..1)).await, Ok(vec![stamp]));
+            in_time(file.lock(LOCK, false)).await.unwrap();
+            in_time(file.lock(Lock { mode: LockMode::Unlock, ..LOCK }, false)).await.unwrap();
+
+            let (other, theirs) = stage.writer();
+            assert!(is_refused(theirs.read(0..1)).await && is_refused(theirs.write(0..1)).await);
+            assert!(is_refused(other.client.getattr_for_reading(stage.file)).await);
+            assert_eq!(in_time(other.stat(stage.file)).await.unwrap().size, 4);
+            // That takes the writer's capability, so that it must ask the shard in order to read.
+            in_time(other.chgrp(stage.file)).await.unwrap();
+            assert_eq!(in_time(file.stat()).await.unwrap().size, no.cells());
+            assert_eq!(in_time(file.read(5..6)).await, Ok(vec![stamp]));
+
+            fault.heal();
+            sleep(ms(200)).await;
+            file.sync().await.unwrap();
+            assert_eq!(theirs.read(5..6).await, Ok(vec![stamp]));
+        });
+    }
+}
+
+#[test]
+fn a_truncate_by_anybody_overtakes_kept_writes_and_leaves_those_before_it() {
+    for (no, is_own, size) in EVERY_NO
+        .into_iter()
+        .flat_map(|no| [(no, true, 0), (no, false, 0), (no, true, 6), (no, false, 6)])
+    {
+        tell(async move |stage| {
+            let (writer, file, stamp, fault) = keep_a_write(&stage, no).await;
+            let truncater = if is_own { &writer } else { &stage.operator };
+            in_time(truncater.truncate(stage.file, size)).await.unwrap();
+            assert_eq!(is_refused(file.sync()).await, size > 0);
+            let left = Ok(vec![stamp; size as usize]);
+            assert_eq!(in_time(file.read(0..100)).await, left);
+            fault.lasting(secs(1)).await;
+            sleep(2 * READ_LEASE).await;
+            assert_eq!((read_elsewhere(&stage).await, writer.sync_all().await), (left, Ok(())));
+        });
+    }
+}
+
+#[test]
+fn a_truncate_that_overtook_kept_writes_outlives_a_takeover_and_a_move() {
+    tell(async |stage| {
+        let (writer, file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        let is_reconcile = |it: &_| matches!(it, baton_protocol::message::ToShard::Request(it) if matches!(it.op, baton_protocol::Op::Reconcile { .. }));
+        let unheard = baton_sim::world::Rule::lose(sent_by(&writer, None, is_reconcile));
+        stage.blame(&writer);
+        let truncate = stage.operator.spawn(async move |it| it.truncate(stage.file, 0).await);
+        sleep(secs(1)).await;
+        stage.move_to(B).await;
+        stage.cluster.kill_server(stage.server_of(B)).lasting(secs(5)).await;
+        drop(unheard);
+        full.heal();
+        assert_eq!((truncate.await, file.sync().await), (Some(Ok(())), Ok(())));
+        assert_eq!(read_elsewhere(&stage).await, Ok(Vec::new()));
+    });
+}
+
+#[test]
+fn a_removal_by_anybody_discards_kept_writes_unless_the_file_is_open() {
+    for (is_own, is_open_elsewhere) in [(true, false), (false, false), (true, true)] {
+        tell(async move |stage| {
+            let (writer, file, stamp, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+            let reader = is_open_elsewhere.then(|| stage.operator.open(stage.file, Access::Read));
+            sleep(READ_LEASE).await;
+            let remover = if is_own { &writer } else { &stage.operator };
+            in_time(remover.unlink(stage.shot, &name("file"))).await.unwrap();
+            assert!(is_refused(writer.sync_all()).await);
+            assert_eq!(file.read(5..6).await, Ok(vec![stamp]));
+            drop(file);
+            assert_eq!(is_refused(writer.sync_all()).await, is_open_elsewhere);
+            full.heal();
+            assert_eq!((writer.sync_all().await, writer.client.stats().lost_writes), (Ok(()), 0));
+            if let Some(reader) = reader {
+                assert_eq!(reader.read(5..6).await, Ok(vec![stamp]));
+            }
+        });
+    }
+}
+
+#[test]
+fn kept_writes_that_fill_the_buffers_hold_up_no_other_file_and_no_other_directory() {
+    tell_with(Settings { dirty_bytes: 1, ..Settings::default() }, async |stage| {
+        let (writer, _file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        let take = writer.create(stage.shot, &name("take"), Kind::Directory).await.unwrap();
+        let note = writer.create_open(take.id, &name("note")).await.unwrap();
+        assert_eq!(in_time(note.write(0..40)).await, Err(Error::StoreFull));
+        in_time(note.write(0..2)).await.and(note.sync().await).unwrap();
+        let rename =
+            |dir, from, to| writer.rename((dir, name(from)), (dir, name(to)), RenameMode::Replace);
+        in_time(rename(stage.shot, "take", "last")).await.unwrap();
+        assert!(is_refused(rename(Id::ROOT, "shot", "final")).await);
+        full.heal();
+    });
+}
+
+#[test]
+fn a_client_with_many_kept_files_tries_one_block_at_a_time_and_then_stores_them_all() {
+    tell(async |stage| {
+        let (writer, mut files) = (stage.cluster.client(), Vec::new());
+        for number in 0..20 {
+            files.push(writer.create_open(stage.shot, &name(&format!("f{number}"))).await.unwrap());
+        }
+        let full = stage.cluster.fill_store(Room::OnlyForMetadata);
+        for file in files {
+            file.write(0..40).await.unwrap();
+        }
+        sleep(READ_LEASE).await;
+        let uploads = Tally::of(
+            |it| matches!(it, Traffic::Store { op: StoreOp::Put { key, .. }, .. } if key.starts_with("data/") && !key.contains("anchor")),
+        );
+        full.lasting(5 * READ_LEASE).await;
+        assert!((9..=11).contains(&uploads.get()), "{}", uploads.get());
+        sleep(READ_LEASE).await;
+        assert!(writer.client.unstored().await.is_empty());
+    });
+}
+
+#[test]
+fn a_write_back_is_kept_whatever_rights_its_client_has_and_whatever_the_store_refuses() {
+    let rooms = [Room::OnlyForMetadata, Room::OnlyToDelete, Room::None];
+    for (room, is_shared) in rooms.into_iter().flat_map(|room| [(room, false), (room, true)]) {
+        tell(async move |stage| {
+            let (mapper, other) = (stage.cluster.client(), stage.cluster.client());
+            let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
+            let (mapped, theirs) =
+                (mapper.client.open(id, Access::Write), other.client.open(id, Access::Write));
+            if is_shared {
+                theirs.write(0, "?".into()).await.and(mapped.write(0, "!".into()).await).unwrap();
+            }
+            let full = stage.cluster.fill_store(room);
+            sleep(ms(200)).await;
+            let len = if room == Room::OnlyToDelete { 8 } else { 4096 };
+            for fill in 1..=3 {
+                let (page, all) = (vec![fill; len].into(), 0..len as u64);
+                in_time(mapped.write_back_runs(0, &page, &[all])).await.unwrap();
+                assert!(is_refused(mapped.sync()).await);
+            }
+            full.lasting(2 * WRITE_LEASE).await;
+            sleep(2 * READ_LEASE).await;
+            assert_eq!(theirs.read(0, 2 * len).await.unwrap(), vec![3; len]);
+            // The history knows nothing of these bytes.
+            other.truncate(id, 0).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn buffered_creates_are_made_though_the_store_is_full_and_later_ones_fail() {
+    tell(async |stage| {
+        let tar = stage.cluster.client_with(0, |options| options.buffer_names = true);
+        let dir = tar.create(stage.shot, &name("unpacked"), Kind::Directory).await.unwrap().id;
+        let full = stage.cluster.fill_store(Room::OnlyToDelete);
+        sleep(ms(200)).await;
+        let mut made = 0;
+        while tar.create(dir, &name(&format!("f{made}")), Kind::File).await.is_ok() {
+            made += 1;
+        }
+        assert!((1..200).contains(&made), "{made}");
+        assert_eq!(
+            (tar.sync_all().await, stage.operator.list(dir).await.unwrap().len()),
+            (Ok(()), made)
+        );
+        full.heal();
+    });
+}
+
+#[test]
+fn every_call_fails_in_time_once_the_store_has_no_room_for_the_log() {
+    for witnesses in [false, true] {
+        tell_with(Settings { witnesses, ..Settings::default() }, async |stage| {
+            let (writer, file) = stage.writer();
+            let (other, theirs) = stage.writer();
+            let stamp = file.write(0..1).await.unwrap();
+            let full = stage.cluster.fill_store(Room::None);
+            drop(in_time(other.create(stage.anchors[1], &name("early"), Kind::File)).await);
+            drop(in_time(other.sync_all()).await);
+            for _ in 0..2 {
+                assert_eq!(in_time(file.sync()).await, Err(Error::StoreFull));
+                assert!(in_time(theirs.read(0..1)).await.is_err());
+                assert!(in_time(theirs.lock(LOCK, false)).await.is_err());
+                assert!(in_time(writer.unlink(stage.shot, &name("file"))).await.is_err());
+                sleep(WRITE_LEASE).await;
+            }
+            full.heal();
+            sleep(READ_LEASE).await;
+            assert_eq!((file.sync().await, theirs.read(0..1).await), (Ok(()), Ok(vec![stamp])));
+        });
+    }
+}
+
+#[test]
+fn a_shutdown_names_what_it_cannot_store_and_fails() {
+    for room in [Room::OnlyForMetadata, Room::None] {
+        tell(async move |stage| {
+            let (writer, file) = stage.writer();
+            file.write(0..1).await.unwrap();
+            let full = stage.cluster.fill_store(room);
+            file.write(0..40).await.unwrap();
+            assert!(is_refused(file.sync()).await);
+            let unstored = in_time(writer.client.unstored()).await;
+            let listed = unstored.iter().map(|it| (it.place(), it.is_kept));
+            assert_eq!(Vec::from_iter(listed), [("/shot/file".into(), true)]);
+            assert!(is_refused(writer.client.shutdown()).await);
+            stage.blame(&writer);
+            full.heal();
+        });
+    }
+}

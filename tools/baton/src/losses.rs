@@ -1,0 +1,155 @@
+//! `baton losses`, and the end of it that runs in each mount.
+//!
+//! Only the mount that made a write knows of its loss. So the command asks that mount's process, by
+//! a socket in the abstract namespace, and never touches the mount itself.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use baton_client::{Client, Unstored};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::time::{sleep, timeout};
+
+use crate::mounts::{self, Inside, Mount};
+use crate::output::{self, Output};
+
+const QUESTION_BYTES_MAX: u64 = 64 << 10;
+const QUESTION_PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// List the files that lack a write which a mount on this machine has lost, or is keeping for want of room
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  baton losses /film
+  baton losses /film/shows/a/render.log --acknowledge")]
+pub struct Args {
+    /// The mount point, or a file or directory in the mount
+    path: PathBuf,
+    /// Accept the files as they are, so that their lost writes fail no more syncs and renames.
+    /// Writes that are being kept stay so
+    #[arg(long)]
+    acknowledge: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Question {
+    /// From the root of the file system, in bytes because a name need not be text.
+    below: Vec<u8>,
+    acknowledge: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct File {
+    path: Option<String>,
+    id: String,
+    bytes: u64,
+    state: State,
+    why: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    Lost,
+    Acknowledged,
+    Kept,
+}
+
+pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
+    let Inside { mount, path: below } = mounts::find(&path)
+        .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
+    let mut stream = UnixStream::connect(socket_of(&mount))
+        .await
+        .context("the mount's process does not answer; is it in this network namespace?")?;
+    ensure!(is_trusted(&stream, &mount), "another user's process answers for the mount");
+    let below = below.into_os_string().into_encoded_bytes();
+    let mut answer = Vec::new();
+    let exchange = async {
+        stream.write_all(&serde_json::to_vec(&Question { below, acknowledge })?).await?;
+        stream.shutdown().await?;
+        stream.read_to_end(&mut answer).await
+    };
+    let refusal = "the mount gave no answer; only root and the user who mounted it may ask";
+    exchange.await.context(refusal)?;
+    let mut files: Vec<File> = serde_json::from_slice(&answer).ok().context(refusal)?;
+    for path in files.iter_mut().flat_map(|file| &mut file.path) {
+        *path = mount.show(path.as_ref()).map_or(path.clone(), |it| it.display().to_string());
+    }
+    output.print(&serde_json::json!({ "files": files }), || describe(&files));
+    Ok(())
+}
+
+fn describe(files: &[File]) -> String {
+    let row = |file: &File| {
+        let place = file.path.clone().unwrap_or_else(|| format!("(no name; {})", file.id));
+        let bytes = if file.bytes == 0 { "-".into() } else { output::bytes(file.bytes) };
+        [format!("{:?}", file.state).to_lowercase(), bytes, place]
+    };
+    match files {
+        [] => "No write is lost or being kept.".into(),
+        _ => output::table(["WRITES", "SIZE", "PATH"], files.iter().map(row)),
+    }
+}
+
+fn socket_of(mount: &Mount) -> String {
+    format!("\0baton/losses/{}", mount.device())
+}
+
+fn is_trusted(stream: &UnixStream, mount: &Mount) -> bool {
+    stream.peer_cred().is_ok_and(|peer| [0, mount.owner()].contains(&peer.uid()))
+}
+
+/// Answers the command for as long as the process lives.
+pub fn answer_for(mountpoint: &Path, client: Client) {
+    let Some(Inside { mount, .. }) = mounts::find(mountpoint) else { return };
+    tokio::spawn(async move {
+        let listener = loop {
+            match UnixListener::bind(socket_of(&mount)) {
+                Ok(listener) => break listener,
+                // The last mount that had this device may still be flushing.
+                Err(_) => sleep(PAUSE).await,
+            }
+        };
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) if is_trusted(&stream, &mount) => {
+                    drop(answer(stream, &client).await)
+                }
+                Ok(_) => {}
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    });
+}
+
+async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
+    let (mut question, mut limited) = (Vec::new(), (&mut stream).take(QUESTION_BYTES_MAX));
+    timeout(QUESTION_PATIENCE, limited.read_to_end(&mut question)).await??;
+    let Question { below, acknowledge } = serde_json::from_slice(&question)?;
+    let below: &Path = OsStr::from_bytes(&below).as_ref();
+
+    let mut files = client.unstored().await;
+    files.retain(|file| file.path.as_deref().unwrap_or("/".as_ref()).starts_with(below));
+    if acknowledge {
+        let lost = files.iter().filter(|file| !file.is_kept);
+        lost.clone().for_each(|it| tracing::warn!("the loss in {} is acknowledged", it.place()));
+        client.acknowledge_losses(&Vec::from_iter(lost.map(|file| file.id)));
+    }
+    let lost = if acknowledge { State::Acknowledged } else { State::Lost };
+    let describe = |Unstored { id, path, bytes, is_kept, why }| File {
+        path: path.map(|path| path.display().to_string()),
+        id: id.to_string(),
+        bytes,
+        state: if is_kept { State::Kept } else { lost },
+        why: why.to_string(),
+    };
+    stream.write_all(&serde_json::to_vec(&Vec::from_iter(files.into_iter().map(describe)))?).await
+}
