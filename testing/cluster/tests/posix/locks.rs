@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use baton_testing::{Cluster, eventually};
+use baton_testing::{Builder, Cluster, eventually};
 use rustix::fs::{FlockOperation::*, fcntl_lock, flock};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
@@ -197,6 +197,28 @@ fn a_process_can_be_killed_after_a_handled_signal_whether_or_not_the_mount_sees_
         waiter.signal(Signal::KILL);
         eventually("it is gone", || waiter.has_ended());
         farm.cluster.resume("server-0");
+    }
+}
+
+/// So many interrupts also overtake their requests, and come after their answers.
+#[test]
+fn a_storm_of_handled_signals_fails_no_call_and_repeats_none() {
+    // With this read lease, no call passes its bound just because the machine is busy.
+    let leases = |it: Builder| it.leases(Duration::from_secs(10), Duration::from_secs(100));
+    for builder in [Cluster::builder(), Cluster::builder().mounts_in_pid_namespaces()] {
+        let said = Farm::on(leases(builder).start()).bash(
+            r#"for worker in 1 2 3 4; do python3 - <<END & done; wait; wc -c < $THERE/log
+import os, signal
+log = os.open("$HERE/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)
+for _ in range(100):
+    os.mkdir("$HERE/$worker"), os.stat("$HERE/$worker"), os.rmdir("$HERE/$worker")
+    os.write(log, b"x")
+signal.setitimer(signal.ITIMER_REAL, 0)
+END"#,
+        );
+        assert_eq!(said, "400\n");
     }
 }
 
