@@ -7,17 +7,15 @@
 use std::ffi::CString;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, UnmountFlags};
+use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-
-use crate::sys;
 
 const READ_AHEAD_KIB: &str = "4096";
 
@@ -150,37 +148,20 @@ pub fn unmount(mountpoint: &Path) -> io::Result<()> {
     }
 }
 
-/// Sets what the handshake cannot. The mount works without either setting. Returns whether the
-/// connection will be aborted when we die.
-pub(crate) fn tune(mountpoint: &Path) -> bool {
-    // Asking for no field keeps the kernel from sending a request that nobody reads yet.
-    let flags = AtFlags::STATX_DONT_SYNC;
-    let Ok(stat) = rustix::fs::statx(CWD, mountpoint, flags, StatxFlags::empty()) else {
-        return false;
-    };
-    let (major, minor) = (stat.stx_dev_major, stat.stx_dev_minor);
+/// The major and minor number of a file system. An empty path means `dir` itself.
+pub(crate) fn device_of(dir: impl AsFd, path: impl rustix::path::Arg) -> Result<(u32, u32), Errno> {
+    // Asking for no field keeps the kernel from sending a request, which nobody may be reading.
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    let stat = rustix::fs::statx(dir, path, flags, StatxFlags::empty())?;
+    Ok((stat.stx_dev_major, stat.stx_dev_minor))
+}
 
+/// The handshake cannot set this. The mount works without it.
+pub(crate) fn raise_read_ahead(mountpoint: &Path) {
+    let Ok((major, minor)) = device_of(CWD, mountpoint) else { return };
     let suffix = if major == 0 { "" } else { "-fuseblk" };
     let read_ahead = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
     if let Err(error) = std::fs::write(read_ahead, READ_AHEAD_KIB) {
         tracing::debug!(%error, "read-ahead stays at the kernel's default");
     }
-    open_abort_switch(major << 20 | minor).is_ok_and(|it| sys::abort_when_we_die(it).is_ok())
-}
-
-fn open_abort_switch(connection: u32) -> Result<OwnedFd, Errno> {
-    let (name, flags) = (format!("{connection}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
-    rustix::fs::open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()).or_else(
-        |_| {
-            // Containers seldom mount the control file system. Ours is attached nowhere.
-            let context = rustix::mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-            rustix::mount::fsconfig_create(&context)?;
-            let root = rustix::mount::fsmount(
-                &context,
-                FsMountFlags::FSMOUNT_CLOEXEC,
-                MountAttrFlags::empty(),
-            )?;
-            rustix::fs::openat(root, name, flags, Mode::empty())
-        },
-    )
 }

@@ -7,9 +7,10 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, Statx, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, StatxFlags, statx};
 use rustix::io::Errno;
 
+use crate::attach::device_of;
 use crate::{NodeId, Timespec, hidden_root, sys};
 
 /// An extended attribute that no file has, and that [`Visited::pass_lock`] asks to remove.
@@ -25,10 +26,6 @@ pub struct InodeProbe {
 /// An inode that the kernel has.
 pub struct Visited(OwnedFd);
 
-fn device(stat: Statx) -> (u32, u32) {
-    (stat.stx_dev_major, stat.stx_dev_minor)
-}
-
 impl InodeProbe {
     /// `None` without the privilege. Sends no request.
     pub(crate) fn new(mountpoint: &Path, root: NodeId) -> Option<InodeProbe> {
@@ -36,10 +33,9 @@ impl InodeProbe {
         if matches!(sys::open_node(&anywhere, 0, OFlags::PATH), Err(Errno::PERM | Errno::NOSYS)) {
             return None;
         }
-        let stat = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
         Some(InodeProbe {
             mountpoint: std::path::absolute(mountpoint).ok()?,
-            device: device(stat),
+            device: device_of(CWD, mountpoint).ok()?,
             root,
         })
     }
@@ -53,8 +49,7 @@ impl InodeProbe {
     pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
         let root =
             rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        if device(statx(&root, "", flags, StatxFlags::empty())?) != self.device {
+        if device_of(&root, "")? != self.device {
             return Err(Errno::XDEV);
         }
         Ok(root)

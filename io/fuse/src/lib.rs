@@ -21,6 +21,7 @@ mod request;
 mod sentinel;
 mod session;
 mod sys;
+mod watchdog;
 mod wire;
 
 pub use abilities::Abilities;

@@ -16,7 +16,7 @@ use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
     Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, abilities,
-    hidden_root,
+    hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -50,13 +50,14 @@ impl Session {
         let loop_device = loop_device.and_then(|made| {
             made.inspect_err(|error| tracing::info!("cannot make a loop device: {error}")).ok()
         });
+        attach::raise_read_ahead(mountpoint);
         let inode_probe = InodeProbe::new(mountpoint, kernel.root);
         let abilities = Abilities {
             prunes: kernel.notify(Notice::Prune(&[])),
             probes_inodes: inode_probe.is_some(),
             sees_callers: abilities::proc_is_of_our_pid_namespace(),
             numbers_every_caller: abilities::is_in_the_first_pid_namespace(),
-            aborts_when_killed: attach::tune(mountpoint),
+            aborts_when_killed: watchdog::start(&kernel, mountpoint).is_ok(),
             ..offered
         };
         let sentinel = loop_device.filter(|_| abilities.hears_syncs).and_then(|it| {

@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 
 use rustix::fs::{MemfdFlags, OFlags};
@@ -151,17 +151,16 @@ pub fn write_with_unreadable_byte(device: &OwnedFd, bytes: &[u8]) -> Result<(), 
     }
 }
 
-/// Leaves a tiny process behind that aborts the connection when this one dies.
-///
-/// The kernel does that itself once our descriptor is closed. But a thread that is sending a
-/// notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
-/// now never answer. It would keep the descriptor open for ever, and with it hang the mount's
-/// users and every `sync` on the machine.
-pub fn abort_when_we_die(switch: OwnedFd) -> io::Result<()> {
+/// Leaves a tiny process behind that runs `last_act` when this one dies. Its only descriptor is the
+/// one given, as number 0. It is a fork of many threads, so `last_act` may neither allocate nor lock.
+pub fn when_we_die(
+    descriptor: OwnedFd,
+    last_act: impl FnOnce(BorrowedFd) + Send + 'static,
+) -> io::Result<()> {
     // The child is told when the thread that forked it ends, so that thread does nothing else.
     // Nor does it share our descriptors: the last thread that does must close them, and may wait.
-    with_only(switch, |switch| {
-        let (parent, switch_fd) = (std::process::id() as libc::pid_t, switch.as_raw_fd());
+    with_only(descriptor, |descriptor| {
+        let parent = std::process::id() as libc::pid_t;
         // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
         let child = unsafe {
             let child = libc::fork();
@@ -171,7 +170,7 @@ pub fn abort_when_we_die(switch: OwnedFd) -> io::Result<()> {
                 libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
                 libc::setsid();
                 libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
-                libc::dup2(switch_fd, 0);
+                libc::dup2(descriptor.as_raw_fd(), 0);
                 libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
                 libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGUSR1);
                 libc::sigemptyset(&mut signals);
@@ -179,11 +178,12 @@ pub fn abort_when_we_die(switch: OwnedFd) -> io::Result<()> {
                 while libc::getppid() == parent
                     && libc::sigwaitinfo(&signals, std::ptr::null_mut()) < 0
                 {}
-                libc::write(0, c"1".as_ptr().cast(), 1);
+                last_act(BorrowedFd::borrow_raw(0));
                 libc::_exit(0);
             }
             child
         };
+        drop(descriptor);
         if let Some(child) = Pid::from_raw(child.max(0)) {
             let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
             let _ = rustix::io::retry_on_intr(wait);
