@@ -34,6 +34,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [A frozen store daemon](frozen-store-daemon.md) | Stalling few shards rather than all |
 | [The client](client.md) | What is in the state machine, and who holds its lock |
 | [FUSE](fuse.md) | The kernel as one more cache under the lease, and its directory locks |
+| [Sync on old kernels](sync-on-old-kernels.md) | One dirty page on the loop device, and the races around it |
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
 | [Long names](long-names.md) | Names that last until they are revoked, with the directory's attributes as the lease check |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |

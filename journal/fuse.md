@@ -8,7 +8,7 @@ has no number, that is why.
 ## Our own edge, on a loop device
 `sync` and `syncfs` never reach a plain FUSE mount: they return success, and promise 1 is broken in silence. They do reach a
 `fuseblk` mount, so we mount on a loop device over 64 KiB of memory that nobody reads. Where that is not allowed, every write goes
-through, and the mount says so.
+through, and the mount says so. (That is true only of new kernels, as we [found later](sync-on-old-kernels.md).)
 
 We speak the protocol ourselves (`io/fuse`) because we need its corners: that mount, `SYNCFS`, expiring a name without dropping it,
 interrupts for lock waits, and replies from any thread. We did not time a library against it.
