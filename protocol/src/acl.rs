@@ -80,6 +80,29 @@ pub fn xattr<'a>(inode: &'a Inode, name: &[u8]) -> Option<&'a Bytes> {
     inode.xattrs.iter().find(|(key, _)| key == name).map(|(_, value)| value)
 }
 
+/// Whether the mode and the ACL give a user all of these bits of `rwx`, whichever of the groups the
+/// user is in about which `is_in` cannot say.
+pub fn surely_grants(
+    inode: &Inode,
+    (uid, is_in): (u32, impl Fn(u32) -> Option<bool>),
+    wanted: u16,
+) -> bool {
+    let grants = |permissions: u16| permissions & wanted == wanted;
+    if uid == inode.uid {
+        return grants(inode.mode >> 6);
+    }
+    // With an ACL the mode's group bits are its mask. Linux skips an ACL whose mask is empty.
+    let mask = inode.mode >> 3 & 7;
+    let acl = Acl::of(inode, ACCESS).filter(|_| mask != 0);
+    if let Some((_, allowed)) = acl.iter().flat_map(Acl::users).find(|named| named.0 == uid) {
+        return grants(allowed & mask);
+    }
+    let groups = acl.map_or(vec![(inode.gid, mask)], |acl| acl.groups(inode.gid).collect());
+    let mut groups = groups.into_iter().map(|(gid, allowed)| (is_in(gid), grants(allowed & mask)));
+    let may_be_refused = groups.clone().any(|(is_in, grants)| is_in != Some(false) && !grants);
+    groups.any(|it| it == (Some(true), true)) || !may_be_refused && grants(inode.mode)
+}
+
 /// Applies what a new inode takes from its directory: the group of a setgid directory, and the
 /// default ACL or, failing one, the umask.
 pub fn inherit(mut new: NewInode, umask: u16, parent: &Inode) -> NewInode {
@@ -131,6 +154,20 @@ mod tests {
         let new = |kind| inherit(NewInode { kind, mode: 0o777, ..Default::default() }, 2, &parent);
         assert_eq!((new(Kind::File).gid, new(Kind::File).mode), (50, 0o775));
         assert_eq!((new(Kind::Directory).gid, new(Kind::Directory).mode), (50, 0o2775));
+    }
+
+    #[test]
+    fn a_permission_is_sure_only_if_no_unknown_group_could_take_it_away() {
+        let file = |mode| Inode { mode, uid: 1, gid: 50, ..Inode::default() };
+        let may_write = |inode: &Inode, uid, is_in| surely_grants(inode, (uid, |_| is_in), 2);
+        assert!(may_write(&file(0o666), 2, None) && !may_write(&file(0o466), 1, Some(true)));
+        assert!(!may_write(&file(0o646), 2, None) && may_write(&file(0o646), 2, Some(false)));
+        assert!(!may_write(&file(0o664), 2, None) && may_write(&file(0o664), 2, Some(true)));
+
+        let shared =
+            |mode| Inode { xattrs: vec![(ACCESS.into(), shared_with_one_user())], ..file(mode) };
+        assert!(may_write(&shared(0o775), 1000, None) && !may_write(&shared(0o755), 1000, None));
+        assert!(!may_write(&shared(0o775), 2, Some(true)));
     }
 
     #[test]

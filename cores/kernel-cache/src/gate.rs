@@ -1,91 +1,197 @@
-//! The long names in one directory, and the gate that keeps the kernel from using them.
+//! The names that the kernel has been promised in one directory, and the gate in front of them.
 //!
 //! Before the kernel uses any name in a directory, it checks the directory's permissions, and asks
-//! us first if the directory's attributes have timed out. That check is the **gate**. Attributes
-//! time out with the lease, so the names behind them may have a much longer timeout of their own.
+//! us first if the directory's attributes have timed out. That check is the **gate**.
 //!
-//! Dropping a name needs the directory's lock, and dropping attributes does not. So a revoked long
-//! name first becomes **doubtful**, which shuts the gate: the directory's attributes are dropped and
-//! get no new timeout, and path walks wait until the name has been dropped too.
-
-use std::time::Duration;
+//! Dropping a name needs the directory's lock, and dropping attributes does not. So a name that is
+//! taken back first becomes **doubtful**, which shuts the gate: the directory's attributes are dropped
+//! and get no new timeout, and path walks wait until the name has been dropped too, or has timed out.
 
 use baton_protocol::{Name, Tick};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Listing a name to renew its attributes costs about this fraction of a request for them.
-const NAMES_PER_REQUEST: usize = 32;
-/// Fewer requests for attributes than this never pay for a listing.
-const REQUESTS_AT_LEAST: usize = 16;
-const REQUESTS_COUNT_FOR: Duration = Duration::from_millis(500);
+use crate::node_id::NodeId;
 
 /// A place in the order in which a ledger's names became doubtful.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Doubt(pub(crate) u64);
 
-/// Doubtful names that are dropped together.
+/// How long the kernel may go on using a name unless it gets a notice.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Life {
+    pub is_long: bool,
+    /// Any short timeout has run out by then.
+    pub short_until: Tick,
+}
+
+impl Life {
+    pub fn or(self, other: Life) -> Life {
+        Life {
+            is_long: self.is_long || other.is_long,
+            short_until: self.short_until.max(other.short_until),
+        }
+    }
+}
+
+/// A name, and the node that it leads to, if any.
+type Lead = (Name, Option<NodeId>);
+/// When a short name is gone, and the node that it leads to, if any.
+type Timed = (Tick, Option<NodeId>);
+
+/// Doubtful names that are dropped together. Even without any, the drop waits for the lock.
+#[derive(Default)]
 struct Batch {
-    names: FxHashSet<Name>,
+    long: FxHashMap<Name, Option<NodeId>>,
+    short: FxHashMap<Name, Option<NodeId>>,
+    short_until: Tick,
     oldest: Doubt,
 }
 
 #[derive(Default)]
 pub struct Gate {
-    trusted: FxHashSet<Name>,
+    long: FxHashMap<Name, Option<NodeId>>,
+    short: FxHashMap<Name, Timed>,
+    /// Short names that no notice is sure to take back. Whoever revokes one waits until it is gone.
+    loose: FxHashMap<Name, Timed>,
     /// One batch is dropped at a time, while the next gathers.
     dropping: Option<Batch>,
     waiting: Option<Batch>,
-    /// Requests for the attributes of files here, and when the count began.
-    requests: (usize, Tick),
-    is_being_renewed: bool,
+    /// Our own changes under way here, and how many have ended.
+    changing: u32,
+    changes_ended: u64,
+    /// Doubtful long names that have been expired without the lock, during one of those changes.
+    expired: FxHashSet<Name>,
+    is_expiring: bool,
+    /// The names of our last rename, until the kernel is known to have moved their dentries.
+    renamed: Vec<Name>,
+}
+
+fn extend(promises: &mut FxHashMap<Name, Timed>, name: &Name, (until, node): Timed) {
+    let promised = promises.entry(name.clone()).or_default();
+    *promised = (until.max(promised.0), node);
 }
 
 impl Gate {
-    pub fn is_shut(&self) -> bool {
-        self.batches().next().is_some()
+    pub fn promise_long(&mut self, name: &Name, node: Option<NodeId>) {
+        assert!(self.changing == 0, "a name was promised during a change");
+        self.long.insert(name.clone(), node);
     }
 
-    /// Whether a name that became doubtful at `doubt` or earlier has yet to be dropped.
-    pub fn is_shut_by(&self, doubt: Doubt) -> bool {
-        self.batches().any(|batch| batch.oldest <= doubt)
+    pub fn promise_short(&mut self, name: &Name, promise: Timed) {
+        assert!(self.changing == 0, "a name was promised during a change");
+        extend(&mut self.short, name, promise);
+    }
+
+    pub fn promise_loose(&mut self, name: &Name, promise: Timed) {
+        extend(&mut self.loose, name, promise);
+    }
+
+    pub fn has_long(&self, name: &Name) -> bool {
+        self.long.contains_key(name)
+    }
+
+    pub fn long_names(&self) -> usize {
+        self.long.len()
+    }
+
+    /// When the name will be gone if it is loose, and otherwise zero.
+    pub fn loose_until(&self, name: &Name) -> Tick {
+        self.loose.get(name).map_or(Tick(0), |promise| promise.0)
+    }
+
+    pub fn all_loose_until(&self) -> Tick {
+        self.loose.values().map(|promise| promise.0).max().unwrap_or_default()
+    }
+
+    /// What is promised of the name, doubtful or not, unless it is loose.
+    pub fn life(&self, name: &Name) -> Life {
+        self.batches().fold(self.trusted_life(name), |life, batch| {
+            let short_until = batch.short.get(name).map_or(Tick(0), |_| batch.short_until);
+            life.or(Life { is_long: batch.long.contains_key(name), short_until })
+        })
+    }
+
+    fn trusted_life(&self, name: &Name) -> Life {
+        let short_until = self.short.get(name).map_or(Tick(0), |promise| promise.0);
+        Life { is_long: self.has_long(name), short_until }
+    }
+
+    /// What the name has been promised to lead to, unless that promise is doubtful or has run out.
+    pub fn trusted_nodes(&self, name: &Name, now: Tick) -> impl Iterator<Item = Option<NodeId>> {
+        let timed = [self.short.get(name), self.loose.get(name)].into_iter().flatten();
+        let timed = timed.filter(move |promise| promise.0 > now).map(|promise| promise.1);
+        self.long.get(name).copied().into_iter().chain(timed)
+    }
+
+    pub fn doubtful_nodes(&self, name: &Name) -> impl Iterator<Item = Option<NodeId>> {
+        self.batches().flat_map(|it| [it.long.get(name), it.short.get(name)]).flatten().copied()
+    }
+
+    /// What the name was last promised to lead to, if it is long, short or doubtful.
+    pub fn last_node(&self, name: &Name) -> Option<Option<NodeId>> {
+        let short = || self.short.get(name).map(|promise| promise.1);
+        self.long.get(name).copied().or_else(short).or_else(|| self.doubtful_nodes(name).last())
+    }
+
+    /// Makes the name doubtful, if it is promised.
+    pub fn doubt(&mut self, name: &Name, doubt: Doubt) {
+        self.doubt_as(name, self.trusted_life(name), None, doubt);
+    }
+
+    /// Makes the name doubtful as if it had been promised that life, which covers any that it has.
+    /// Unless it is promised, it is taken to lead to `node`.
+    pub fn doubt_as(&mut self, name: &Name, life: Life, node: Option<NodeId>, doubt: Doubt) {
+        if life == Life::default() {
+            return;
+        }
+        let node = self.last_node(name).unwrap_or(node);
+        self.long.remove(name);
+        self.short.remove(name);
+        let batch = self.shut(life.short_until, doubt);
+        batch.long.extend(life.is_long.then(|| (name.clone(), node)));
+        batch.short.extend((life.short_until > Tick(0)).then(|| (name.clone(), node)));
+    }
+
+    pub fn doubt_long_names(&mut self, doubt: Doubt) {
+        if !self.long.is_empty() {
+            let names = std::mem::take(&mut self.long);
+            self.shut(Tick(0), doubt).long.extend(names);
+        }
+    }
+
+    pub fn doubt_short_names(&mut self, doubt: Doubt) {
+        if let Some(until) = self.short.values().map(|promise| promise.0).max() {
+            let names = std::mem::take(&mut self.short);
+            self.shut(until, doubt).short.extend(names.into_iter().map(|(name, it)| (name, it.1)));
+        }
+    }
+
+    /// Holds walks back until the directory's lock has changed hands, or until then.
+    pub fn shut_until(&mut self, until: Tick, doubt: Doubt) {
+        self.shut(until, doubt);
+    }
+
+    fn shut(&mut self, short_until: Tick, oldest: Doubt) -> &mut Batch {
+        let batch = self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() });
+        batch.short_until = batch.short_until.max(short_until);
+        batch
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {
         self.dropping.iter().chain(&self.waiting)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.trusted.is_empty() && !self.is_shut()
+    pub fn is_shut(&self) -> bool {
+        self.batches().next().is_some()
     }
 
-    pub fn trusts(&self, name: &Name) -> bool {
-        self.trusted.contains(name)
-    }
-
-    /// Whether the kernel may have this name with a long timeout.
-    pub fn covers(&self, name: &Name) -> bool {
-        self.trusts(name) || self.batches().any(|batch| batch.names.contains(name))
-    }
-
-    pub fn promise(&mut self, name: &Name) {
-        assert!(!self.is_shut(), "a long name was promised behind a shut gate");
-        self.trusted.insert(name.clone());
-    }
-
-    pub fn doubt(&mut self, name: &Name, doubt: Doubt) {
-        self.trusted.remove(name);
-        self.gather(doubt).insert(name.clone());
-    }
-
-    pub fn doubt_all(&mut self, doubt: Doubt) {
-        if !self.trusted.is_empty() {
-            let names = std::mem::take(&mut self.trusted);
-            self.gather(doubt).extend(names);
-        }
-    }
-
-    fn gather(&mut self, oldest: Doubt) -> &mut FxHashSet<Name> {
-        &mut self.waiting.get_or_insert(Batch { names: FxHashSet::default(), oldest }).names
+    /// How long the names that were doubtful by `doubt` may still be used: `None` for as long as
+    /// they have not been dropped.
+    pub fn bars_until(&self, doubt: Doubt) -> Option<Tick> {
+        self.batches().filter(|batch| batch.oldest <= doubt).try_fold(Tick(0), |until, batch| {
+            let are_expired = batch.long.keys().all(|name| self.expired.contains(name));
+            are_expired.then_some(until.max(batch.short_until))
+        })
     }
 
     /// `None` if nothing is doubtful, or if another drop is under way.
@@ -94,40 +200,98 @@ impl Gate {
             return None;
         }
         self.dropping = self.waiting.take();
-        self.dropping.as_ref().map(|batch| (batch.names.iter().cloned().collect(), batch.oldest))
+        let batch = self.dropping.as_ref()?;
+        Some((batch.long.keys().chain(batch.short.keys()).cloned().collect(), batch.oldest))
     }
 
     pub fn end_drop(&mut self, oldest: Doubt) {
         self.dropping.take_if(|batch| batch.oldest == oldest);
     }
 
-    /// Counts a request for the attributes of a file here. Once such requests have cost as much as
-    /// a listing would, returns how many names are worth listing.
-    pub fn start_renewal(&mut self, now: Tick) -> Option<usize> {
-        if self.is_being_renewed {
+    pub fn is_changing(&self) -> bool {
+        self.changing > 0
+    }
+
+    pub fn begin_change(&mut self) {
+        self.changing += 1;
+        self.renamed.clear();
+    }
+
+    /// The kernel is about to move the name's dentry, and any timeout that a revalidation puts on it.
+    pub fn renamed(&mut self, name: &Name) {
+        self.renamed.push(name.clone());
+    }
+
+    pub fn may_be_moving(&self, name: &Name) -> bool {
+        self.renamed.contains(name)
+    }
+
+    /// Shuts the gate, which keeps names from being loose until the lock has changed hands.
+    pub fn wait_for_rename(&mut self, doubt: Doubt) {
+        self.renamed.clear();
+        self.shut(Tick(0), doubt);
+    }
+
+    /// The kernel has locked the directory for a change, so it has taken in every name that it was
+    /// given under that lock. The doubtful short ones are gone by `until`.
+    pub fn was_locked(&mut self, until: Tick) {
+        for batch in self.dropping.iter_mut().chain(&mut self.waiting) {
+            batch.short_until = batch.short_until.min(until);
+        }
+    }
+
+    /// A rename may be about to bring a long timeout to a name that has been expired.
+    pub fn end_change(&mut self) {
+        self.changing = self.changing.saturating_sub(1);
+        self.changes_ended += 1;
+        self.expired.clear();
+    }
+
+    /// The doubtful long names, and a mark for [`Gate::end_expiry`]. `None` if somebody else is
+    /// expiring them.
+    pub fn start_expiry(&mut self) -> Option<(Vec<Lead>, u64)> {
+        if std::mem::replace(&mut self.is_expiring, true) {
             return None;
         }
-        if now - self.requests.1 > REQUESTS_COUNT_FOR {
-            self.requests = (0, now);
+        let doubtful = FxHashSet::from_iter(self.batches().flat_map(|batch| batch.long.keys()));
+        let left = doubtful.into_iter().filter(|name| !self.expired.contains(*name));
+        Some((
+            left.map(|name| (name.clone(), self.last_node(name).flatten())).collect(),
+            self.changes_ended,
+        ))
+    }
+
+    pub fn end_expiry(&mut self, expired: Vec<Name>, mark: u64) {
+        self.is_expiring = false;
+        if self.is_changing() && self.changes_ended == mark {
+            self.expired.extend(expired);
         }
-        self.requests.0 += 1;
-        let price = REQUESTS_AT_LEAST.max(self.trusted.len() / NAMES_PER_REQUEST);
-        self.is_being_renewed = self.requests.0 >= price;
-        self.is_being_renewed.then_some(2 * price * NAMES_PER_REQUEST)
     }
 
-    pub fn is_being_renewed(&self) -> bool {
-        self.is_being_renewed
+    /// Strikes the names that have timed out. Returns whether any are left that will.
+    pub fn sweep(&mut self, now: Tick) -> bool {
+        for promises in [&mut self.short, &mut self.loose] {
+            promises.retain(|_, promise| promise.0 >= now);
+            if promises.is_empty() {
+                promises.shrink_to_fit();
+            }
+        }
+        self.has_timeouts()
     }
 
-    pub fn end_renewal(&mut self) {
-        (self.is_being_renewed, self.requests.0) = (false, 0);
+    pub fn has_timeouts(&self) -> bool {
+        !self.short.is_empty() || !self.loose.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let is_busy = self.is_shut() || self.is_changing() || self.is_expiring;
+        !is_busy && self.long.is_empty() && self.renamed.is_empty() && !self.has_timeouts()
     }
 
     pub fn check_invariants(&self) {
-        assert!(!self.is_empty(), "an empty gate was kept");
-        for batch in self.batches() {
-            assert!(!batch.names.is_empty() && batch.names.is_disjoint(&self.trusted));
+        assert!(self.is_changing() || self.expired.is_empty(), "an expiry outlasted its change");
+        if let (Some(dropping), Some(waiting)) = (&self.dropping, &self.waiting) {
+            assert!(dropping.oldest < waiting.oldest, "doubts are dropped out of order");
         }
     }
 }

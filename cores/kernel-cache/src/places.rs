@@ -1,112 +1,143 @@
-//! Where the kernel has each directory.
+//! Where the kernel may have each directory.
 //!
-//! The kernel allows a directory one name, so when another mount has given the directory a new
-//! parent, the kernel has to move its copy, and may fail to.
+//! The kernel allows a directory one name. When another mount has given the directory a new parent,
+//! the kernel has to move its copy, and fails the call that finds it there if a lock is busy.
+//!
+//! We cannot always know the name. The kernel does not act on an answer to a revalidation that names
+//! another node, and a directory that is in use keeps its parent when it loses its name. So we keep
+//! every place that is possible, until the mount has moved the directory itself.
 
-use std::time::Duration;
-
-use baton_protocol::{Name, Tick};
+use baton_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::node_id::NodeId;
 
-/// How long after a directory has changed parents we expect it to do so again.
-const UPROOTED_FOR: Duration = Duration::from_secs(10);
+/// Of one directory. The oldest are forgotten, which can cost a call one of its two tries.
+const PLACES_MAX: usize = 16;
 
 /// A name in a directory.
 pub type Place = (NodeId, Name);
 
 #[derive(Default)]
+struct Occupants {
+    dirs: Vec<NodeId>,
+    /// Something else may have the name.
+    are_rivalled: bool,
+}
+
+/// In each list, the last is the one of which the kernel heard last.
+#[derive(Default)]
 pub struct Places {
-    /// A directory that is in use keeps its parent even when it has lost its name there.
-    place_of: FxHashMap<NodeId, Place>,
-    occupant: FxHashMap<Place, NodeId>,
-    /// The kernel was told of a new parent, and may have failed to move its copy.
-    in_doubt: FxHashSet<NodeId>,
-    uprooted_at: FxHashMap<NodeId, Tick>,
+    places: FxHashMap<NodeId, Vec<Place>>,
+    occupants: FxHashMap<Place, Occupants>,
+    /// The mount is moving these, so they may be under any parent.
+    moving: FxHashSet<NodeId>,
 }
 
 impl Places {
-    /// The kernel is about to be told of `dir` there.
-    pub fn found(&mut self, dir: NodeId, place: Place) {
-        if self.has_moved(dir, place.0) {
-            self.in_doubt.insert(dir);
+    /// The kernel is being told of the directory there.
+    pub fn add(&mut self, dir: NodeId, place: Place) {
+        if self.of(dir).last() == Some(&place) && self.occupant(&place) == Some(dir) {
+            return;
         }
-        self.put(dir, place);
+        let is_full = self.of(dir).len() >= PLACES_MAX;
+        let oldest = self.of(dir).first().filter(|_| is_full).cloned();
+        self.strike(dir, |it| *it == place || Some(it) == oldest.as_ref());
+        let occupants = self.occupants.entry(place.clone()).or_default();
+        occupants.are_rivalled |= !occupants.dirs.is_empty();
+        occupants.dirs.push(dir);
+        self.places.entry(dir).or_default().push(place);
     }
 
-    /// The kernel has its copy where it was last told.
-    pub fn settled(&mut self, dir: NodeId, place: &Place) {
-        if self.place_of.get(&dir) == Some(place) {
-            self.in_doubt.remove(&dir);
+    /// The kernel is being told of something there that is no directory.
+    pub fn add_rival(&mut self, place: &Place) {
+        self.occupants.get_mut(place).into_iter().for_each(|it| it.are_rivalled = true);
+    }
+
+    fn strike(&mut self, dir: NodeId, is_struck: impl Fn(&Place) -> bool) {
+        let Some(places) = self.places.get_mut(&dir) else { return };
+        for place in places.extract_if(.., |place| is_struck(place)) {
+            let occupants = self.occupants.get_mut(&place).expect("the two maps agree");
+            occupants.dirs.retain(|it| *it != dir);
+            if occupants.dirs.is_empty() {
+                self.occupants.remove(&place);
+            }
         }
-    }
-
-    fn put(&mut self, dir: NodeId, place: Place) {
-        self.leave(dir);
-        self.occupant.insert(place.clone(), dir);
-        self.place_of.insert(dir, place);
-    }
-
-    fn leave(&mut self, dir: NodeId) {
-        let place = self.place_of.remove(&dir).filter(|it| self.occupant.get(it) == Some(&dir));
-        place.and_then(|place| self.occupant.remove(&place));
+        if places.is_empty() {
+            self.places.remove(&dir);
+        }
     }
 
     pub fn remove(&mut self, dir: NodeId) {
-        self.leave(dir);
-        self.in_doubt.remove(&dir);
+        self.strike(dir, |_| true);
     }
 
     pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
-        let (moved, replaced) = (self.occupant.remove(&from), self.occupant.remove(&to));
-        for (dir, place) in [(moved, to), (replaced.filter(|_| exchange), from)] {
-            dir.into_iter().for_each(|dir| self.put(dir, place.clone()));
+        let moves = [(&from, &to), (&to, &from)].map(|(from, to)| {
+            let occupants = self.occupants.get(from);
+            let is_sure =
+                occupants.is_some_and(|it| !it.are_rivalled && self.of(it.dirs[0]).len() == 1);
+            (occupants.map(|it| it.dirs.clone()).unwrap_or_default(), is_sure, to.clone())
+        });
+        let moves = &moves[..1 + usize::from(exchange)];
+        moves.iter().filter(|(_, is_sure, _)| *is_sure).for_each(|(dirs, ..)| self.remove(dirs[0]));
+        for (dirs, is_sure, to) in moves {
+            self.add_rival(to);
+            dirs.iter().for_each(|dir| self.add(*dir, to.clone()));
+            if !is_sure {
+                self.add_rival(to);
+            }
         }
     }
 
-    /// A directory has just moved, and these are it and its parents. They cache no names for a while.
-    pub fn uproot(&mut self, dirs: &[NodeId], now: Tick) {
-        self.uprooted_at.extend(dirs.iter().map(|dir| (*dir, now)));
+    pub fn of(&self, dir: NodeId) -> &[Place] {
+        self.places.get(&dir).map_or(&[], Vec::as_slice)
     }
 
-    pub fn is_uprooted(&self, dir: NodeId) -> bool {
-        self.uprooted_at.contains_key(&dir)
-    }
-
-    pub fn sweep(&mut self, now: Tick) {
-        self.uprooted_at.retain(|_, at| now - *at < UPROOTED_FOR);
-    }
-
-    pub fn occupant(&self, parent: NodeId, name: &[u8]) -> Option<NodeId> {
-        self.occupant.get(&(parent, Name::new(name).ok()?)).copied()
+    /// The directory that most likely has this name.
+    pub fn occupant(&self, place: &Place) -> Option<NodeId> {
+        self.occupants.get(place)?.dirs.last().copied()
     }
 
     /// Whether the kernel may have the directory under another parent.
     pub fn has_moved(&self, dir: NodeId, parent: NodeId) -> bool {
-        self.in_doubt.contains(&dir) || self.parent(dir).is_some_and(|old| old != parent)
+        self.is_moving(dir) || self.of(dir).iter().any(|place| place.0 != parent)
     }
 
-    /// The kernel's name for the directory, if that is under another parent.
-    pub fn outside(&self, dir: NodeId, parent: NodeId) -> Option<Place> {
-        let place = self.place_of.get(&dir).filter(|place| place.0 != parent)?;
-        (self.occupant.get(place) == Some(&dir)).then(|| place.clone())
+    /// Returns false if a move is under way already.
+    pub fn start_move(&mut self, dir: NodeId) -> bool {
+        self.moving.insert(dir)
     }
 
-    pub fn is_above(&self, dir: NodeId, other: NodeId) -> bool {
-        let ancestors = std::iter::successors(self.parent(other), |it| self.parent(*it));
-        // Places that are in doubt can make a ring.
-        ancestors.take(self.place_of.len()).any(|it| it == dir)
+    pub fn is_moving(&self, dir: NodeId) -> bool {
+        self.moving.contains(&dir)
     }
 
-    pub(crate) fn check_invariants(&self) {
-        for (place, dir) in &self.occupant {
-            assert_eq!(self.place_of.get(dir), Some(place), "{dir:?} occupies a place not its own");
+    /// `to` is where the kernel now has the directory, if it has been moved.
+    pub fn end_move(&mut self, dir: NodeId, to: Option<Place>) {
+        self.moving.remove(&dir);
+        let Some(to) = to.filter(|_| !self.of(dir).is_empty()) else { return };
+        self.strike(dir, |place| place.0 != to.0);
+        if self.of(dir).is_empty() {
+            self.add(dir, to);
         }
     }
 
-    fn parent(&self, dir: NodeId) -> Option<NodeId> {
-        self.place_of.get(&dir).map(|place| place.0)
+    /// The directory's likeliest place, then its parent's, and so on.
+    pub fn ancestry(&self, dir: NodeId) -> impl Iterator<Item = &Place> {
+        let places = std::iter::successors(self.of(dir).last(), |it| self.of(it.0).last());
+        // Places that are out of date can make a ring.
+        places.take(self.places.len())
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        for (place, occupants) in &self.occupants {
+            assert!(
+                occupants.dirs.len() == 1 || occupants.dirs.len() > 1 && occupants.are_rivalled
+            );
+            assert!(occupants.dirs.iter().all(|dir| self.of(*dir).contains(place)), "{place:?}");
+        }
+        assert!(self.places.values().all(|places| (1..=PLACES_MAX).contains(&places.len())));
     }
 }
 
@@ -114,26 +145,35 @@ impl Places {
 mod tests {
     use super::*;
 
+    const ARCHIVE: NodeId = NodeId(9);
+
+    fn out(parent: NodeId) -> Place {
+        (parent, Name::new("out").unwrap())
+    }
+
     #[test]
-    fn a_name_that_another_directory_has_taken_over_is_left_alone() {
-        let (old, new, archive) = (NodeId(2), NodeId(3), NodeId(4));
-        let out = (NodeId::ROOT, Name::new("out").unwrap());
-        let mut places = Places::default();
-        places.found(old, out.clone());
-        assert_eq!(places.outside(old, archive), Some(out.clone()));
-        places.found(new, out);
-        assert_eq!(places.outside(old, archive), None);
-        assert!(places.has_moved(old, archive));
+    fn a_rename_moves_a_directory_for_sure_only_if_nothing_else_can_have_had_its_name() {
+        let (old, new, mut places) = (NodeId(2), NodeId(3), Places::default());
+        places.add(old, out(ARCHIVE));
+        places.renamed(out(ARCHIVE), out(NodeId::ROOT), false);
+        assert!(!places.has_moved(old, NodeId::ROOT) && places.has_moved(old, ARCHIVE));
+
+        places.add(new, out(NodeId::ROOT));
+        assert_eq!(places.occupant(&out(NodeId::ROOT)), Some(new));
+        places.renamed(out(NodeId::ROOT), out(ARCHIVE), false);
+        for dir in [old, new] {
+            assert!(places.has_moved(dir, NodeId::ROOT) && places.has_moved(dir, ARCHIVE));
+        }
+        places.check_invariants();
     }
 
     #[test]
     fn a_directory_may_be_in_its_old_place_until_the_kernel_is_seen_to_have_moved_it() {
-        let (dir, archive, name) = (NodeId(2), NodeId(3), Name::new("out").unwrap());
-        let mut places = Places::default();
-        places.found(dir, (NodeId::ROOT, name.clone()));
-        places.found(dir, (archive, name.clone()));
-        assert!(places.has_moved(dir, archive));
-        places.settled(dir, &(archive, name));
-        assert!(!places.has_moved(dir, archive));
+        let (dir, mut places) = (NodeId(2), Places::default());
+        places.add(dir, out(NodeId::ROOT));
+        assert!(places.start_move(dir));
+        assert!(places.has_moved(dir, ARCHIVE) && places.has_moved(dir, NodeId::ROOT));
+        places.end_move(dir, Some(out(ARCHIVE)));
+        assert!(!places.has_moved(dir, ARCHIVE));
     }
 }

@@ -4,17 +4,10 @@ use baton_layers::Sources;
 
 #[test]
 fn imports_run_one_way() {
+    #[rustfmt::skip]
     let lowest_first = [
-        "node_id",
-        "timing",
-        "size",
-        "pages",
-        "originals",
-        "places",
-        "dentries",
-        "gate",
-        "recall",
-        "ledger",
+        "node_id", "timing", "size", "pages", "originals", "places", "unrest", "renewal", "gate",
+        "errands", "recall", "ledger", "duties",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

@@ -7,7 +7,7 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::attach::device_of;
@@ -90,8 +90,7 @@ impl Visited {
 
     /// Lists about `limit` names of this directory, so that the kernel renews their attributes.
     pub fn list(&self, limit: usize) -> Result<(), Errno> {
-        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let dir = rustix::fs::openat(&self.0, ".", flags, Mode::empty())?;
+        let dir = self.open_directory()?;
         let mut buffer = Vec::with_capacity(64 << 10);
         let mut entries = RawDir::new(&dir, buffer.spare_capacity_mut());
         for _ in 0..limit {
@@ -103,6 +102,24 @@ impl Visited {
             }
         }
         Ok(())
+    }
+
+    /// Reads the start of this directory's listing once for each of `times`. The kernel always asks
+    /// for entries there.
+    pub fn begin_listing(&self, mut times: impl Iterator) -> Result<(), Errno> {
+        let (dir, mut buffer) = (self.open_directory()?, Vec::with_capacity(4 << 10));
+        times.try_for_each(|_| {
+            rustix::fs::seek(&dir, SeekFrom::Start(0))?;
+            RawDir::new(&dir, buffer.spare_capacity_mut()).next().transpose().map(drop)
+        })
+    }
+
+    fn open_directory(&self) -> Result<OwnedFd, Errno> {
+        rustix::fs::openat(&self.0, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+    }
+
+    pub fn make_directory(&self, name: &[u8]) -> Result<(), Errno> {
+        rustix::fs::mkdirat(&self.0, name, Mode::empty())
     }
 
     /// Makes the kernel find a name in this directory.

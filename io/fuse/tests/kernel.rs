@@ -17,6 +17,8 @@ struct State {
     requests: usize,
     syncs: usize,
     forgets: usize,
+    /// While this is there, lookups are put in it and not answered.
+    held: Option<Vec<Reply>>,
 }
 
 struct OneFile {
@@ -68,6 +70,9 @@ fn answer(state: &mut State, request: Request, reply: Reply) {
         Opened { handle: HandleId(0), direct: false, keep_pages: true, flush_on_close: false };
     state.requests += 1;
     match request.operation {
+        Operation::Lookup { .. } if state.held.is_some() => {
+            state.held.as_mut().unwrap().push(reply)
+        }
         Operation::Lookup { .. } if state.content.is_none() => reply.entry(&Entry::absent(LONG)),
         Operation::Lookup { .. } => {
             reply.entry(&Entry { node: FILE, attr: attr(FILE), ..Entry::absent(LONG) })
@@ -111,6 +116,32 @@ fn an_absent_name_is_cached_until_the_kernel_is_told() {
     assert!(mount.kernel.notify(Notice::Name(NodeId::ROOT, b"file")));
     assert_eq!(fs::read_to_string(mount.file()).unwrap(), "here now");
     assert!(!mount.kernel.notify(Notice::Name(NodeId::ROOT, b"never asked for")));
+}
+
+/// So the notice comes after the answer, however late its thread is.
+#[test]
+fn a_notice_for_any_name_waits_for_a_lookup_of_one_that_the_kernel_does_not_have() {
+    for name in ["file", "another"] {
+        let mount = OneFile::mount(true, Some("here now"));
+        mount.state().held = Some(Vec::new());
+        std::thread::scope(|scope| {
+            let looking = scope.spawn(|| mount.file().exists());
+            while mount.state().held.as_ref().unwrap().is_empty() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let lookups = mount.state().held.take().unwrap();
+            let before = mount.state().requests;
+            let notice =
+                scope.spawn(|| mount.kernel.notify(Notice::Name(NodeId::ROOT, name.as_bytes())));
+            std::thread::sleep(Duration::from_millis(100));
+            let has_waited = !notice.is_finished();
+            lookups.into_iter().for_each(|reply| reply.entry(&Entry::absent(LONG)));
+            assert!(!looking.join().unwrap() && has_waited);
+            assert_eq!(notice.join().unwrap(), name == "file");
+            assert_eq!(mount.state().requests, before, "a notice asks nothing");
+        });
+        assert_eq!(mount.file().exists(), name == "file");
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use baton_client::{Attr, Client, Leased};
-use baton_fuse::{Caller, Errno, SetAttr, SetTime, Space};
-use baton_protocol::{AttrChange, Id, XattrMode};
+use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime, Space};
+use baton_protocol::{AttrChange, Id, Inode, XattrMode};
 use bytes::Bytes;
 
 use crate::caller::Credentials;
@@ -66,6 +66,14 @@ impl Attrs {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
         let _changing = self.caches.changing(node).await;
         Ok(self.client.setattr(id, change).await?)
+    }
+
+    /// The answer to a change that was made, to a file that was gone by the time that we heard so. On
+    /// `ESTALE` the kernel would make the change again, to whatever has the name now.
+    pub fn of_a_removed_file(&self, node: NodeId, asked: &SetAttr) -> Result<Leased<Attr>> {
+        let told = self.caches.ledger().as_last_told(node).ok_or(Errno::STALE)?;
+        let inode = Inode { nlink: 0, size: asked.size.unwrap_or(told.size), ..told };
+        Ok(Leased::uncached(inode.into()))
     }
 
     /// The caller is changing the file's bytes, which takes its setuid and setgid bits away unless

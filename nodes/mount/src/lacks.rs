@@ -1,6 +1,7 @@
 //! What a mount tells its operator about the kernel and the privileges that it has found.
 
 use baton_fuse::Abilities;
+use baton_kernel_cache::Naming;
 
 /// Logs a warning for each thing that is missing, with what that costs.
 pub fn report(abilities: Abilities) {
@@ -16,11 +17,6 @@ pub fn report(abilities: Abilities) {
             "this kernel cannot map a file that bypasses its page cache, so files that are open \
              for reading and writing go through that cache, which is slower when they are shared, \
              and a file that is open for appending cannot be mapped shared",
-        ),
-        (
-            abilities.expires_names,
-            "this kernel can only drop a name, and not mark it as expired, so a change by another \
-             mount can detach what is mounted below that name",
         ),
         (
             abilities.probes_inodes,
@@ -40,5 +36,21 @@ pub fn report(abilities: Abilities) {
     ];
     for (_, cost) in costs.into_iter().filter(|(has, _)| !has) {
         tracing::warn!("{cost}");
+    }
+}
+
+/// Says that names will be long, or why they are worse than was asked for.
+pub fn report_naming(naming: Naming, wants_long_names: bool) {
+    match naming {
+        Naming::Long => tracing::info!("the kernel will keep names until they are revoked"),
+        Naming::Short if !wants_long_names => {}
+        Naming::Short => tracing::warn!(
+            "this mount cannot tell a path walk from a lock's holder by every caller's kernel stack, \
+             so names stay short and cost more requests; long names take root in the first pid namespace"
+        ),
+        Naming::Loose => tracing::warn!(
+            "this kernel cannot be told safely that a name has expired, so names stay short, and \
+             another mount that changes a name which was just used here waits up to a second"
+        ),
     }
 }

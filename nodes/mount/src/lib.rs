@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `serve` | the way from a request to its reply, and callers who stop waiting |
 //! | `expiry` | keeping requests, descriptors and mappings from before an expiry from changing anything |
-//! | `names` | lookups, listings and changes of names; long names; directories that another mount has moved |
+//! | `names` | lookups, listings and changes of names |
 //! | `locks` | who holds locks through which descriptor, and the calls that wait for one |
 //! | `files` | open files, and the stores into their mappings |
 //! | `squash` | whom a caller counts as, when the credential may not act as root |
@@ -72,6 +72,7 @@ impl Mount {
         let session = Arc::new(Session::mount(at, &options.kernel)?);
         lacks::report(session.abilities());
         options.client.write_through |= !session.abilities().hears_syncs;
+        let wants_long_names = options.long_names;
         let file_system = FileSystem::new(host, &session, at, options);
         let sweeper = tokio::spawn(file_system.clone().keep_house()).abort_handle();
 
@@ -86,6 +87,7 @@ impl Mount {
             };
             std::thread::Builder::new().name("fuse".into()).spawn(read).expect("threads can start");
         }
+        lacks::report_naming(file_system.choose_naming(session.abilities()), wants_long_names);
         Ok(Mount {
             mountpoint: at.into(),
             client: file_system.client().clone(),

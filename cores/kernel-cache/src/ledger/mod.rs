@@ -4,7 +4,8 @@
 //! **promise** recorded here, ending before the lease does, so that a revocation knows what to take
 //! back and can skip the kernel altogether where nothing was promised.
 
-mod long_names;
+mod gates;
+mod names;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -14,19 +15,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client_core::{Attr, Generation, Leased, Stale};
-use baton_protocol::{Entry, Id, Ino, Inode, Kind, Name, Tick};
+use baton_protocol::{Entry, Id, Ino, Inode, Kind, NameHash, Tick};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::long_names::NameDrop;
+pub use self::gates::Change;
+pub use self::names::{Found, Naming, Occasion, Terms};
 use self::twins::Users;
-use crate::dentries::Dentries;
+use crate::errands::Errands;
 use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
 use crate::pages::Pages;
-use crate::places::{Place, Places};
+use crate::places::Places;
 use crate::recall::Recall;
-use crate::timing::{LONG_NAME_TIMEOUT, MARGIN, NAME_IS_GONE_IN, NAME_TIMEOUT, TAKEN_IN_WITHIN};
+use crate::renewal::Renewal;
+use crate::timing::MARGIN;
+use crate::unrest::Unrest;
 
 /// An answer that more revocations than this have overtaken is not cached.
 const REVOCATIONS_KEPT: usize = 256;
@@ -46,12 +50,17 @@ pub struct RequestContext {
 
 struct Node {
     id: Id,
+    kind: Kind,
+    /// The name by which the kernel was last told of it.
+    found_by: Option<(NodeId, NameHash)>,
     /// Entries sent, less those forgotten.
     lookups: u64,
     /// The stand-ins for this directory, which keep it in the ledger.
     stand_ins: u32,
     attrs_until: Tick,
-    /// The same, as of their last revocation. That recall may still be at work.
+    /// The same, of those that came with a name. A late thread may have yet to make the inode.
+    introduced_until: Tick,
+    /// `attrs_until` as of the last revocation. That recall may still be at work.
     revoked_attrs_until: Tick,
     /// The access ACL that the kernel may hold.
     acl: Option<Bytes>,
@@ -60,27 +69,35 @@ struct Node {
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
-    names: Dentries,
-    /// Only while the directory has long names.
+    /// Changes of names here that the kernel is making in a stand-in.
+    changes_elsewhere: u32,
+    unrest: Unrest,
+    /// A directory has each of these only while there is something in it.
     gate: Option<Box<Gate>>,
+    renewal: Option<Box<Renewal>>,
     pages: Pages,
     users: Users,
 }
 
 impl Node {
-    fn new(id: Id, inode: &Inode) -> Node {
+    fn new(entry: Entry, inode: &Inode) -> Node {
         Node {
-            id,
+            id: entry.id,
+            kind: entry.kind,
+            found_by: None,
             lookups: 0,
             stand_ins: 0,
             attrs_until: Tick(0),
+            introduced_until: Tick(0),
             revoked_attrs_until: Tick(0),
             acl: access_acl(inode).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
             is_unleased: false,
             attrs_withheld: 0,
-            names: Dentries::default(),
+            changes_elsewhere: 0,
+            unrest: Unrest::default(),
             gate: None,
+            renewal: None,
             pages: Pages::new(inode),
             users: Users::default(),
         }
@@ -88,7 +105,8 @@ impl Node {
 
     fn recall_inode(&mut self, node: NodeId, recall: &mut Recall) {
         self.revoked_attrs_until = self.revoked_attrs_until.max(self.attrs_until);
-        recall.attrs.extend((self.attrs_until > Tick(0)).then_some(node));
+        // Even if the promise has run out, since a late thread may have started its timeout late.
+        recall.attrs.insert(node, self.introduced_until);
         recall.pages.extend(self.pages.revoked().then_some(node));
     }
 }
@@ -98,16 +116,9 @@ fn access_acl(inode: &Inode) -> Option<&Bytes> {
     xattrs.find(|(name, _)| &name[..] == b"system.posix_acl_access").map(|(_, value)| value)
 }
 
-/// A thread that may not yet have put a promise into the kernel's cache.
-struct Told {
-    about: [NodeId; 2],
-    is_listing: bool,
-    has_long_name: bool,
-    at: Tick,
-}
-
 pub struct Ledger {
     places: Places,
+    errands: Errands,
     nodes: FxHashMap<NodeId, Node>,
     /// One node of each inode. `twins` leads to any others.
     by_id: FxHashMap<Id, NodeId>,
@@ -117,11 +128,10 @@ pub struct Ledger {
     last_stand_in: NodeId,
     /// Nodes with promises, and files open through the page cache.
     live: FxHashSet<NodeId>,
-    told: FxHashMap<u32, Told>,
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
-    allows_long_names: bool,
+    naming: Naming,
     last_doubt: Doubt,
     /// Nodes in the order in which the kernel got them. Some may have been forgotten since.
     by_age: VecDeque<NodeId>,
@@ -137,16 +147,16 @@ impl Ledger {
     pub fn new() -> Ledger {
         let mut ledger = Ledger {
             places: Places::default(),
+            errands: Errands::default(),
             nodes: FxHashMap::default(),
             by_id: FxHashMap::default(),
             twins: FxHashMap::default(),
             generation: Generation(0),
             last_stand_in: NodeId(STAND_INS),
             live: FxHashSet::default(),
-            told: FxHashMap::default(),
             revocations: 0,
             recent: VecDeque::new(),
-            allows_long_names: false,
+            naming: Naming::default(),
             last_doubt: Doubt::default(),
             by_age: VecDeque::new(),
         };
@@ -154,8 +164,20 @@ impl Ledger {
         ledger
     }
 
-    pub fn places(&mut self) -> &mut Places {
+    pub fn errands(&mut self) -> &mut Errands {
+        &mut self.errands
+    }
+
+    pub(crate) fn places(&mut self) -> &mut Places {
         &mut self.places
+    }
+
+    pub(crate) fn has_place(&self, dir: NodeId) -> bool {
+        !self.places.of(dir).is_empty()
+    }
+
+    pub(crate) fn is_moving(&self, dir: NodeId) -> bool {
+        self.places.is_moving(dir)
     }
 
     /// Notes that a request has been read. `None` if the kernel should not know its node.
@@ -170,7 +192,6 @@ impl Ledger {
         thread: u32,
         at: Tick,
     ) -> RequestContext {
-        self.told.remove(&thread);
         RequestContext { node, id, thread, at, revocations_before: self.revocations }
     }
 
@@ -204,15 +225,15 @@ impl Ledger {
         self.nodes.entry(node).or_insert_with(|| {
             self.by_id.insert(entry.id, node);
             self.by_age.push_back(node);
-            Node::new(entry.id, inode)
+            Node::new(entry, inode)
         })
     }
 
     /// As `remember`, under a new node of which nothing is ever promised.
-    pub fn stand_in(&mut self, entry: Entry, inode: &Inode) -> NodeId {
+    fn stand_in(&mut self, entry: Entry, inode: &Inode) -> NodeId {
         self.book(self.node_for(entry.ino), entry, inode).stand_ins += 1;
         self.last_stand_in.0 += 1;
-        self.nodes.insert(self.last_stand_in, Node { lookups: 1, ..Node::new(entry.id, inode) });
+        self.nodes.insert(self.last_stand_in, Node { lookups: 1, ..Node::new(entry, inode) });
         self.last_stand_in
     }
 
@@ -221,13 +242,12 @@ impl Ledger {
     }
 
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
-    pub fn as_last_told(&self, entry: Entry) -> Option<Inode> {
-        let Node { ownership: (mode, uid, gid), pages, .. } =
-            self.nodes.get(&self.node_for(entry.ino))?;
+    pub fn as_last_told(&self, node: NodeId) -> Option<Inode> {
+        let Node { kind, ownership: (mode, uid, gid), pages, .. } = self.nodes.get(&node)?;
         let (size, data_version) = pages.newest_size_and_version();
         Some(Inode {
-            ino: entry.ino,
-            kind: entry.kind,
+            ino: self.stands_in_for(node).unwrap_or(node).ino(),
+            kind: *kind,
             mode: *mode,
             uid: *uid,
             gid: *gid,
@@ -264,9 +284,12 @@ impl Ledger {
 
     /// Whether the node has just changed, or was last described without a lease.
     pub fn is_contended(&self, node: NodeId, now: Tick) -> bool {
-        self.nodes
-            .get(&node)
-            .is_some_and(|file| file.is_unleased || file.names.is_withheld(None, now))
+        self.is_unsettled(node, now) || self.nodes.get(&node).is_some_and(|it| it.is_unleased)
+    }
+
+    fn is_unsettled(&self, node: NodeId, now: Tick) -> bool {
+        let unrest = self.nodes.get(&node).map(|known| &known.unrest);
+        unrest.is_some_and(|it| it.is_ours_to_change(now) || it.is_others_to_change(now))
     }
 
     pub fn opened(&mut self, node: NodeId) {
@@ -278,50 +301,20 @@ impl Ledger {
 
     /// When a lease ends, unless it was revoked while its answer was on the way to us.
     pub fn until(&self, context: &RequestContext, subject: &Stale, valid_for: Duration) -> Tick {
-        let since = (self.revocations - context.revocations_before) as usize;
-        let revoked = since > self.recent.len() || self.recent.range(..since).any(|s| s == subject);
-        if revoked { Tick(0) } else { context.at + valid_for }
+        if self.overtakings(context, subject) > 0 { Tick(0) } else { context.at + valid_for }
     }
 
-    /// The timeout for a name, present as `kind` or absent, in the directory asked about.
-    pub fn promise_name(
-        &mut self,
-        context: &RequestContext,
-        (name, kind): (&Name, Option<Kind>),
-        valid_for: Duration,
-        now: Tick,
-    ) -> Duration {
-        let until = self.until(context, &Stale::Name(context.id, name.clone()), valid_for);
-        let timeout = until - (now + MARGIN);
-        let Some(dir) = self.nodes.get_mut(&context.node) else { return Duration::ZERO };
-        dir.names.looked_up();
-        if timeout.is_zero()
-            || context.node.0 > STAND_INS
-            || dir.names.is_withheld_for_us(kind, now)
-            || self.places.is_uprooted(context.node)
-        {
-            return Duration::ZERO;
+    /// How often the subject may have been revoked or changed since the request was read.
+    fn overtakings(&self, context: &RequestContext, subject: &Stale) -> usize {
+        let since = (self.revocations - context.revocations_before) as usize;
+        if since > self.recent.len() {
+            return usize::MAX;
         }
-        // A long name never makes another client wait. But in a directory that others are filling,
-        // an absent name is likely to be revoked, and to shut the gate for every walk.
-        let is_contended = dir.names.is_withheld_for_others(kind, now);
-        if (kind.is_some() || !is_contended) && self.promise_long_name(context, name, until, now) {
-            return LONG_NAME_TIMEOUT;
-        } else if is_contended {
-            return Duration::ZERO;
-        }
-        let dir = self.nodes.get_mut(&context.node).expect("it was there a moment ago");
-        dir.names.promise(name, until.min(now + TAKEN_IN_WITHIN + NAME_IS_GONE_IN));
-        self.tell(context, context.node, now);
-        timeout.min(NAME_TIMEOUT)
+        self.recent.range(..since).filter(|it| *it == subject).count()
     }
 
     /// For a reply whose size the kernel takes over even if it has heard a newer one.
     pub fn with_newest_size(&mut self, context: &RequestContext, attr: &mut Leased<Attr>) {
-        // The kernel takes the timeout over too, which would open a gate that has since been shut.
-        if self.allows_long_names && attr.value.kind == Kind::Directory {
-            attr.valid_for = Duration::ZERO;
-        }
         let (asked, ino) = (context.node, attr.value.ino);
         let node = if asked.ino() == ino { asked } else { self.node_for(ino) };
         let Some(pages) = self.pages(node).filter(|_| attr.value.kind == Kind::File) else {
@@ -371,68 +364,8 @@ impl Ledger {
             return Duration::ZERO;
         }
         known.attrs_until = known.attrs_until.max(until);
-        self.tell(context, node, now);
-        timeout
-    }
-
-    fn tell(&mut self, context: &RequestContext, node: NodeId, at: Tick) -> &mut Told {
         self.live.insert(node);
-        let about = [context.node, node];
-        let told = self.told.entry(context.thread).or_insert(Told {
-            about,
-            is_listing: false,
-            has_long_name: false,
-            at,
-        });
-        if !told.about.contains(&node) {
-            told.is_listing |= told.about[0] != told.about[1];
-            told.about[1] = node;
-        }
-        told.at = at;
-        told
-    }
-
-    /// Whether the thread has sent nothing since it was told something at that time.
-    pub fn last_told_at(&self, thread: u32, at: Tick) -> bool {
-        self.told.get(&thread).is_some_and(|told| told.at == at)
-    }
-
-    /// A rename carries a name's timeout along to its new place.
-    pub fn renamed(&mut self, from: (NodeId, &Name), to: (NodeId, &Name)) {
-        let promised = self.nodes.get(&from.0).and_then(|dir| dir.names.get(from.1));
-        if let Some((until, dir)) = promised.zip(self.nodes.get_mut(&to.0)) {
-            dir.names.promise(to.1, until);
-            self.live.insert(to.0);
-        }
-    }
-
-    /// If the change `may_wait`, returns the promises that are in its way. The caller then takes
-    /// them back, and says when they are [`cleared`](Ledger::cleared).
-    ///
-    /// `dirs` are the directories that the kernel locks, and `places` the names that change.
-    pub fn begin_change(
-        &mut self,
-        (dirs, places): (&[NodeId], &[Place]),
-        may_wait: bool,
-        now: Tick,
-    ) -> Option<Recall> {
-        let mut recall = self.withdraw_long_names(if may_wait { places } else { &[] }, now);
-        self.each(dirs, |node, dir| {
-            dir.names.begin_change();
-            dir.names.all().filter(|_| may_wait).for_each(|it| recall.add_name(node, it));
-        });
-        if recall.names.is_empty() && recall.gates.is_empty() {
-            return None;
-        }
-        self.each(dirs, |_, dir| dir.attrs_withheld += 1);
-        Some(self.with_threads(recall))
-    }
-
-    pub fn cleared(&mut self, dirs: &[NodeId]) {
-        self.each(dirs, |_, dir| {
-            dir.names.cleared();
-            dir.attrs_withheld = dir.attrs_withheld.saturating_sub(1);
-        });
+        timeout
     }
 
     /// Until [`Ledger::attrs_changed`], the kernel is promised nothing more of these attributes.
@@ -440,9 +373,9 @@ impl Ledger {
         let mut recall = Recall::default();
         self.each(&[node], |_, known| {
             known.attrs_withheld += 1;
-            recall.attrs.extend((known.attrs_until > Tick(0)).then_some(node));
+            recall.attrs.insert(node, known.introduced_until);
         });
-        self.with_threads(recall)
+        recall
     }
 
     pub fn attrs_changed(&mut self, node: NodeId) {
@@ -454,16 +387,6 @@ impl Ledger {
         });
     }
 
-    /// Saves the first create in a new directory from clearing its own name.
-    pub fn is_about_to_be_filled(&mut self, dir: NodeId, now: Tick) {
-        self.begin_change((&[dir], &[]), false, now);
-        self.end_change(&[dir], now);
-    }
-
-    pub fn end_change(&mut self, dirs: &[NodeId], now: Tick) {
-        self.each(dirs, |_, dir| dir.names.end_change(now));
-    }
-
     fn each(&mut self, nodes: &[NodeId], mut act: impl FnMut(NodeId, &mut Node)) {
         for &node in nodes {
             self.nodes.get_mut(&node).into_iter().for_each(|known| act(node, known));
@@ -473,21 +396,15 @@ impl Ledger {
     /// Takes promises back. They stay on the books until they run out, so that a second
     /// revocation of the same thing cannot be acknowledged while the first is still at work.
     pub fn revoke(&mut self, stale: Vec<Stale>, now: Tick) -> Recall {
-        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
+        let mut recall = Recall::default();
         for subject in stale {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
                 let known = self.nodes.get_mut(&node).expect("the two maps agree");
-                known.names.unsettle(now);
+                known.unrest.changed_by_others(now);
                 match &subject {
                     Stale::Name(_, name) => {
-                        if let Some(until) = known.names.get(name) {
-                            recall.add_name(node, (name, until));
-                        }
-                        if let Some(gate) = known.gate.as_mut().filter(|gate| gate.trusts(name)) {
-                            gate.doubt(name, doubt);
-                        }
-                        known.recall_gate(node, &mut recall);
+                        self.recall_name(&(node, name.clone()), &mut recall, now)
                     }
                     Stale::Inode(_) => {
                         known.recall_inode(node, &mut recall);
@@ -499,7 +416,7 @@ impl Ledger {
             }
             self.overtake(subject);
         }
-        self.with_threads(recall)
+        recall
     }
 
     /// Answers about this that are under way will not be cached.
@@ -512,8 +429,8 @@ impl Ledger {
     /// Takes back every promise, long names included.
     pub fn revoke_all(&mut self) -> Recall {
         let (mut recall, doubt) = (self.revoke_timeouts(), self.next_doubt());
-        for (&node, known) in self.nodes.iter_mut().filter(|_| self.allows_long_names) {
-            known.gate.iter_mut().for_each(|gate| gate.doubt_all(doubt));
+        for (&node, known) in &mut self.nodes {
+            known.gate.iter_mut().for_each(|gate| gate.doubt_long_names(doubt));
             known.recall_gate(node, &mut recall);
         }
         recall
@@ -524,24 +441,15 @@ impl Ledger {
     pub fn revoke_timeouts(&mut self) -> Recall {
         self.revocations += 1;
         self.recent.clear();
-        let mut recall = Recall::default();
+        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
         for &node in &self.live {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
-            known.names.all().for_each(|it| recall.add_name(node, it));
+            if let Some(gate) = &mut known.gate {
+                gate.doubt_short_names(doubt);
+                recall.loose_until = recall.loose_until.max(gate.all_loose_until());
+            }
+            known.recall_gate(node, &mut recall);
             known.recall_inode(node, &mut recall);
-        }
-        self.with_threads(recall)
-    }
-
-    fn with_threads(&self, mut recall: Recall) -> Recall {
-        if !recall.attrs.is_empty() || !recall.names.is_empty() {
-            let recalled = |node| recall.attrs.contains(node) || recall.names.contains_key(node);
-            let waiting = self.told.iter();
-            let waiting =
-                waiting.filter(|(_, told)| told.is_listing || told.about.iter().any(recalled));
-            recall.threads = waiting.map(|(&thread, told)| (thread, told.at)).collect();
-            let lists = |told: &Told| told.is_listing && recall.names.contains_key(&told.about[0]);
-            recall.is_being_listed = self.told.values().any(lists);
         }
         recall
     }
@@ -549,17 +457,20 @@ impl Ledger {
     /// Strikes the promises that have run out, and lists the open files whose pages are trusted
     /// for less than another margin.
     pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
-        self.told.retain(|_, told| told.has_long_name || now - told.at < TAKEN_IN_WITHIN);
-        self.places.sweep(now);
         let mut doubtful = Vec::new();
         self.live.retain(|node| {
             let known = self.nodes.get_mut(node).expect("only known nodes are live");
             if known.attrs_until < now {
                 known.attrs_until = Tick(0);
             }
-            known.names.sweep(now);
+            let has_timeouts = known.gate.as_mut().is_some_and(|gate| gate.sweep(now));
+            known.gate.take_if(|gate| gate.is_idle());
+            known.renewal.take_if(|renewal| renewal.is_idle(now));
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
-            known.attrs_until > Tick(0) || !known.names.is_empty() || known.pages.is_open()
+            known.attrs_until > Tick(0)
+                || has_timeouts
+                || known.renewal.is_some()
+                || known.pages.is_open()
         });
         doubtful
     }
@@ -573,10 +484,35 @@ impl Ledger {
         self.live.iter().copied().filter(is_due).collect()
     }
 
+    /// If the kernel has more than `limit` inodes, returns up to `batch` for it to let go of, those
+    /// that it has had longest first. Any that are in use will stay, and get their turn again.
+    pub fn surplus(&mut self, limit: usize, batch: usize) -> Vec<NodeId> {
+        let excess = self.nodes.len().saturating_sub(limit);
+        let mut surplus = Vec::new();
+        for _ in 0..self.by_age.len() {
+            if surplus.len() >= excess.min(batch) {
+                break;
+            }
+            let node = self.by_age.pop_front().filter(|node| self.nodes.contains_key(node));
+            self.by_age.extend(node);
+            surplus.extend(node.filter(|node| *node != NodeId::ROOT && node.0 < STAND_INS));
+        }
+        surplus
+    }
+
+    /// Keeps `by_age` within twice the number of nodes.
+    fn compact_ages(&mut self) {
+        if self.by_age.len() > 2 * self.nodes.len() {
+            let mut seen = FxHashSet::default();
+            self.by_age.retain(|node| self.nodes.contains_key(node) && seen.insert(*node));
+        }
+    }
+
     /// Panics if the ledger contradicts itself. It visits every node, so it is for tests.
     pub fn check_invariants(&self) {
         for (node, known) in &self.nodes {
-            let has_promises = known.attrs_until > Tick(0) || !known.names.is_empty();
+            let has_promises = known.attrs_until > Tick(0)
+                || known.gate.as_ref().is_some_and(|gate| gate.has_timeouts());
             assert!(!has_promises || self.live.contains(node), "{node:?} would never be swept");
             if node.0 > STAND_INS {
                 assert!(!has_promises, "something was promised of the stand-in {node:?}");

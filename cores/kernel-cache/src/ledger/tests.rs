@@ -1,116 +1,189 @@
 //! One rule at a time. `tests/model` tries them together, against a model of the kernel.
 
+use baton_protocol::Name;
+
 use super::*;
+use crate::recall::Chore;
+use crate::timing::{LONG_NAME_TIMEOUT, NAME_LEASE, NAME_TIMEOUT};
 
 const LEASE: Duration = Duration::from_secs(2);
 const NOW: Tick = Tick(1_000_000_000);
+const ROOT: NodeId = NodeId::ROOT;
+
+fn ledger(naming: Naming) -> Ledger {
+    let mut ledger = Ledger::new();
+    ledger.set_naming(naming);
+    ledger
+}
 
 fn name(text: &str) -> Name {
     Name::new(text).unwrap()
+}
+
+fn leased<T>(value: T) -> Leased<T> {
+    Leased { value, valid_for: LEASE }
+}
+
+fn file(ino: u64) -> Entry {
+    Entry { id: Id::ROOT.file(Ino(ino)), ino: Ino(ino), kind: Kind::File }
+}
+
+fn directory(ino: u64) -> Entry {
+    Entry { id: Id::ROOT.subdirectory(ino as _, Ino(ino)), ino: Ino(ino), kind: Kind::Directory }
 }
 
 fn revoke(ledger: &mut Ledger, text: &str) -> Recall {
     ledger.revoke(vec![Stale::Name(Id::ROOT, name(text))], NOW)
 }
 
-fn promise(ledger: &mut Ledger, text: &str, kind: Option<Kind>) -> Duration {
-    let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
-    ledger.promise_name(&context, (&name(text), kind), LEASE, NOW)
+fn absent(ledger: &mut Ledger, text: &str) -> Duration {
+    let context = ledger.begin(ROOT, 7, NOW).unwrap();
+    ledger.tell_absent(&context, &leased(name(text)), NOW)
+}
+
+fn tell(ledger: &mut Ledger, occasion: Occasion, text: &str, entry: Entry) -> Terms {
+    let context = ledger.begin(ROOT, 7, NOW).unwrap();
+    let found = Found { name: name(text), entry: leased(entry), attr: leased(Arc::default()) };
+    ledger.tell_entry(&context, occasion, &found, NOW)
+}
+
+fn look_up(ledger: &mut Ledger, text: &str, entry: Entry) -> Terms {
+    tell(ledger, Occasion::Lookup, text, entry)
+}
+
+fn gate_timeout(ledger: &mut Ledger) -> Duration {
+    let context = ledger.begin(ROOT, 8, NOW).unwrap();
+    ledger.promise_attrs(&context, (ROOT, &Inode::default()), true, LEASE, NOW)
+}
+
+fn drop_names(ledger: &mut Ledger) -> Vec<Name> {
+    let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();
+    ledger.with_gate(ROOT, |gate| gate.end_drop(oldest));
+    names
 }
 
 #[test]
-fn a_revocation_takes_back_its_own_name_and_waits_for_the_thread_that_was_told() {
-    let mut ledger = Ledger::new();
-    assert_eq!(promise(&mut ledger, "a", None), NAME_TIMEOUT);
-    promise(&mut ledger, "b", None);
+fn a_revocation_takes_back_its_own_name_and_no_other() {
+    let mut ledger = ledger(Naming::Short);
+    assert_eq!(absent(&mut ledger, "a"), NAME_TIMEOUT);
+    absent(&mut ledger, "b");
 
-    let recall = revoke(&mut ledger, "a");
-    assert_eq!(recall.names[&NodeId::ROOT], [name("a")]);
-    assert_eq!(Vec::from_iter(recall.threads), [(7, NOW)]);
     assert_eq!(revoke(&mut ledger, "never asked for"), Recall::default());
+    assert!(revoke(&mut ledger, "a").gates.contains(&ROOT));
+    assert_eq!(drop_names(&mut ledger), [name("a")]);
 }
 
 #[test]
-fn a_name_that_cannot_be_taken_back_is_waited_for_from_when_its_thread_has_run() {
-    let mut ledger = Ledger::new();
-    promise(&mut ledger, "a", Some(Kind::Directory));
+fn a_short_name_that_cannot_be_dropped_holds_walks_until_its_own_lease_ends() {
+    let mut ledger = ledger(Naming::Short);
+    look_up(&mut ledger, "a", directory(2));
+    assert_eq!(revoke(&mut ledger, "a").loose_until, Tick(0));
+    assert_eq!(ledger.gate(ROOT).unwrap().bars_until(ledger.last_doubt), Some(NOW + NAME_LEASE));
+}
 
-    let (recall, late) = (revoke(&mut ledger, "a"), NOW + 2 * MARGIN);
-    assert_eq!(recall.names_time_out_at(Some(late)), late + NAME_IS_GONE_IN);
-    assert!(recall.names_time_out_at(None) > NOW + TAKEN_IN_WITHIN + NAME_TIMEOUT);
+#[test]
+fn a_revalidation_gets_no_timeout_that_a_notice_would_have_to_end() {
+    let mut long = ledger(Naming::Long);
+    assert_eq!(look_up(&mut long, "a", file(2)).name_timeout, LONG_NAME_TIMEOUT);
+    let again = [(); 3].map(|()| look_up(&mut long, "a", file(2)));
+    assert!(again.iter().all(|terms| terms.name_timeout.is_zero()));
+    assert_eq!(again.map(|terms| terms.chore), [None, None, Some(Chore::RenewNames(ROOT))]);
+    assert_eq!(tell(&mut long, Occasion::Renewal, "a", file(2)).name_timeout, LONG_NAME_TIMEOUT);
+
+    let mut short = ledger(Naming::Short);
+    look_up(&mut short, "d", directory(2));
+    assert_eq!(look_up(&mut short, "d", directory(2)).name_timeout, NAME_TIMEOUT);
+    assert_eq!(revoke(&mut short, "d").loose_until, NOW + NAME_LEASE);
+}
+
+#[test]
+fn attributes_get_no_timeout_where_the_kernel_would_believe_them_after_a_notice() {
+    let mut ledger = ledger(Naming::Long);
+    assert!(tell(&mut ledger, Occasion::Change, "made", file(2)).attr_timeout.is_zero());
+    let mut has_timeout = |text| !look_up(&mut ledger, text, file(3)).attr_timeout.is_zero();
+    assert_eq!(["a", "a", "link", "link"].map(&mut has_timeout), [true, true, false, true]);
+}
+
+#[test]
+fn a_directory_that_is_promised_under_one_name_has_a_stand_in_under_another() {
+    let mut ledger = ledger(Naming::Long);
+    look_up(&mut ledger, "old", directory(2));
+    revoke(&mut ledger, "old");
+    let stand_in = look_up(&mut ledger, "new", directory(2));
+    assert!(stand_in.name_timeout.is_zero());
+    assert_eq!(ledger.stands_in_for(stand_in.node), Some(NodeId(2)));
+    drop_names(&mut ledger);
+    assert_eq!(look_up(&mut ledger, "new", directory(2)).node, NodeId(2));
 }
 
 #[test]
 fn an_answer_overtaken_by_its_revocation_is_not_cached() {
-    let mut ledger = Ledger::new();
-    let context = ledger.begin(NodeId::ROOT, 7, NOW).unwrap();
+    let mut ledger = ledger(Naming::Short);
+    let context = ledger.begin(ROOT, 7, NOW).unwrap();
     revoke(&mut ledger, "a");
-    let kind = Some(Kind::Directory);
-    let mut timeout = |text| ledger.promise_name(&context, (&name(text), kind), LEASE, NOW);
-    assert!(timeout("a").is_zero() && !timeout("b").is_zero());
+    let mut timeout = |text, ino| {
+        let (entry, attr) = (leased(directory(ino)), leased(Arc::default()));
+        let found = Found { name: name(text), entry, attr };
+        ledger.tell_entry(&context, Occasion::Lookup, &found, NOW).name_timeout
+    };
+    assert!(timeout("a", 2).is_zero() && !timeout("b", 3).is_zero());
 }
 
 #[test]
 fn a_contended_directory_caches_only_its_subdirectories() {
-    let mut ledger = Ledger::new();
+    let mut ledger = ledger(Naming::Short);
     revoke(&mut ledger, "another frame.exr");
-    assert!(promise(&mut ledger, "frame.exr", Some(Kind::File)).is_zero());
-    assert!(!promise(&mut ledger, "logs", Some(Kind::Directory)).is_zero());
+    assert!(look_up(&mut ledger, "frame.exr", file(2)).name_timeout.is_zero());
+    assert!(!look_up(&mut ledger, "logs", directory(3)).name_timeout.is_zero());
 }
 
 #[test]
-fn our_own_change_first_clears_the_names_that_it_could_run_into() {
-    let (mut ledger, dirs) = (Ledger::new(), &[NodeId::ROOT]);
-    promise(&mut ledger, "absent", None);
-    let in_the_way = ledger.begin_change((dirs, &[]), true, NOW).unwrap();
-    assert_eq!(in_the_way.names[&NodeId::ROOT], [name("absent")]);
-    assert!(promise(&mut ledger, "absent", None).is_zero());
+fn our_own_change_first_takes_back_the_names_that_it_changes() {
+    let (mut ledger, place) = (ledger(Naming::Short), || vec![(ROOT, name("absent"))]);
+    absent(&mut ledger, "absent");
+    let (change, recall) = ledger.begin_change(place(), NOW);
+    assert!(recall.gates.contains(&ROOT) && absent(&mut ledger, "absent").is_zero());
 
-    ledger.cleared(dirs);
-    assert_eq!(ledger.begin_change((dirs, &[]), true, NOW), None);
+    ledger.end_change(change, NOW);
+    assert_eq!(drop_names(&mut ledger), [name("absent")]);
+    assert!(absent(&mut ledger, "absent").is_zero());
+    assert_eq!(ledger.begin_change(place(), NOW).1, Recall::default());
 }
 
 #[test]
 fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
-    let mut ledger = Ledger::new();
-    let entry = Entry { id: Id::ROOT.file(Ino(9)), ino: Ino(9), kind: Kind::File };
-    let (context, inode) = (ledger.begin(NodeId::ROOT, 7, NOW).unwrap(), Inode::default());
-    let node = ledger.remember(entry, &inode);
-    ledger.promise_attrs(&context, (node, &inode), false, LEASE, NOW);
-    promise(&mut ledger, "a", Some(Kind::File));
-    assert!(ledger.revoke_all().attrs.contains(&node));
+    let mut ledger = ledger(Naming::Short);
+    let node = look_up(&mut ledger, "a", file(9)).node;
+    assert!(ledger.revoke_all().attrs.contains_key(&node));
+    drop_names(&mut ledger);
 
     ledger.sweep(NOW + LEASE + MARGIN);
     assert_eq!(ledger.revoke_all(), Recall::default());
     ledger.forget(node, 1);
     assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.len()), (1, 1, 0));
+    assert!(ledger.gate(ROOT).is_none());
 }
 
 #[test]
 fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is() {
-    let (mut ledger, root) = (Ledger::new(), NodeId::ROOT);
-    let gate_timeout = |ledger: &mut Ledger| {
-        let context = ledger.begin(root, 8, NOW).unwrap();
-        ledger.promise_attrs(&context, (root, &Inode::default()), true, LEASE, NOW)
-    };
-    ledger.allow_long_names();
-    assert_eq!(promise(&mut ledger, "a", None), LONG_NAME_TIMEOUT);
-    promise(&mut ledger, "b", None);
+    let mut ledger = ledger(Naming::Long);
+    assert_eq!(absent(&mut ledger, "a"), LONG_NAME_TIMEOUT);
+    absent(&mut ledger, "b");
 
     let recall = revoke(&mut ledger, "a");
-    assert!(recall.names.is_empty() && recall.attrs.contains(&root));
+    assert!(recall.loose_until == Tick(0) && recall.gates.contains(&ROOT));
     assert!(gate_timeout(&mut ledger).is_zero());
-    let doubt = ledger.arrive_at_gate(root).unwrap();
-    let doubtful = ledger.start_drop(root).unwrap();
-    assert_eq!(doubtful.names, [name("a")]);
+    let doubt = ledger.last_doubt;
+    let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();
+    assert_eq!((names, ledger.gate(ROOT).unwrap().bars_until(doubt)), (vec![name("a")], None));
 
     // A walk does not wait for a doubt that arose after it had arrived.
     revoke(&mut ledger, "b");
-    ledger.end_drop(doubtful);
-    assert!(!ledger.is_shut_by(root, doubt) && gate_timeout(&mut ledger).is_zero());
-    let doubtful = ledger.start_drop(root).unwrap();
-    ledger.end_drop(doubtful);
-    assert!(!ledger.has_long_names(root) && !gate_timeout(&mut ledger).is_zero());
+    ledger.with_gate(ROOT, |gate| gate.end_drop(oldest));
+    assert_eq!(ledger.gate(ROOT).unwrap().bars_until(doubt), Some(Tick(0)));
+    assert!(gate_timeout(&mut ledger).is_zero());
+    drop_names(&mut ledger);
+    assert!(ledger.gate(ROOT).is_none() && !gate_timeout(&mut ledger).is_zero());
 }
 
 #[test]

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_client_core::{Leased, Stale};
-use baton_kernel_cache::NodeId;
-use baton_protocol::{Id, Ino, Tick};
+use baton_kernel_cache::{NodeId, Place};
+use baton_protocol::{Entry, Id, Ino, Kind, Tick};
 
 use crate::tasks::ms;
-use crate::{DIRS, Place, Shared, World, mount};
+use crate::{DIRS, Shared, World, mount};
 
-const LEASE: Duration = Duration::from_secs(2);
+pub const LEASE: Duration = Duration::from_secs(2);
 /// The value of an absent name. That of a present name is its node.
 pub const ABSENT: u64 = 0;
+/// A directory that is moved from name to name, and never removed.
+pub const MOVABLE: NodeId = NodeId(3);
 
 /// Something that has a value, and that a capability can cover.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,12 +23,18 @@ pub enum Key {
     Attributes(NodeId),
 }
 
-pub fn id(node: NodeId) -> Id {
-    match DIRS.iter().position(|dir| *dir == node) {
-        Some(0) => Id::ROOT,
-        Some(_) => Id::ROOT.subdirectory(1, Ino(node.0)),
-        None => Id::ROOT.file(Ino(node.0)),
+fn id(node: NodeId) -> Id {
+    match node {
+        NodeId::ROOT => Id::ROOT,
+        _ if node == DIRS[1] => Id::ROOT.subdirectory(1, Ino(node.0)),
+        MOVABLE => Id::ROOT.subdirectory(2, Ino(node.0)),
+        _ => Id::ROOT.file(Ino(node.0)),
     }
+}
+
+pub fn entry(node: NodeId) -> Entry {
+    let kind = if id(node).is_directory() { Kind::Directory } else { Kind::File };
+    Entry { id: id(node), ino: Ino(node.0), kind }
 }
 
 impl Key {
@@ -67,33 +75,66 @@ impl State {
     fn set(&mut self, key: Key, value: u64, now: Tick) {
         self.history.entry(key).or_default().push((now, value));
     }
+
+    /// Returns whether there was anything to rename, and room for it.
+    fn rename(&mut self, from: Key, to: Key, now: Tick) -> bool {
+        let moved = self.value(&from);
+        let is_possible = moved != ABSENT && self.value(&to) != MOVABLE.0;
+        if is_possible {
+            self.set(from, ABSENT, now);
+            self.set(to, moved, now);
+        }
+        is_possible
+    }
 }
 
-/// Makes one change at a time. Each waits for an acknowledgement, or for the mount's lease to end.
+/// Makes one change at a time. Each waits for its acknowledgements, or for the mount's lease to end.
 pub async fn other_client(world: Shared) {
     let (tasks, cluster) = (&world.tasks, &world.cluster);
     let longest_pause = [ms(10), ms(1000), ms(6000)][tasks.below(3) as usize];
+    cluster.borrow_mut().set(Key::Name(world.any_place()), MOVABLE.0, Tick(0));
     while world.is_under_load() {
         tasks.dawdle(2, longest_pause * 2).await;
         tasks.sleep(ms(3)).await;
-        let name = Key::Name(world.any_place());
-        let (key, number) = {
+        let [name, other] = [(); 2].map(|()| Key::Name(world.any_place()));
+        let node = cluster.borrow().value(&name);
+        let keys = match tasks.below(4) {
+            0 | 1 if node != ABSENT && node != MOVABLE.0 && tasks.below(3) < 2 => {
+                vec![Key::Attributes(NodeId(node))]
+            }
+            dice if (dice == 2 || node == MOVABLE.0) && name != other => vec![name, other],
+            _ => vec![name],
+        };
+        let numbers = Vec::from_iter(keys.iter().map(|key| {
             let mut cluster = cluster.borrow_mut();
             cluster.last_value += 1;
-            let file = cluster.value(&name);
-            let is_of_file = file != ABSENT && tasks.below(3) == 0;
-            let key = if is_of_file { Key::Attributes(NodeId(file)) } else { name };
             let number = 100 + cluster.last_value;
             cluster.changing.insert(key.clone());
             cluster.revocations.push_back((key.clone(), number));
-            (key, number)
-        };
+            number
+        }));
         let lease_until = cluster.borrow().lease_until;
-        tasks.until_or(Some(lease_until), || cluster.borrow().acknowledged.contains(&number)).await;
-        let is_removed = matches!(key, Key::Name(_)) && tasks.below(3) == 0;
+        let are_acknowledged =
+            || numbers.iter().all(|it| cluster.borrow().acknowledged.contains(it));
+        tasks.until_or(Some(lease_until), are_acknowledged).await;
         let mut cluster = cluster.borrow_mut();
-        cluster.changing.remove(&key);
-        cluster.set(key, if is_removed { ABSENT } else { number }, tasks.now());
+        cluster.changing.clear();
+        match &keys[..] {
+            [from, to] => drop(cluster.rename(from.clone(), to.clone(), tasks.now())),
+            [key] if cluster.value(key) != MOVABLE.0 => {
+                let is_removed = matches!(key, Key::Name(_)) && tasks.below(3) == 0;
+                cluster.set(key.clone(), if is_removed { ABSENT } else { numbers[0] }, tasks.now());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A healthy mount never lets its lease lapse.
+pub async fn keep_lease(world: Shared) {
+    loop {
+        renew(&world);
+        world.tasks.sleep(LEASE / 4).await;
     }
 }
 
@@ -143,15 +184,20 @@ pub fn has_lease(world: &World) -> bool {
     world.tasks.now() < world.cluster.borrow().lease_until
 }
 
+pub fn cached(world: &World, key: &Key) -> Option<Leased<u64>> {
+    let cluster = world.cluster.borrow();
+    let value = *cluster.cached.get(key).filter(|_| has_lease(world))?;
+    Some(Leased { value, valid_for: cluster.lease_until - world.tasks.now() })
+}
+
 /// Answers from the cache, or asks the shard, which now and then takes long.
 pub async fn read(world: &Shared, key: Key) -> Leased<u64> {
     let left = || world.cluster.borrow().lease_until - world.tasks.now();
     if left() < LEASE / 2 && !left().is_zero() && !world.cluster.borrow().is_cut_off {
         renew(world);
     }
-    let cached = world.cluster.borrow().cached.get(&key).copied();
-    if let Some(value) = cached.filter(|_| has_lease(world)) {
-        return Leased { value, valid_for: left() };
+    if let Some(cached) = cached(world, &key) {
+        return cached;
     }
     world.tasks.dawdle(8, ms(1500)).await;
     // A shard that has just taken the directory over may answer without granting anything.
@@ -169,20 +215,18 @@ pub async fn read(world: &Shared, key: Key) -> Leased<u64> {
     Leased { value, valid_for }
 }
 
-/// The mount's own rename. Returns whether there was anything to rename.
+/// The mount's own rename, which now and then waits out a dead mount. Returns whether it was made.
 pub async fn rename(world: &Shared, from: Place, to: Place) -> bool {
     let (from, to) = (Key::Name(from), Key::Name(to));
     world.tasks.dawdle(4, ms(800)).await;
+    world.tasks.dawdle(16, ms(10_000)).await;
     let mut cluster = world.cluster.borrow_mut();
-    let file = cluster.value(&from);
-    if file != ABSENT {
-        for (key, value) in [(from, ABSENT), (to.clone(), file)] {
-            cluster.cached.remove(&key);
-            cluster.set(key, value, world.tasks.now());
-        }
+    let is_made = cluster.rename(from.clone(), to.clone(), world.tasks.now());
+    if is_made {
+        cluster.cached.retain(|key, _| *key != from && *key != to);
         drop(cluster);
         // The kernel carries a timeout over to the new name, which no capability covers.
         mount::forget(world, vec![to.stale()], |_| {});
     }
-    file != ABSENT
+    is_made
 }

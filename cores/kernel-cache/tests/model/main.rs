@@ -1,36 +1,39 @@
-//! The ledger, driven under seeded schedules against a model of the kernel and of the cluster.
+//! The ledger and the duties, driven under seeded schedules against a model of the kernel and the cluster.
 //!
-//! Threads `stat` and rename names in two directories, while another client changes names and
-//! attributes, links break, and the mount freezes. Each answer must have been true at some moment of
-//! its call, each call must end, and a mount that is not frozen must acknowledge within the lease.
-//! Sizes, pages, listings and moved directories are not modelled.
+//! Threads `stat`, list and rename names in two directories, and are late to take their answers in.
+//! Another client changes names and attributes, and moves a third directory about. Links break, and the
+//! mount freezes. Each answer must have been true at some moment of its call, each call must end
+//! without meeting `ESTALE`, and a mount that is not frozen must acknowledge within the lease. Sizes,
+//! pages, and names inside the directory that moves are not modelled.
 //!
 //! | Module | Plays |
 //! |---|---|
 //! | `tasks` | the scheduler and the clock |
 //! | `cluster` | the shard, the other client, and this mount's client library |
-//! | `mount` | the driver in `nodes/mount`, around the real [`Ledger`] |
-//! | `kernel` | dentries, attributes, directory locks and system calls |
+//! | `mount` | the edge of `nodes/mount`, around the real [`Ledger`] and the real duties |
+//! | `kernel` | dentries, inodes, directory locks and notices |
+//! | `threads` | system calls |
 
 mod cluster;
 mod kernel;
 mod mount;
 mod tasks;
+mod threads;
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use baton_kernel_cache::{Ledger, NodeId};
+use baton_kernel_cache::{Ledger, Naming, NodeId, Place};
 use baton_protocol::{Name, Tick};
 
 use crate::tasks::{Tasks, ms};
 
 const DIRS: [NodeId; 2] = [NodeId::ROOT, NodeId(2)];
+const NAMES: [&str; 3] = ["a", "b", "c"];
+/// Those with higher numbers are the mount's own.
 const THREADS: u32 = 4;
 const LOAD_FOR: Duration = Duration::from_secs(20);
 const FINISH_WITHIN: Duration = Duration::from_secs(60);
-
-type Place = (NodeId, Name);
 
 /// A duty of the mount's that a run may leave out, to show that the checks would notice.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,10 +42,15 @@ enum Sabotage {
     NamesAreNotDropped,
     WalksAreNotHeld,
     LockHoldersAreHeld,
-    LateThreadsAreNotWatched,
+    RevalidationsCountAsLocked,
+    LooseNamesAreNotWaitedFor,
+    NewInodesAreNotWaitedFor,
+    OldParentsAreNotLocked,
+    SlowChangesAreWaitedOut,
     LedgerHearsLate,
     LeaseIsNotChecked,
-    OwnChangesKeepLongNames,
+    OwnChangesKeepNames,
+    ReplacedNamesAreCarried,
 }
 
 struct World {
@@ -50,7 +58,11 @@ struct World {
     ledger: RefCell<Ledger>,
     cluster: RefCell<cluster::State>,
     mount: RefCell<mount::State>,
-    kernel: RefCell<kernel::State>,
+    kernel: kernel::Kernel,
+    naming: Naming,
+    has_faults: bool,
+    /// When the last thread runs again that is late by more than any margin.
+    starved_until: Cell<Tick>,
     sabotage: Option<Sabotage>,
     fault: RefCell<Option<String>>,
     threads_left: Cell<u32>,
@@ -72,27 +84,36 @@ impl World {
     }
 
     fn any_place(&self) -> Place {
-        let name = ["a", "b", "c"][self.tasks.below(3) as usize];
+        let name = NAMES[self.tasks.below(3) as usize];
         (DIRS[self.tasks.below(2) as usize], Name::new(name).unwrap())
     }
 }
 
-fn run(seed: u64, long_names: bool, sabotage: Option<Sabotage>) -> Result<(), String> {
+fn run(seed: u64, naming: Naming, sabotage: Option<Sabotage>) -> Result<(), String> {
+    let has_faults = seed.is_multiple_of(2);
     let world = Shared::new(World {
         tasks: Tasks::new(seed),
-        ledger: RefCell::new(mount::new_ledger(long_names)),
+        ledger: RefCell::new(mount::new_ledger(naming)),
         cluster: Default::default(),
         mount: Default::default(),
-        kernel: Default::default(),
+        kernel: kernel::Kernel::new(),
+        naming,
+        has_faults,
+        starved_until: Cell::default(),
         sabotage,
         fault: Default::default(),
         threads_left: Cell::new(THREADS),
     });
     world.tasks.spawn(cluster::other_client(world.clone()));
-    world.tasks.spawn(cluster::faults(world.clone()));
+    if has_faults {
+        world.tasks.spawn(cluster::faults(world.clone()));
+    } else {
+        world.tasks.spawn_in_mount(cluster::keep_lease(world.clone()));
+    }
+    world.tasks.spawn_in_mount(mount::hear_of_forgotten_nodes(world.clone()));
     world.tasks.spawn_in_mount(cluster::listen(world.clone()));
     world.tasks.spawn_in_mount(mount::sweep(world.clone()));
-    (1..=THREADS).for_each(|thread| world.tasks.spawn(kernel::application(world.clone(), thread)));
+    (1..=THREADS).for_each(|thread| world.tasks.spawn(threads::application(world.clone(), thread)));
     while world.threads_left.get() > 0 && world.fault.borrow().is_none() {
         world.tasks.step();
         world.ledger.borrow().check_invariants();
@@ -105,38 +126,50 @@ fn run(seed: u64, long_names: bool, sabotage: Option<Sabotage>) -> Result<(), St
 }
 
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("BATON_SEEDS").map_or(100, |seeds| seeds.parse().unwrap())
+    0..std::env::var("BATON_SEEDS").map_or(200, |seeds| seeds.parse().unwrap())
 }
 
 #[test]
 fn short_names_are_never_stale_and_nothing_deadlocks() {
-    seeds().try_for_each(|seed| run(seed, false, None)).unwrap();
+    seeds().try_for_each(|seed| run(seed, Naming::Short, None)).unwrap();
 }
 
 #[test]
 fn long_names_are_never_stale_and_nothing_deadlocks() {
-    seeds().try_for_each(|seed| run(seed, true, None)).unwrap();
+    seeds().try_for_each(|seed| run(seed, Naming::Long, None)).unwrap();
+}
+
+#[test]
+fn loose_names_are_never_stale_and_need_no_notice() {
+    seeds().try_for_each(|seed| run(seed, Naming::Loose, None)).unwrap();
 }
 
 #[test]
 fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
+    use Naming::*;
     use Sabotage::*;
     // Each search starts at a seed that has shown the fault, to save time.
-    for (sabotage, long_names, first_seed, symptom) in [
-        (AttributesAreNotDropped, false, 31, "stale"),
-        (NamesAreNotDropped, false, 2, "stale"),
-        (LateThreadsAreNotWatched, false, 75, "stale"),
-        (AttributesAreNotDropped, true, 19, "stale"),
-        (WalksAreNotHeld, true, 19, "stale"),
-        (LockHoldersAreHeld, true, 7, "deadlock"),
-        (LateThreadsAreNotWatched, true, 72, "stale"),
-        (LedgerHearsLate, true, 691, "stale"),
-        (LeaseIsNotChecked, true, 906, "stale"),
-        (OwnChangesKeepLongNames, true, 32, "stale"),
+    for (sabotage, naming, first_seed, symptom) in [
+        (AttributesAreNotDropped, Short, 0, "stale"),
+        (NamesAreNotDropped, Short, 0, "stale"),
+        (WalksAreNotHeld, Short, 14, "stale"),
+        (RevalidationsCountAsLocked, Short, 8, "stale"),
+        (LooseNamesAreNotWaitedFor, Short, 0, "stale"),
+        (OwnChangesKeepNames, Short, 76, "stale"),
+        (AttributesAreNotDropped, Long, 1, "stale"),
+        (WalksAreNotHeld, Long, 0, "stale"),
+        (LockHoldersAreHeld, Long, 0, "deadlock"),
+        (RevalidationsCountAsLocked, Long, 28, "stale"),
+        (NewInodesAreNotWaitedFor, Long, 17, "stale"),
+        (OldParentsAreNotLocked, Long, 56, "stale"),
+        (SlowChangesAreWaitedOut, Long, 3, "slow change"),
+        (LedgerHearsLate, Long, 378, "stale"),
+        (LeaseIsNotChecked, Long, 378, "stale"),
+        (OwnChangesKeepNames, Long, 3, "stale"),
+        (ReplacedNamesAreCarried, Long, 7, "stale"),
     ] {
-        let fault =
-            (first_seed..20_000).find_map(|seed| run(seed, long_names, Some(sabotage)).err());
-        println!("{sabotage:?}, long names {long_names}: {fault:?}");
+        let fault = (first_seed..20_000).find_map(|seed| run(seed, naming, Some(sabotage)).err());
+        println!("{sabotage:?}, {naming:?} names: {fault:?}");
         assert!(fault.is_some_and(|it| it.contains(symptom)), "{sabotage:?} went unnoticed");
     }
 }

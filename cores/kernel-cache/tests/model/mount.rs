@@ -1,151 +1,276 @@
-//! What `nodes/mount` does with the ledger's decisions, step for step.
+//! The mount: a [`Driver`] for the real duties, and requests that are answered as the real ledger says.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client_core::Stale;
-use baton_kernel_cache::{Ledger, MARGIN, NodeId, Recall, RequestContext};
-use baton_protocol::{Entry, Ino, Inode, Kind, Tick};
-use rustc_hash::FxHashMap;
+use baton_client_core::{Leased, Stale};
+use baton_kernel_cache::duties::{self, Driver, Position};
+use baton_kernel_cache::{
+    Chore, Errand, Found, Ledger, MARGIN, Naming, NodeId, Occasion, Place, RequestContext,
+};
+use baton_protocol::{Inode, Name, Tick};
 
 use crate::Sabotage::*;
 use crate::cluster::{self, ABSENT, Key};
 use crate::tasks::ms;
-use crate::{DIRS, Place, Shared, World, kernel};
+use crate::threads::{self, Thread};
+use crate::{DIRS, NAMES, Shared, THREADS, World, kernel};
 
-const THREAD_PATIENCE: Duration = Duration::from_millis(250);
-const SECOND_TRY_PATIENCE: Duration = Duration::from_millis(500);
 /// Well within the lease, whoever has a directory locked.
 const ACKNOWLEDGED_WITHIN: Duration = Duration::from_millis(1300);
+/// How long a path walk may wait at a gate for a change that has the lock.
+const HELD_BY_A_CHANGE_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct State {
-    /// For each thread that got `ESTALE`: its directories, and whether they are clear yet.
-    second_tries: BTreeMap<u32, (Vec<NodeId>, Rc<Cell<bool>>)>,
-}
-
-#[derive(Clone)]
-pub enum Request {
-    GetAttr { node: NodeId, is_walking: bool },
-    Lookup(Place),
-    Rename(Place, Place),
+    /// The threads that are waiting at a gate: where, since when, and whether in a path walk.
+    at_gates: BTreeMap<u32, (NodeId, Tick, bool)>,
+    errands: u32,
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Reply {
-    /// What a name leads to. For a rename, whether it was made.
-    pub node: u64,
-    pub name_timeout: Duration,
-    pub attributes: u64,
-    pub attr_timeout: Duration,
-    pub is_stale: bool,
+pub struct Attributes {
+    pub value: u64,
+    pub timeout: Duration,
 }
 
-pub fn new_ledger(long_names: bool) -> Ledger {
-    let mut ledger = Ledger::new();
-    ledger.remember(entry(DIRS[1], Kind::Directory), &Inode::default());
-    if long_names {
-        ledger.allow_long_names();
+#[derive(Default)]
+pub struct Entry {
+    pub node: Option<NodeId>,
+    pub name_timeout: Duration,
+    pub attributes: Attributes,
+}
+
+struct Mount(Shared);
+
+impl Driver for Mount {
+    fn now(&self) -> Tick {
+        self.0.tasks.now()
     }
+
+    fn with_ledger<T>(&self, act: impl FnOnce(&mut Ledger) -> T) -> T {
+        act(&mut self.0.ledger.borrow_mut())
+    }
+
+    async fn wait(&self, until: Tick, is_over: impl Fn(&Ledger) -> bool) {
+        self.0.tasks.until_or(Some(until), || is_over(&self.0.ledger.borrow())).await;
+    }
+
+    fn wake(&self) {}
+
+    fn start(&self, chore: Chore) {
+        if matches!(chore, Chore::Expire(_)) && self.0.has(SlowChangesAreWaitedOut) {
+            return;
+        }
+        let mount = Mount(self.0.clone());
+        self.0.tasks.spawn_in_mount(async move { duties::do_chore(&mount, chore).await });
+    }
+
+    fn drop_attrs(&self, node: NodeId) -> bool {
+        self.0.has(AttributesAreNotDropped)
+            || kernel::drop_attributes(&self.0, node)
+            || self.0.has(NewInodesAreNotWaitedFor)
+    }
+
+    async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
+        if self.0.naming == Naming::Loose && !names.is_empty() {
+            self.0.fail("a notice detached what was mounted on a name".into());
+        }
+        let names = names.into_iter().filter(|_| !self.0.has(NamesAreNotDropped));
+        for name in names.map(Some).chain([None]) {
+            kernel::lock(&self.0, dir).await;
+            name.into_iter().for_each(|name| kernel::expire_name(&self.0, &(dir, name), false));
+            self.0.kernel.unlock(dir);
+        }
+    }
+
+    async fn drop_name(&self, dir: NodeId, name: Name) {
+        if !self.0.has(OldParentsAreNotLocked) {
+            self.expire_names(dir, Vec::new()).await;
+        }
+        kernel::expire_name(&self.0, &(dir, name), true);
+    }
+
+    async fn run(&self, errand: Errand) -> bool {
+        let world = &self.0;
+        world.mount.borrow_mut().errands += 1;
+        let number = THREADS + world.mount.borrow().errands;
+        if !self.with_ledger(|it| it.errands().begin(number)) {
+            return false;
+        }
+        self.with_ledger(|ledger| ledger.errands().arrive(number, errand.clone()));
+        let (thread, outcome) = (Rc::new(Thread::new(world, number)), Rc::new(Cell::new(None)));
+        let trusts_no_name =
+            move |world: &World| world.ledger.borrow_mut().errands().trusts_no_name(number);
+        let (task, caller, done) = (world.clone(), thread.clone(), outcome.clone());
+        world.tasks.spawn(async move {
+            done.set(Some(match errand {
+                Errand::Renew { dir, .. } | Errand::List { dir, .. } => {
+                    caller.list(dir).await.is_ok()
+                }
+                Errand::Expire { dir, name, .. } => {
+                    caller.walk(&(dir, name)).await.is_ok() && trusts_no_name(&task)
+                }
+                Errand::Move { parent, name, .. } => {
+                    caller.walk(&(parent, name)).await.is_ok_and(|it| it.inode.is_some())
+                        && task.ledger.borrow_mut().errands().was_answered(number)
+                }
+            }));
+            task.ledger.borrow_mut().errands().end(number);
+        });
+        let has_dropped = || thread.waits_to_look_up.get() && trusts_no_name(world);
+        world.tasks.until(|| outcome.get().is_some() || has_dropped()).await;
+        outcome.get().unwrap_or(true)
+    }
+
+    fn position(&self, thread: u32) -> Position {
+        let is_walking = self.0.mount.borrow().at_gates[&thread].2;
+        match is_walking || self.0.has(LockHoldersAreHeld) {
+            _ if self.0.has(WalksAreNotHeld) => Position::Elsewhere,
+            _ if self.0.naming != Naming::Long => Position::Unknown,
+            true => Position::Walking,
+            false => Position::Elsewhere,
+        }
+    }
+}
+
+pub fn new_ledger(naming: Naming) -> Ledger {
+    let mut ledger = Ledger::new();
+    ledger.remember(cluster::entry(DIRS[1]), &Inode::default());
+    ledger.set_naming(naming);
     ledger
 }
 
-fn entry(node: NodeId, kind: Kind) -> Entry {
-    Entry { id: cluster::id(node), ino: Ino(node.0), kind }
+fn begin(world: &World, thread: u32, node: NodeId) -> RequestContext {
+    world.ledger.borrow_mut().begin(node, thread, world.tasks.now()).unwrap()
 }
 
-pub async fn answer(world: &Shared, thread: u32, request: Request) -> Reply {
-    let (Request::GetAttr { node, .. }
-    | Request::Lookup((node, _))
-    | Request::Rename((node, _), _)) = request;
-    let context = world.ledger.borrow_mut().begin(node, thread, world.tasks.now()).unwrap();
-    let clearing = world.mount.borrow().second_tries.get(&thread).map(|it| it.1.clone());
-    if let Some(is_clear) = clearing {
-        world
-            .tasks
-            .until_or(Some(world.tasks.now() + SECOND_TRY_PATIENCE), || is_clear.get())
+pub async fn getattr(
+    world: &Shared,
+    thread: u32,
+    node: NodeId,
+    is_walking: bool,
+) -> Result<Attributes, threads::Stale> {
+    let context = begin(world, thread, node);
+    let real = world.ledger.borrow().stands_in_for(node).unwrap_or(node);
+    let attr = match thread > THREADS {
+        true => Leased::uncached(0),
+        false => cluster::read(world, Key::Attributes(real)).await,
+    };
+    if context.id.is_directory() {
+        let has_lease = || {
+            !attr.valid_for.is_zero() || cluster::has_lease(world) || world.has(LeaseIsNotChecked)
+        };
+        world.mount.borrow_mut().at_gates.insert(thread, (node, world.tasks.now(), is_walking));
+        let passage = duties::pass_gate(&Mount(world.clone()), &context, has_lease).await;
+        world.mount.borrow_mut().at_gates.remove(&thread);
+        passage.map_err(|_| threads::Stale)?;
+    }
+    let (mut ledger, inode, now) = (world.ledger.borrow_mut(), Inode::default(), world.tasks.now());
+    let timeout = ledger.promise_attrs(&context, (node, &inode), true, attr.valid_for, now);
+    Ok(Attributes { value: attr.value, timeout })
+}
+
+pub async fn lookup(world: &Shared, thread: u32, (dir, name): Place) -> Entry {
+    let (context, mount) = (begin(world, thread, dir), Mount(world.clone()));
+    if let Some(node) = duties::find_for_errand(&mount, &context, &name) {
+        let node = node.filter(|node| world.ledger.borrow_mut().tell_again(*node).is_some());
+        return Entry { node, ..Entry::default() };
+    }
+    let named = cluster::read(world, Key::Name((dir, name.clone()))).await;
+    if named.value == ABSENT {
+        world.tasks.dawdle(4, ms(5)).await;
+        let name = Leased { value: name, valid_for: named.valid_for };
+        let name_timeout = world.ledger.borrow_mut().tell_absent(&context, &name, mount.now());
+        return Entry { name_timeout, ..Entry::default() };
+    }
+    let mut attr = cluster::read(world, Key::Attributes(NodeId(named.value))).await;
+    // Attributes without a lease let the thread be late for longer.
+    if world.tasks.below(4) == 0 {
+        attr.valid_for = Duration::ZERO;
+    }
+    let (value, found) = (attr.value, found(name, named, attr));
+    duties::make_way(&mount, dir, &found).await;
+    world.tasks.dawdle(4, ms(5)).await;
+    let occasion =
+        if world.has(RevalidationsCountAsLocked) { Occasion::Listing } else { Occasion::Lookup };
+    tell(&mount, (&context, occasion), &found, value)
+}
+
+fn found(name: Name, named: Leased<u64>, attr: Leased<u64>) -> Found {
+    Found {
+        name,
+        entry: Leased { value: cluster::entry(NodeId(named.value)), valid_for: named.valid_for },
+        attr: Leased { value: Arc::default(), valid_for: attr.valid_for },
+    }
+}
+
+fn tell(
+    mount: &Mount,
+    (context, occasion): (&RequestContext, Occasion),
+    found: &Found,
+    value: u64,
+) -> Entry {
+    let terms =
+        mount.with_ledger(|ledger| ledger.tell_entry(context, occasion, found, mount.now()));
+    terms.chore.into_iter().for_each(|chore| mount.start(chore));
+    let attributes = Attributes { value, timeout: terms.attr_timeout };
+    Entry { node: Some(terms.node), name_timeout: terms.name_timeout, attributes }
+}
+
+/// A listing carries only what the client has cached.
+pub fn list(world: &Shared, thread: u32, dir: NodeId) -> Vec<(Name, Entry)> {
+    let (context, mount) = (begin(world, thread, dir), Mount(world.clone()));
+    let renewed =
+        mount.with_ledger(|it| it.errands().names_to_renew(thread, dir).map(std::mem::take));
+    let occasion = if renewed.is_some() { Occasion::Renewal } else { Occasion::Listing };
+    let names = renewed.unwrap_or(NAMES.map(|name| Name::new(name).unwrap()).into());
+    let entry = |name: Name| {
+        let named = cluster::cached(world, &Key::Name((dir, name.clone())))?;
+        let node = Some(NodeId(named.value)).filter(|_| named.value != ABSENT)?;
+        let attr = cluster::cached(world, &Key::Attributes(node))?;
+        let has_moved = world.ledger.borrow().has_moved(
+            cluster::entry(node),
+            &(dir, name.clone()),
+            mount.now(),
+        );
+        let (value, found) = (attr.value, found(name.clone(), named, attr));
+        (!has_moved).then(|| (name, tell(&mount, (&context, occasion), &found, value)))
+    };
+    names.into_iter().filter_map(entry).collect()
+}
+
+/// Returns whether the rename was made.
+pub async fn rename(world: &Shared, [from, to]: [Place; 2]) -> bool {
+    let (ledger, tasks, began) = (&world.ledger, &world.tasks, world.tasks.now());
+    let places =
+        if world.has(OwnChangesKeepNames) { vec![] } else { vec![from.clone(), to.clone()] };
+    let (change, recall) = ledger.borrow_mut().begin_change(places, began);
+    duties::recall(&Mount(world.clone()), &recall).await;
+    let is_made = cluster::rename(world, from.clone(), to.clone()).await;
+    for (dir, since, _) in world.mount.borrow().at_gates.values() {
+        let held = tasks.now() - began.max(*since);
+        if [from.0, to.0].contains(dir)
+            && held > HELD_BY_A_CHANGE_FOR
+            && !tasks.was_frozen_since(began)
+        {
+            world.fail(format!("a walk was held for {held:?} by a slow change"));
+        }
+    }
+    if is_made && change.carries_a_timeout(0) && !world.has(ReplacedNamesAreCarried) {
+        let Leased { value, valid_for } = cluster::read(world, Key::Name(to.clone())).await;
+        let value = (value != ABSENT).then_some(NodeId(value));
+        duties::before_carrying(&Mount(world.clone()), &change, 0, Leased { value, valid_for })
             .await;
     }
-    match request {
-        Request::GetAttr { is_walking, .. } => getattr(world, context, is_walking).await,
-        Request::Lookup(place) => lookup(world, context, place).await,
-        Request::Rename(from, to) => rename(world, thread, [from, to]).await,
+    if is_made {
+        ledger.borrow_mut().renamed(from, to, false);
     }
-}
-
-async fn getattr(world: &Shared, context: RequestContext, is_walking: bool) -> Reply {
-    let (ledger, node) = (&world.ledger, context.node);
-    let attr = cluster::read(world, Key::Attributes(node)).await;
-    if attr.valid_for.is_zero() && !cluster::has_lease(world) && !world.has(LeaseIsNotChecked) {
-        let doubtful = ledger.borrow_mut().lacks_lease(node);
-        recall(world, doubtful).await;
-    }
-    let is_held = (is_walking || world.has(LockHoldersAreHeld)) && !world.has(WalksAreNotHeld);
-    let doubt = ledger.borrow().arrive_at_gate(node).filter(|_| is_held);
-    world.tasks.until(|| !doubt.is_some_and(|it| ledger.borrow().is_shut_by(node, it))).await;
-    let (inode, now) = (Inode::default(), world.tasks.now());
-    let attr_timeout =
-        ledger.borrow_mut().promise_attrs(&context, (node, &inode), true, attr.valid_for, now);
-    Reply { attributes: attr.value, attr_timeout, ..Reply::default() }
-}
-
-async fn lookup(world: &Shared, context: RequestContext, place: Place) -> Reply {
-    let name = cluster::read(world, Key::Name(place.clone())).await;
-    let file = Some(NodeId(name.value)).filter(|_| name.value != ABSENT);
-    let attr = match file {
-        Some(file) => Some((file, cluster::read(world, Key::Attributes(file)).await)),
-        None => None,
-    };
-    world.tasks.dawdle(4, ms(5)).await;
-    let (mut ledger, inode, now) = (world.ledger.borrow_mut(), Inode::default(), world.tasks.now());
-    let kind = file.map(|_| Kind::File);
-    let name_timeout = ledger.promise_name(&context, (&place.1, kind), name.valid_for, now);
-    let mut reply = Reply { node: name.value, name_timeout, ..Reply::default() };
-    if let Some((file, attr)) = attr {
-        ledger.remember(entry(file, Kind::File), &inode);
-        reply.attributes = attr.value;
-        reply.attr_timeout =
-            ledger.promise_attrs(&context, (file, &inode), false, attr.valid_for, now);
-    }
-    reply
-}
-
-/// The first try is sent back if names are in its way, and the second waits until they are gone.
-async fn rename(world: &Shared, thread: u32, places: [Place; 2]) -> Reply {
-    let (ledger, tasks) = (&world.ledger, &world.tasks);
-    let mut dirs = Vec::from_iter(places.iter().map(|place| place.0));
-    dirs.dedup();
-    let changed = if world.has(OwnChangesKeepLongNames) { &[][..] } else { &places };
-    let is_second = world.mount.borrow().second_tries.contains_key(&thread);
-    let in_the_way = ledger.borrow_mut().begin_change((&dirs, changed), !is_second, tasks.now());
-    if let Some(in_the_way) = in_the_way {
-        let (is_clear, clearing) = (Rc::new(Cell::new(false)), world.clone());
-        world.mount.borrow_mut().second_tries.insert(thread, (dirs.clone(), is_clear.clone()));
-        dirs.iter().for_each(|dir| kernel::drop_attributes(world, *dir));
-        tasks.spawn_in_mount(async move {
-            recall(&clearing, in_the_way).await;
-            clearing.ledger.borrow_mut().cleared(&dirs);
-            is_clear.set(true);
-        });
-        return Reply { is_stale: true, ..Reply::default() };
-    }
-    end_second_try(world, thread);
-    let long_names = ledger.borrow_mut().withdraw_long_names(changed, tasks.now());
-    recall(world, long_names).await;
-    let [from, to] = places;
-    ledger.borrow_mut().renamed((from.0, &from.1), (to.0, &to.1));
-    let is_made = cluster::rename(world, from, to).await;
-    ledger.borrow_mut().end_change(&dirs, tasks.now());
-    Reply { node: is_made.into(), ..Reply::default() }
-}
-
-/// The real mount does this when the second try arrives, or by a timer.
-pub fn end_second_try(world: &World, thread: u32) {
-    if let Some((dirs, _)) = world.mount.borrow_mut().second_tries.remove(&thread) {
-        world.ledger.borrow_mut().end_change(&dirs, world.tasks.now());
-    }
+    ledger.borrow_mut().end_change(change, tasks.now());
+    is_made
 }
 
 pub fn forget(world: &Shared, stale: Vec<Stale>, acknowledge: impl FnOnce(&World) + 'static) {
@@ -154,49 +279,28 @@ pub fn forget(world: &Shared, stale: Vec<Stale>, acknowledge: impl FnOnce(&World
     let at_once = (!world.has(LedgerHearsLate)).then(|| revoke(world));
     world.tasks.spawn_in_mount(async move {
         task.tasks.dawdle(4, ms(20)).await;
-        recall(&task, at_once.unwrap_or_else(|| revoke(&task))).await;
-        if task.tasks.now() - began > ACKNOWLEDGED_WITHIN && !task.tasks.was_frozen_since(began) {
+        let mut recall = at_once.unwrap_or_else(|| revoke(&task));
+        if task.has(LooseNamesAreNotWaitedFor) {
+            recall.loose_until = Tick(0);
+        }
+        duties::recall(&Mount(task.clone()), &recall).await;
+        // A thread that is starved while it may be about to make an inode counts as a fault.
+        let is_starved = !recall.attrs.is_empty() && task.starved_until.get() > began;
+        let bound = if is_starved { cluster::LEASE + MARGIN } else { ACKNOWLEDGED_WITHIN };
+        if task.tasks.now() - began > bound && !task.tasks.was_frozen_since(began) {
             task.fail(format!("a writer waited {:?}", task.tasks.now() - began));
         }
         acknowledge(&task);
     });
 }
 
-async fn watch(world: &World, threads: &FxHashMap<u32, Tick>, deadline: Option<Tick>) -> bool {
-    let have_run = || threads.keys().all(|thread| kernel::has_run(world, *thread));
-    world.has(LateThreadsAreNotWatched) || world.tasks.until_or(deadline, have_run).await
-}
-
-async fn recall(world: &Shared, recall: Recall) {
-    let tasks = &world.tasks;
-    recall.gates.iter().for_each(|dir| tasks.spawn_in_mount(drop_doubtful(world.clone(), *dir)));
-    let have_run = watch(world, &recall.threads, Some(tasks.now() + THREAD_PATIENCE)).await;
-    let names_until = recall.names_time_out_at(have_run.then(|| tasks.now()));
-    for node in recall.attrs.iter().filter(|_| !world.has(AttributesAreNotDropped)) {
-        kernel::drop_attributes(world, *node);
-    }
-    let left = Rc::new(Cell::new(0));
-    for (dir, names) in recall.names.into_iter().filter(|_| !world.has(NamesAreNotDropped)) {
-        let (world, left) = (world.clone(), left.clone());
-        left.update(|left| left + 1);
-        tasks.spawn_in_mount(async move {
-            for name in names {
-                kernel::expire_name(&world, (dir, name)).await;
-            }
-            left.update(|left| left - 1);
-        });
-    }
-    tasks.until_or(Some(names_until), || left.get() == 0).await;
-}
-
-async fn drop_doubtful(world: Shared, dir: NodeId) {
+pub async fn hear_of_forgotten_nodes(world: Shared) {
     loop {
-        let Some(doubtful) = world.ledger.borrow_mut().start_drop(dir) else { return };
-        watch(&world, &doubtful.threads, None).await;
-        for name in &doubtful.names {
-            kernel::expire_name(&world, (dir, name.clone())).await;
+        world.tasks.until(|| !world.kernel.forgotten.borrow().is_empty()).await;
+        world.tasks.dawdle(4, ms(20)).await;
+        for (node, lookups) in world.kernel.forgotten.take() {
+            world.ledger.borrow_mut().forget(node, lookups);
         }
-        world.ledger.borrow_mut().end_drop(doubtful);
     }
 }
 
@@ -206,14 +310,9 @@ pub async fn sweep(world: Shared) {
         world.tasks.sleep(ms(100)).await;
         let (mut ledger, now) = (world.ledger.borrow_mut(), world.tasks.now());
         if now - asleep_at > MARGIN {
-            let (task, timeouts) = (world.clone(), ledger.revoke_timeouts());
-            world.tasks.spawn_in_mount(async move { recall(&task, timeouts).await });
+            let (mount, timeouts) = (Mount(world.clone()), ledger.revoke_timeouts());
+            world.tasks.spawn_in_mount(async move { duties::recall(&mount, &timeouts).await });
         }
         ledger.sweep(now);
-        for (thread, at) in ledger.silent_threads(now) {
-            if kernel::has_run(&world, thread) {
-                ledger.has_run(thread, at);
-            }
-        }
     }
 }

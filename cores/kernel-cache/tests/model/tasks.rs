@@ -121,8 +121,12 @@ impl Tasks {
     }
 
     /// Mostly no time at all, and one time in `odds` up to `longest`.
-    pub async fn dawdle(&self, odds: u64, longest: Duration) {
+    pub fn while_away(&self, odds: u64, longest: Duration) -> Duration {
         let span = longest * self.below(1000) as u32 / 1000;
-        self.sleep(if self.below(odds) == 0 { span } else { Duration::ZERO }).await;
+        if self.below(odds) == 0 { span } else { Duration::ZERO }
+    }
+
+    pub async fn dawdle(&self, odds: u64, longest: Duration) {
+        self.sleep(self.while_away(odds, longest)).await;
     }
 }

@@ -6,6 +6,7 @@
 
 mod descriptor;
 mod signals;
+pub mod stacks;
 pub mod threads;
 
 use std::fs::File;
@@ -13,13 +14,16 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use baton_fuse::Caller;
-use baton_kernel_cache::TAKEN_IN_WITHIN;
+use baton_protocol::Inode;
+use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
 pub use self::signals::{Listener, Signals};
 pub use self::threads::is_dying;
-use baton_protocol::acl::{SETGID, SETUID};
+
+/// How long we wait for a thread to go to sleep, before its system call counts as unknown.
+const ASLEEP_PATIENCE: Duration = Duration::from_millis(600);
 
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +36,7 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
     let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
     // We may have read the thread's request before it has gone to sleep.
     let (mut call, started) = (read()?, Instant::now());
-    while call.starts_with("running") && started.elapsed() < TAKEN_IN_WITHIN {
+    while call.starts_with("running") && started.elapsed() < ASLEEP_PATIENCE {
         tokio::time::sleep(Duration::from_millis(1)).await;
         call = read()?;
     }
@@ -77,15 +81,21 @@ pub async fn appends(thread: u32) -> Option<bool> {
     (flags & (libc::RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
 }
 
-/// What decides whether a change by the caller costs a file its setuid and setgid bits.
+/// What decides whether the caller may open a file, and whether a change costs it setuid and setgid.
 pub struct Credentials {
+    uid: u32,
     groups: Vec<u32>,
+    /// We could read all of its groups, and not just the first.
+    has_no_other_groups: bool,
+    /// It has `CAP_DAC_OVERRIDE`.
+    overrides_modes: bool,
     /// It has `CAP_FSETID`.
     pub keeps_setid: bool,
 }
 
 impl Credentials {
     pub fn of(caller: Caller) -> Credentials {
+        const CAP_DAC_OVERRIDE: u64 = 1 << 1;
         const CAP_FSETID: u64 = 1 << 4;
         let path = format!("/proc/{}/status", caller.thread);
         let status = std::fs::read_to_string(path).unwrap_or_default();
@@ -93,10 +103,23 @@ impl Credentials {
         let others = field("Groups:").unwrap_or_default().split_whitespace();
         let capabilities = field("CapEff:").and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
         Credentials {
+            uid: caller.uid,
+            has_no_other_groups: field("Groups:").is_some(),
+            overrides_modes: caller.uid == 0
+                && capabilities.is_some_and(|it| it & CAP_DAC_OVERRIDE != 0),
             groups: others.filter_map(|group| group.parse().ok()).chain([caller.gid]).collect(),
             // Anybody has every capability in a user namespace of their own, and those do not count.
             keeps_setid: caller.uid == 0 && capabilities.is_none_or(|it| it & CAP_FSETID != 0),
         }
+    }
+
+    /// True only if the kernel is sure to grant these permissions, which are bits of `rwx`.
+    pub fn surely_has(&self, wanted: u16, inode: &Inode) -> bool {
+        let is_in = |group| match self.groups.contains(&group) {
+            false if !self.has_no_other_groups => None,
+            is_in => Some(is_in),
+        };
+        self.overrides_modes || acl::surely_grants(inode, (self.uid, is_in), wanted)
     }
 
     /// Setgid without group execute grants nothing, so it stays if the caller could have set it.

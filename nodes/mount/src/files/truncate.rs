@@ -23,7 +23,8 @@ impl Files {
     ) -> Result<Leased<Attr>> {
         let change = async || {
             let change = self.attrs.complete(id, caller, &asked).await?;
-            Result::Ok(self.attrs.change(id, change).await?.ok_or(Errno::STALE)?)
+            let changed = self.attrs.change(id, change).await?;
+            changed.map_or_else(|| self.attrs.of_a_removed_file(node, &asked), Ok)
         };
         let Some(size) = asked.size else {
             let attr = change().await?;

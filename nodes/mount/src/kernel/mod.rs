@@ -1,29 +1,33 @@
-//! Keeps the kernel's caches in step with the [`Ledger`]: sends the replies that make promises,
-//! and the notices that take them back.
+//! Keeps the kernel's caches in step with the [`Ledger`]: sends the notices that take its promises
+//! back, and runs the errands that no notice can do.
 //!
 //! A notice can block on a lock that the kernel holds for a request which we have not answered, so
 //! notices go out on blocking threads, and nobody waits for one beyond the point where it matters.
 
+mod driver;
+mod errands;
 mod pages;
 mod size;
+mod trial;
 
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
 use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice};
-use baton_kernel_cache::{Doubt, Ledger, MARGIN, NAME_IS_GONE_IN, Recall};
+use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall, duties};
 use baton_net::clock::tick as now;
-use baton_protocol::{Id, Tick};
-use futures::future::{OptionFuture, join_all};
-use parking_lot::{Mutex, MutexGuard, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use baton_protocol::Id;
+use futures::future::join_all;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use self::pages::Transfer;
-use crate::caller::threads;
+use self::trial::Trial;
 use crate::convert::Result;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
@@ -34,13 +38,14 @@ const INODES_MAX: usize = 500_000;
 const PRUNED_AT_ONCE: usize = 32 << 10;
 
 pub struct Caches {
+    this: Weak<Caches>,
+    mountpoint: PathBuf,
     kernel: Kernel,
     inode_probe: Option<InodeProbe>,
     ledger: Mutex<Ledger>,
-    /// Shared from the making of a promise until its reply is written.
-    promising: RwLock<()>,
-    /// Notified whenever doubtful long names have been dropped.
-    dropped: Notify,
+    /// Notified whenever a chore has got further.
+    woken: Notify,
+    trial: Trial,
     /// Notified whenever the kernel is known to have taken in an answer that set a size.
     settled: Notify,
     /// The nodes for which [`Caches::try_to_drop_pages`] is waiting for the kernel.
@@ -57,13 +62,19 @@ impl Drop for Changing<'_> {
 }
 
 impl Caches {
-    pub fn new(kernel: Kernel, inode_probe: Option<InodeProbe>) -> Arc<Caches> {
-        Arc::new(Caches {
+    pub fn new(
+        kernel: Kernel,
+        inode_probe: Option<InodeProbe>,
+        mountpoint: PathBuf,
+    ) -> Arc<Caches> {
+        Arc::new_cyclic(|this| Caches {
+            this: this.clone(),
+            mountpoint,
             kernel,
             inode_probe,
             ledger: Mutex::new(Ledger::new()),
-            promising: RwLock::new(()),
-            dropped: Notify::new(),
+            woken: Notify::new(),
+            trial: Trial::default(),
             settled: Notify::new(),
             being_dropped: Mutex::default(),
         })
@@ -75,6 +86,10 @@ impl Caches {
 
     pub fn inode_probe(&self) -> Option<&InodeProbe> {
         self.inode_probe.as_ref()
+    }
+
+    pub fn trial(&self) -> &Trial {
+        &self.trial
     }
 
     pub fn id(&self, node: NodeId) -> Result<Id> {
@@ -97,42 +112,9 @@ impl Caches {
         changing
     }
 
-    /// No recall can come between the promises that `make` records and their being sent.
-    pub fn promise<T>(&self, make: impl FnOnce(&mut Ledger, Tick) -> T, send: impl FnOnce(T)) {
-        let _promising = self.promising.read();
-        let made = make(&mut self.ledger(), now());
-        send(made);
-    }
-
     /// Returns once the kernel will no longer use what is recalled.
     pub async fn recall(self: &Arc<Self>, mut recall: Recall) {
-        let (began, threads) = (now(), std::mem::take(&mut recall.threads));
-        for dir in std::mem::take(&mut recall.gates) {
-            let caches = self.clone();
-            spawn_blocking(move || caches.drop_doubtful_names(dir));
-        }
-        let mut all_have_run = true;
-        if !threads.is_empty() {
-            let caches = self.clone();
-            let watching = spawn_blocking(move || caches.watch(&threads));
-            all_have_run = watching.await.unwrap_or(false);
-        }
-        let threads_took = now() - began;
-        let names_until = recall.names_time_out_at(all_have_run.then(now));
-        let Recall { attrs, names, pages, .. } = recall;
-        let directories: Vec<u64> = names.keys().map(|dir| dir.0).collect();
-        for node in attrs {
-            self.kernel.notify(Notice::Attributes(node));
-        }
-        let names = join_all(names.into_iter().map(|(dir, names)| {
-            let kernel = self.kernel.clone();
-            spawn_blocking(move || {
-                for name in names {
-                    kernel.notify(Notice::Name(dir, name.as_bytes()));
-                }
-            })
-        }));
-        let names = timeout(names_until - now(), names);
+        let (began, pages) = (now(), std::mem::take(&mut recall.pages));
         let pages = join_all(pages.into_iter().map(|node| async move {
             let mut dropped = std::pin::pin!(self.drop_pages(node, None));
             // If we give up on locked pages, `read` stays exact; only mappings can lag.
@@ -140,77 +122,24 @@ impl Caches {
                 && self.pages(node, |pages| !pages.has_transfers())
             {}
         }));
-        let (names, _) = tokio::join!(names, pages);
+        // The attributes go first, since the first poll drops them.
+        futures::join!(duties::recall(&**self, &recall), pages);
         let took = now() - began;
-        if names.is_err() || took > NAME_IS_GONE_IN {
-            tracing::info!(?took, ?threads_took, ?directories, "the kernel was slow to forget");
+        if took > NAME_LEASE + MARGIN {
+            tracing::info!(?took, "the kernel was slow to forget");
         }
     }
 
-    /// Blocks for a while. Returns whether the threads have taken in what they were told.
-    fn watch(&self, threads: &FxHashMap<u32, Tick>) -> bool {
-        drop(self.promising.write());
-        let moved_on = |thread| !self.ledger().last_told_at(thread, threads[&thread]);
-        threads::wait_until_they_have_run(threads.keys().copied(), moved_on)
-    }
-
-    /// Blocks for as long as the directory is locked.
-    fn drop_doubtful_names(&self, dir: NodeId) {
-        loop {
-            let Some(doubtful) = self.ledger().start_drop(dir) else { return };
-            while !self.watch(&doubtful.threads) {}
-            for name in &doubtful.names {
-                self.kernel.notify(Notice::Name(dir, name.as_bytes()));
-            }
-            self.ledger().end_drop(doubtful);
-            self.dropped.notify_waiters();
-        }
-    }
-
-    /// Returns once the names that were doubtful at `doubt` have left the directory.
-    pub async fn until_dropped(&self, dir: NodeId, doubt: Doubt) {
-        loop {
-            let dropped = self.dropped.notified();
-            if !self.ledger().is_shut_by(dir, doubt) {
-                return;
-            }
-            dropped.await;
-        }
-    }
-
-    /// Keeps the ledger's records of threads and inodes bounded, where long names keep the kernel
-    /// from coming back to us. Never returns.
+    /// Keeps the ledger bounded, where long names keep the kernel from letting go. Never returns.
     pub async fn shed(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SWEEP_EVERY).await;
-            let silent = self.ledger().silent_threads(now());
             let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
-            if silent.is_empty() && surplus.is_empty() {
-                continue;
+            if !surplus.is_empty() {
+                let kernel = self.kernel.clone();
+                let _ = spawn_blocking(move || kernel.notify(Notice::Prune(&surplus))).await;
             }
-            let caches = self.clone();
-            let shedding = spawn_blocking(move || {
-                if !surplus.is_empty() {
-                    caches.kernel.notify(Notice::Prune(&surplus));
-                }
-                if caches.watch(&silent) {
-                    silent.into_iter().for_each(|(thread, at)| caches.ledger().has_run(thread, at));
-                }
-            });
-            let _ = shedding.await;
         }
-    }
-
-    /// Starts to drop the name that a directory had before another mount moved it into `parent`.
-    /// Unless it is in use, the kernel then forgets it, and has nothing to move.
-    pub fn make_way(&self, dir: NodeId, parent: NodeId) -> impl Future<Output = ()> + use<> {
-        let old = self.ledger().places().outside(dir, parent);
-        let dropping = old.map(|(old_parent, name)| {
-            self.ledger().places().uproot(&[dir, parent, old_parent], now());
-            let kernel = self.kernel.clone();
-            spawn_blocking(move || kernel.notify(Notice::NameGone(old_parent, name.as_bytes())))
-        });
-        async { drop(timeout(LOCK_PATIENCE, OptionFuture::from(dropping)).await) }
     }
 
     /// Looks after what no revocation announces. Never returns.

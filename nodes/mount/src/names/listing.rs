@@ -2,12 +2,12 @@
 
 use baton_client::{DirPage, Leased};
 use baton_fuse::{HandleId, Listing, NodeId};
-use baton_kernel_cache::RequestContext;
+use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Id, Name, NameHash};
 use parking_lot::Mutex;
 
-use super::{Found, Listed, Names, in_directory};
+use super::{Listed, Names, in_directory};
 use crate::convert::Result;
 
 /// The cookies that follow `.` and `..`. No name's hash is so small.
@@ -40,6 +40,9 @@ impl Names {
         let (dir, open) = (context.id, self.directories.get(handle)?);
         let real = self.caches.ledger().stands_in_for(context.node).unwrap_or(context.node);
         let mut listing = Listing::new(size, with_entries);
+        if let Some(names) = self.names_to_renew(context, size) {
+            return Ok(Listed { listing, names, occasion: Occasion::Renewal });
+        }
         if cookie < AFTER_DOT {
             listing.push(b".", real.0, libc::S_IFDIR, AFTER_DOT, None);
         }
@@ -61,17 +64,36 @@ impl Names {
         let with_entries =
             with_entries && self.caches.ledger().is_worth_entries(context.node, now());
         let names = page.names[rest(&page)..].iter().take(listing.room()).map(|(name, entry)| {
-            let is_fresh = || {
-                let node = self.caches.ledger().node_for(entry.ino);
-                self.long_names && self.caches.ledger().is_fresh(context.node, name, node, now())
-            };
+            let is_fresh = || self.caches.ledger().is_fresh(context.node, name, *entry, now());
             let found =
                 (with_entries && !is_fresh()).then(|| self.cached(dir, name, *entry)).flatten();
             (name.clone(), *entry, found)
         });
         let names = names.collect();
         *open.page.lock() = Some((began, page));
-        Ok(Listed { listing, names })
+        Ok(Listed { listing, names, occasion: Occasion::Listing })
+    }
+
+    /// If this listing is an errand that renews names, as many of those as fit in `size` bytes.
+    fn names_to_renew(
+        &self,
+        context: &RequestContext,
+        size: u32,
+    ) -> Option<Vec<(Name, Entry, Option<Found>)>> {
+        let (mut room, mut names) = (Listing::new(size, true), Vec::new());
+        let mut ledger = self.caches.ledger();
+        let left = ledger.errands().names_to_renew(context.thread, context.node)?;
+        while let Some(name) = left.pop_if(|name| room.has_room_for(name.as_bytes())) {
+            room.push(name.as_bytes(), 0, 0, 0, None);
+            names.push(name);
+        }
+        drop(ledger);
+        let present = names.into_iter().filter_map(|name| {
+            let entry = self.client.cached_name(context.id, &name)?.value?;
+            let found = self.cached(context.id, &name, entry);
+            Some((name, entry, found))
+        });
+        Some(present.collect())
     }
 
     /// A listing may be old and must not ask every writer to flush, so it carries only what is

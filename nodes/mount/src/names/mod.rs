@@ -3,30 +3,26 @@
 mod changes;
 mod found;
 mod listing;
-mod long_names;
-mod moved;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use baton_client::{Attr, Client, Created, Error, Leased, RenameMode};
-use baton_fuse::{Errno, NodeId, Operation};
-use baton_kernel_cache::{Place, RequestContext};
+use baton_client::{Attr, Client, Created, Error, Leased};
+use baton_fuse::{Caller, Errno, NodeId};
+use baton_kernel_cache::duties::{self, Driver};
+use baton_kernel_cache::{Found, RequestContext};
 use baton_net::clock::tick as now;
-use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode};
+use baton_protocol::{AttrChange, Entry, Error as Refusal, Id, Kind, Name, NewInode, acl};
 use tokio::time::timeout;
 
-use self::changes::{Change, SecondTries};
-pub use self::found::{Found, Listed, LookedUp};
+pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
-use self::long_names::LOOKS_FOR_A_WALK;
-use crate::convert::{self, Failure, Result};
-use crate::files::{Files, OpenFile, access};
+use crate::caller::Credentials;
+use crate::convert::{Failure, Result};
+use crate::files::{Files, OpenFile};
 use crate::handles::Handles;
-use crate::kernel::{Caches, Changing};
-use baton_protocol::acl;
+use crate::kernel::Caches;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;
@@ -46,72 +42,39 @@ pub struct Names {
     caches: Arc<Caches>,
     files: Arc<Files>,
     directories: Handles<OpenDirectory>,
-    second_tries: SecondTries,
-    long_names: bool,
-    /// How many more stacks to read before giving up on long names.
-    looks_for_a_walk: AtomicU32,
-}
-
-/// While this lasts, the kernel is promised no names in the directories that a request changes.
-pub struct Cleared<'a> {
-    _real: Vec<(Change, Changing<'a>)>,
-    _locked: Option<Change>,
 }
 
 impl Names {
-    pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>, long_names: bool) -> Names {
-        Names {
-            client,
-            caches,
-            files,
-            directories: Handles::new(),
-            second_tries: SecondTries::default(),
-            long_names,
-            looks_for_a_walk: if long_names { LOOKS_FOR_A_WALK } else { 0 }.into(),
-        }
+    pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Names {
+        Names { client, caches, files, directories: Handles::new() }
     }
 
-    /// A lookup or a request for attributes has arrived, which may be a step of a path walk.
-    pub async fn begin_step(&self, context: &RequestContext) {
-        if let Some(reparent) = self.second_tries.prepare(context).await {
-            self.finish_reparent(context, reparent).await;
-        }
-        if context.id.is_directory() {
-            self.look_for_a_walk(context.thread).await;
-        }
-    }
-
-    /// Returns once the kernel may be given these attributes of the node that it asked about.
-    pub async fn before_attributes(&self, context: &RequestContext, is_leased: bool) -> Result<()> {
-        if self.long_names && context.id.is_directory() {
-            self.pass_gate(context, is_leased).await?;
-        } else if self.long_names && is_leased {
-            self.renew_neighbours(context);
-        }
-        Ok(())
-    }
-
-    /// The thread has been answered `ESTALE`, so the kernel may make its call once more.
-    pub fn expect_second_try(&self, thread: u32) {
-        self.second_tries.expect(thread);
-    }
-
-    /// A request is about to be answered, and the kernel may have held locks for it all this time.
-    pub fn held_up_for(&self, waited: Duration) {
-        self.second_tries.held_up_for(waited);
-    }
-
-    /// Prepares for the request, if it changes names.
-    pub async fn clear(
+    /// The attributes that the kernel has asked for. Those of a directory let it use the names there,
+    /// so they wait while any of those is doubtful. `is_reading` says that the kernel is about to read the
+    /// file, or to seek to its end.
+    pub async fn attributes(
         &self,
         context: &RequestContext,
-        operation: &Operation,
-    ) -> Result<Cleared<'_>> {
-        let changed_names = self.changed_names(context.node, operation);
-        let locked = self.begin_change(context, operation, &changed_names)?;
-        let real = self.clear_real_directories(context, operation).await;
-        self.withdraw_long_names(&changed_names).await;
-        Ok(Cleared { _real: real, _locked: locked })
+        is_reading: bool,
+    ) -> Result<Leased<Attr>> {
+        let (caches, id) = (&*self.caches, context.id);
+        if caches.trial().is_on(context.thread) {
+            caches.trial().asked_for_attrs();
+            return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
+        }
+        let attr = match is_reading {
+            true => self.client.getattr_for_reading(id).await?,
+            false => self.client.getattr(id).await?,
+        };
+        let is_leased = !attr.valid_for.is_zero();
+        if id.is_directory() {
+            let has_lease = || is_leased || self.client.has_lease_on(id);
+            duties::pass_gate(caches, context, has_lease).await.map_err(|_| Errno::STALE)?;
+        } else if is_leased {
+            let renewal = caches.ledger().asked_for_attrs(context, now());
+            renewal.into_iter().for_each(|chore| caches.start(chore));
+        }
+        Ok(attr)
     }
 
     /// The kernel looks up `.` to open a handle, and `..` to find a directory's way to the root.
@@ -136,58 +99,18 @@ impl Names {
         Ok((Entry { id, ino, kind }, attr))
     }
 
-    fn begin_change(
-        &self,
-        context: &RequestContext,
-        operation: &Operation,
-        places: &[Place],
-    ) -> Result<Option<Change>> {
-        use Operation::*;
-        let dir = context.node;
-        // The kernel also locks the directories that it moves or removes.
-        let subdirectory = |dir, name| self.caches.ledger().places().occupant(dir, name);
-        let (locked, names) = match operation {
-            Make { .. } | Symlink { .. } | Create { .. }
-                if self.client.has_delegation(context.id) =>
-            {
-                return Ok(None);
-            }
-            Make { name, .. }
-            | Symlink { name, .. }
-            | Create { name, .. }
-            | Link { name, .. }
-            | Unlink { name } => ([None; 3], [name; 2]),
-            RemoveDir { name } => ([subdirectory(dir, name), None, None], [name; 2]),
-            Rename { name, to_dir, to_name, .. } => (
-                [Some(*to_dir), subdirectory(dir, name), subdirectory(*to_dir, to_name)],
-                [name, to_name],
-            ),
-            _ => return Ok(None),
-        };
-        let mut dirs: Vec<NodeId> = locked.into_iter().flatten().chain([dir]).collect();
-        dirs.sort_unstable();
-        dirs.dedup();
-        // `bind` is the one such call that the kernel does not try again.
-        let is_bind =
-            matches!(operation, Make { mode, .. } if convert::kind(*mode) == Kind::Socket);
-        let retrying_thread = Some(context.thread).filter(|&thread| thread != 0 && !is_bind);
-        self.second_tries.begin(&self.caches, (dirs, names, places), retrying_thread).map(Some)
-    }
-
     pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<LookedUp> {
-        let mut answer = self.find(dir.id, name, true).await?;
-        if let LookedUp::Found(Found { entry: Leased { valid_for, .. }, .. })
-        | LookedUp::Absent(Leased { valid_for, .. }) = &mut answer
-            && self.second_tries.is_promised_nothing(dir.thread)
-        {
-            *valid_for = Duration::ZERO;
+        if self.caches.trial().is_on(dir.thread) {
+            self.caches.trial().asked_for_name();
+            return Err(Errno::NOENT.into());
+        } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
+            return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        Ok(match answer {
-            LookedUp::Found(found) if found.entry.value.kind == Kind::Directory => {
-                self.found_directory(dir, found).await
-            }
-            answer => answer,
-        })
+        let answer = self.find(dir.id, name, true).await?;
+        if let LookedUp::Found(found) = &answer {
+            duties::make_way(&*self.caches, dir.node, found).await;
+        }
+        Ok(answer)
     }
 
     async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<LookedUp> {
@@ -200,13 +123,16 @@ impl Names {
             let mut attr = pin!(self.client.getattr(value.id));
             let attr = match timeout(ATTRIBUTES_PATIENCE, &mut attr).await {
                 Ok(attr) => attr,
-                Err(_) => match name_is_enough.then(|| self.to_be_ignored(value)).flatten() {
-                    Some(attr) => {
+                Err(_) => {
+                    // A slow change may hide the inode. This lookup may have the directory locked,
+                    // and can do without attributes: whoever needs them asks again.
+                    let node = self.caches.ledger().node_for(value.ino);
+                    if let Some(attr) = name_is_enough.then(|| self.to_be_ignored(node)).flatten() {
                         let entry = Leased::uncached(value);
                         return Ok(LookedUp::Found(Found { name, entry, attr }));
                     }
-                    None => attr.await,
-                },
+                    attr.await
+                }
             };
             match attr {
                 Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
@@ -222,14 +148,10 @@ impl Names {
         Err(Errno::STALE.into())
     }
 
-    /// A change that spans shards hides an inode while it waits for us to drop its name, which we
-    /// cannot do while a lookup has the directory locked. If the kernel has that inode, the lookup
-    /// can do without attributes: whoever needs them asks again.
-    fn to_be_ignored(&self, entry: Entry) -> Option<Leased<Attr>> {
-        let inode = self.caches.ledger().as_last_told(entry)?;
-        self.caches
-            .forget_attrs(self.caches.node_for(&inode))
-            .then(|| Leased::uncached(inode.into()))
+    /// Attributes for the request in hand, if the kernel has the node and so can be made to ignore them.
+    fn to_be_ignored(&self, node: NodeId) -> Option<Leased<Attr>> {
+        let inode = self.caches.ledger().as_last_told(node)?;
+        self.caches.forget_attrs(node).then(|| Leased::uncached(inode.into()))
     }
 
     async fn inherit(&self, dir: Id, new: NewInode, umask: u32) -> Result<NewInode> {
@@ -237,7 +159,17 @@ impl Names {
         Ok(acl::inherit(new, umask as u16, &parent.value))
     }
 
-    pub async fn make(&self, dir: Id, name: Name, new: NewInode, umask: u32) -> Result<Found> {
+    pub async fn make(
+        &self,
+        context: &RequestContext,
+        name: Name,
+        new: NewInode,
+        umask: u32,
+    ) -> Result<Found> {
+        if self.caches.trial().is_on(context.thread) {
+            return Err(Errno::PERM.into());
+        }
+        let dir = context.id;
         let new = self.inherit(dir, new, umask).await?;
         let created = self.client.create(dir, &name, new).await.map_err(in_directory)?;
         Ok(found(name, created))
@@ -245,7 +177,7 @@ impl Names {
 
     pub async fn create(
         &self,
-        dir: Id,
+        (dir, caller): (Id, Caller),
         name: Name,
         new: NewInode,
         umask: u32,
@@ -264,30 +196,34 @@ impl Names {
                 }
             }
             if let LookedUp::Found(found) = self.find(dir, name.clone(), false).await? {
-                return self.open_rival(found, new.uid, flags).await;
+                return self.open_rival(found, caller, flags).await;
             }
         }
     }
 
     /// Another mount created the name since the kernel looked. The kernel checks no permission on
-    /// what it believes to have created, so unless the case is plain we answer `ESTALE`, upon which
-    /// it starts the whole call again. It does that only once.
+    /// what it believes to have created, so unless we are sure that it would allow this open we
+    /// answer `ESTALE`, upon which it starts the whole call again and finds the file.
     async fn open_rival(
         &self,
         mut found: Found,
-        uid: u32,
+        caller: Caller,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
         let (id, inode) = (found.entry.value.id, &found.attr.value);
-        let is_allowed = uid == 0 || (uid == inode.uid && inode.mode & 0o600 == 0o600);
+        let reads = flags & libc::O_ACCMODE != libc::O_WRONLY;
+        let writes = flags & (libc::O_ACCMODE | libc::O_TRUNC) != 0;
+        let wanted = u16::from(reads) << 2 | u16::from(writes) << 1;
+        let is_allowed = Credentials::of(caller).surely_has(wanted, inode)
+            && (flags & libc::O_NOATIME == 0 || caller.uid == inode.uid);
         let has_setid = inode.mode & (acl::SETUID | acl::SETGID) != 0;
         if inode.kind != Kind::File || !is_allowed || has_setid {
             return Err(Errno::STALE.into());
         }
         let open = self.files.open(self.caches.node_for(inode), id, flags).await?;
-        if flags & libc::O_TRUNC != 0 && access(flags) == baton_client::Access::Write {
+        if flags & libc::O_TRUNC != 0 {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
-            found.attr = self.client.setattr(id, change).await?.ok_or(Errno::STALE)?;
+            found.attr = self.client.setattr(id, change).await?.unwrap_or(found.attr);
         }
         Ok((found, open))
     }
@@ -300,37 +236,5 @@ impl Names {
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(target, &created.attr.value).await;
         Ok(found(name, created))
-    }
-
-    pub async fn rename(&self, from: (NodeId, Name), to: (NodeId, Name), flags: u32) -> Result<()> {
-        let mode = match flags {
-            0 => RenameMode::Replace,
-            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
-            libc::RENAME_EXCHANGE => RenameMode::Exchange,
-            _ => return Err(Errno::INVAL.into()),
-        };
-        let (from, to) = ((from.0, &from.1), (to.0, &to.1));
-        // Booked beforehand, since the client may take the new name back before it returns to us.
-        self.caches.ledger().renamed(from, to);
-        self.caches.ledger().renamed(to, from);
-        let (from_dir, to_dir) = (self.caches.id(from.0)?, self.caches.id(to.0)?);
-        let mapped = self.files.mapped_for_writing();
-        let published =
-            [Some((from_dir, from.1)), (mode == RenameMode::Exchange).then_some((to_dir, to.1))];
-        for (dir, name) in published.into_iter().flatten().filter(|_| !mapped.is_empty()) {
-            if let Some(entry) = self.client.lookup(dir, name).await.map_err(in_directory)?.value {
-                self.files.collect_stores(mapped.clone(), entry, dir).await;
-            }
-        }
-        self.client.rename(from_dir, from.1, to_dir, to.1, mode).await.map_err(in_directory)?;
-        let mut ledger = self.caches.ledger();
-        if let Some(dir) =
-            ledger.places().occupant(from.0, from.1.as_bytes()).filter(|_| from.0 != to.0)
-        {
-            ledger.places().uproot(&[dir, from.0, to.0], now());
-        }
-        let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
-        ledger.places().renamed(from, to, mode == RenameMode::Exchange);
-        Ok(())
     }
 }

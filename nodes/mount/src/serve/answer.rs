@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use baton_client::{Attr, Generation, Leased};
 use baton_fuse::{self as fuse, Errno, NodeId, Opened, Reply};
-use baton_kernel_cache::{Ledger, RequestContext};
-use baton_protocol::{Entry, Kind, Name, Tick};
+use baton_kernel_cache::duties::Driver;
+use baton_kernel_cache::{Found, Occasion, RequestContext};
+use baton_net::clock::tick as now;
+use baton_protocol::{Entry, Inode, Kind, Name};
 use bytes::Bytes;
 
 use super::FileSystem;
 use crate::convert::{self, Failure, Result};
 use crate::files::OpenFile;
-use crate::names::{Found, Listed, LookedUp};
+use crate::names::{Listed, LookedUp, enter};
 
 pub enum Answer {
     Done,
@@ -37,8 +39,8 @@ pub enum Answer {
     Found(Found),
     /// What a file handle leads to.
     Nameless(Entry, Leased<Attr>),
-    /// A directory, under a node of its own.
-    StandIn(Found),
+    /// A node that the kernel has, in answer to an errand.
+    Again(NodeId),
     /// A new name, for a new inode or an old one.
     Made(Found),
     Created(Found, OpenFile),
@@ -52,7 +54,7 @@ impl From<LookedUp> for Answer {
         match outcome {
             LookedUp::Absent(name) => Answer::Absent(name),
             LookedUp::Found(found) => Answer::Found(found),
-            LookedUp::StandIn(found) => Answer::StandIn(found),
+            LookedUp::Again(node) => Answer::Again(node),
         }
     }
 }
@@ -107,87 +109,58 @@ impl FileSystem {
             Answer::Offset(offset) => reply.offset(offset),
             Answer::Lock(lock) => reply.lock(&lock),
             Answer::Space(space) => reply.space(&space),
-            Answer::Attr(attr) => caches.promise(
-                |ledger, now| describe(ledger, context, &attr, true, now),
-                |(attr, timeout)| reply.attr(&attr, timeout),
-            ),
-            Answer::Changed(mut attr) => caches.promise(
-                |ledger, now| {
-                    ledger.with_newest_size(context, &mut attr);
-                    describe(ledger, context, &attr, false, now)
-                },
-                |(attr, timeout)| reply.attr(&attr, timeout),
-            ),
-            Answer::Absent(name) => caches.promise(
-                |ledger, now| {
-                    ledger.promise_name(context, (&name.value, None), name.valid_for, now)
-                },
-                |timeout| reply.entry(&fuse::Entry::absent(timeout)),
-            ),
-            Answer::Found(found) => caches.promise(
-                |ledger, now| found.enter(ledger, context, now),
-                |entry| reply.entry(&entry),
-            ),
-            Answer::Nameless(entry, attr) => caches.promise(
-                |ledger, now| {
-                    let Leased { value, valid_for } = attr;
-                    let is_directory = entry.kind == Kind::Directory;
-                    let node = if is_directory { NodeId(entry.ino.0) } else { context.node };
-                    ledger.remember_by_handle(node, entry, &value);
-                    let attr_timeout =
-                        ledger.promise_attrs(context, (node, &value), false, valid_for, now);
-                    fuse::Entry {
-                        node,
-                        attr: convert::attr(&value),
-                        name_timeout: Duration::ZERO,
-                        attr_timeout,
-                    }
-                },
-                |entry| reply.entry(&entry),
-            ),
-            Answer::StandIn(Found { name, entry, attr }) => {
+            Answer::Attr(Leased { value, valid_for }) => {
+                let about = (context.node, &*value);
+                let timeout = caches.ledger().promise_attrs(context, about, true, valid_for, now());
+                reply.attr(&convert::attr(&value), timeout);
+            }
+            Answer::Changed(mut attr) => {
                 let mut ledger = caches.ledger();
-                let node = ledger.stand_in(entry.value, &attr.value);
-                ledger.places().found(node, (context.node, name));
+                ledger.with_newest_size(context, &mut attr);
+                ledger.tell_attrs_once(context, context.node, &attr, now());
                 drop(ledger);
-                let (attr, name_timeout, attr_timeout) =
-                    (convert::attr(&attr.value), Duration::ZERO, Duration::ZERO);
-                reply.entry(&fuse::Entry { node, attr, name_timeout, attr_timeout });
+                reply.attr(&convert::attr(&attr.value), Duration::ZERO);
+            }
+            Answer::Absent(name) => {
+                let timeout = caches.ledger().tell_absent(context, &name, now());
+                reply.entry(&fuse::Entry::absent(timeout));
+            }
+            Answer::Found(found) => self.send_entry(context, (Occasion::Lookup, &found), reply),
+            Answer::Nameless(entry, attr) => {
+                let is_directory = entry.kind == Kind::Directory;
+                let node = if is_directory { NodeId(entry.ino.0) } else { context.node };
+                let mut ledger = caches.ledger();
+                ledger.remember_by_handle(node, entry, &attr.value);
+                ledger.tell_attrs_once(context, node, &attr, now());
+                drop(ledger);
+                reply.entry(&uncached(node, &attr.value));
+            }
+            Answer::Again(node) => {
+                let inode = caches.ledger().tell_again(node);
+                match inode {
+                    Some(inode) => reply.entry(&uncached(node, &inode)),
+                    None => reply.error(Errno::NOENT),
+                }
             }
             Answer::Made(mut found) => {
-                let Entry { kind, id, .. } = found.entry.value;
-                let is_new_directory = kind == Kind::Directory && !self.client.has_delegation(id);
-                caches.promise(
-                    |ledger, now| {
-                        ledger.with_newest_size(context, &mut found.attr);
-                        let entry = found.enter(ledger, context, now);
-                        if is_new_directory {
-                            ledger.is_about_to_be_filled(entry.node, now);
-                        }
-                        entry
-                    },
-                    |entry| reply.entry(&entry),
-                )
+                caches.ledger().with_newest_size(context, &mut found.attr);
+                self.send_entry(context, (Occasion::Change, &found), reply);
             }
-            Answer::Created(mut found, mut file) => caches.promise(
-                |ledger, now| {
-                    ledger.with_newest_size(context, &mut found.attr);
-                    let mut entry = found.enter(ledger, context, now);
-                    file.move_to(entry.node);
-                    let opened = self.files.hand_out(ledger, file, opener);
-                    if opened.is_err() {
-                        ledger.forget(entry.node, 1);
-                    } else if ledger.is_old(entry.node) {
-                        // It was made in time, but answered after an expiry.
-                        entry.name_timeout = Duration::ZERO;
-                    }
-                    opened.map(|opened| (entry, opened))
-                },
-                |created| match created {
-                    Ok((entry, opened)) => reply.created(&entry, &opened),
+            Answer::Created(mut found, mut file) => {
+                let mut ledger = caches.ledger();
+                ledger.with_newest_size(context, &mut found.attr);
+                let (entry, _) = enter(&mut ledger, context, (Occasion::Change, &found), now());
+                file.move_to(entry.node);
+                let opened = self.files.hand_out(&mut ledger, file, opener);
+                if opened.is_err() {
+                    ledger.forget(entry.node, 1);
+                }
+                drop(ledger);
+                match opened {
+                    Ok(opened) => reply.created(&entry, &opened),
                     Err(Failure(errno)) => reply.error(errno),
-                },
-            ),
+                }
+            }
             Answer::File(file) => {
                 let opened = self.files.hand_out(&mut caches.ledger(), file, opener);
                 match opened {
@@ -204,21 +177,20 @@ impl FileSystem {
                     flush_on_close: false,
                 });
             }
-            Answer::Listing(listed) => caches.promise(
-                |ledger, now| listed.enter(ledger, context, now),
-                |listing| reply.listing(&listing),
-            ),
+            Answer::Listing(listed) => {
+                let listing = listed.enter(&mut caches.ledger(), context, now());
+                reply.listing(&listing);
+            }
         }
+    }
+
+    fn send_entry(&self, context: &RequestContext, found: (Occasion, &Found), reply: Reply) {
+        let (entry, chore) = enter(&mut self.caches.ledger(), context, found, now());
+        reply.entry(&entry);
+        chore.into_iter().for_each(|chore| self.caches.start(chore));
     }
 }
 
-fn describe(
-    ledger: &mut Ledger,
-    context: &RequestContext,
-    Leased { value, valid_for }: &Leased<Attr>,
-    is_getattr: bool,
-    now: Tick,
-) -> (fuse::Attr, Duration) {
-    let timeout = ledger.promise_attrs(context, (context.node, value), is_getattr, *valid_for, now);
-    (convert::attr(value), timeout)
+fn uncached(node: NodeId, inode: &Inode) -> fuse::Entry {
+    fuse::Entry { node, attr: convert::attr(inode), ..fuse::Entry::absent(Duration::ZERO) }
 }

@@ -12,8 +12,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_client::{Client, Generation, Host};
-use baton_fuse::{Caller, Errno, NodeId, Operation, Reply, Request, Session, WriteSource};
-use baton_kernel_cache::RequestContext;
+use baton_fuse::{
+    Abilities, Caller, Errno, NodeId, Operation, Reply, Request, Session, WriteSource,
+};
+use baton_kernel_cache::{Naming, RequestContext};
 use baton_net::clock::tick as now;
 use baton_net::latency::Recorder;
 use baton_protocol::permission::Need;
@@ -67,8 +69,8 @@ impl FileSystem {
         mut options: Options,
     ) -> Arc<FileSystem> {
         let Options { long_names, sync_close, .. } = options;
-        let caches = Caches::new(session.kernel(), session.inode_probe());
         let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
+        let caches = Caches::new(session.kernel(), session.inode_probe(), mountpoint.clone());
         let arrivals = Arrivals::new(session.kernel(), caches.clone(), mountpoint);
         let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
@@ -86,7 +88,7 @@ impl FileSystem {
             session.abilities().maps_direct_files,
             options.mapped_bytes,
         ));
-        let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone(), long_names));
+        let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
         let file_system = Arc::new(FileSystem {
             locks: Locks::new(client.clone(), caches.clone(), files.clone()),
             expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
@@ -116,6 +118,17 @@ impl FileSystem {
 
     pub fn waits(&self) -> Arc<Recorder> {
         self.waits.clone()
+    }
+
+    /// Tries the kernel, to find which names it can be given. It blocks, and others must be serving.
+    pub fn choose_naming(&self, abilities: Abilities) -> Naming {
+        // Long names need every caller's stack.
+        let sees_everybody = abilities.sees_callers && abilities.numbers_every_caller;
+        self.caches.choose_naming(match self.long_names && sees_everybody {
+            _ if !abilities.expires_names => Naming::Loose,
+            true => Naming::Long,
+            false => Naming::Short,
+        })
     }
 
     /// Does the work that no request asks for. Never returns.
@@ -192,7 +205,6 @@ impl FileSystem {
             tokio::select! {
                 biased;
                 answer = &mut answer => {
-                    this.names.held_up_for(now() - arrived);
                     this.finish(&context, began, answer, reply);
                     tracing::trace!("waited {:?}", now() - arrived);
                     return this.waits.record(now() - arrived);
@@ -238,12 +250,7 @@ impl FileSystem {
     ) {
         match answer {
             Ok(answer) => self.send(context, began, answer, reply),
-            Err(Failure(errno)) => {
-                if errno == Errno::STALE {
-                    self.names.expect_second_try(context.thread);
-                }
-                reply.error(errno)
-            }
+            Err(Failure(errno)) => reply.error(errno),
         }
     }
 
@@ -267,10 +274,7 @@ impl FileSystem {
         };
         let FileSystem { client, attrs, files, locks, names, .. } = self;
         files.hear(node, caller, &operation);
-        if matches!(operation, Lookup { .. } | GetAttr { .. }) {
-            names.begin_step(&context).await;
-        }
-        let _cleared = names.clear(&context, &operation).await?;
+        let changing = names.begin_change(node, &operation).await;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
                 let (entry, attr) = names.look_up_by_handle(node, id, it == "..").await?;
@@ -278,21 +282,23 @@ impl FileSystem {
             }
             Lookup { name: it } => names.lookup(&context, name(it)?).await.map(Answer::from),
             Make { name: it, mode, umask, rdev } => {
-                names.make(id, name(it)?, new(mode, rdev), umask).await.map(Answer::Made)
+                names.make(&context, name(it)?, new(mode, rdev), umask).await.map(Answer::Made)
             }
             Symlink { name: it, target } => {
                 let link = NewInode { kind: Kind::Symlink, target, ..new(0o777, 0) };
-                names.make(id, name(it)?, link, 0).await.map(Answer::Made)
+                names.make(&context, name(it)?, link, 0).await.map(Answer::Made)
             }
             Create { name: it, mode, umask, flags } => {
-                let (found, open) = names.create(id, name(it)?, new(mode, 0), umask, flags).await?;
+                let (found, open) =
+                    names.create((id, caller), name(it)?, new(mode, 0), umask, flags).await?;
                 Ok(Answer::Created(found, open))
             }
             Link { name: it, target } => names.link(id, name(it)?, target).await.map(Answer::Made),
             Unlink { name: it } => done(client.unlink(id, &name(it)?).await),
             RemoveDir { name: it } => done(client.rmdir(id, &name(it)?).await),
             Rename { name: it, to_dir, to_name, flags } => {
-                done(names.rename((node, name(it)?), (to_dir, name(to_name)?), flags).await)
+                let places = [(node, name(it)?), (to_dir, name(to_name)?)];
+                done(names.rename(changing.as_ref().ok_or(Errno::INVAL)?, places, flags).await)
             }
             OpenDir => {
                 client.check_access(id, Need::Read).await?;
@@ -306,12 +312,7 @@ impl FileSystem {
             FsyncDir => done(client.sync_file(id).await),
 
             GetAttr { handle } => {
-                // With a handle, the kernel is about to read or to seek to the end.
-                let attr = match handle {
-                    Some(_) => client.getattr_for_reading(id).await?,
-                    None => client.getattr(id).await?,
-                };
-                names.before_attributes(&context, !attr.valid_for.is_zero()).await?;
+                let attr = names.attributes(&context, handle.is_some()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
                     None => self.caches.before_telling(node, &attr.value).await,

@@ -10,8 +10,9 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use baton_testing::{Cluster, eventually};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::{Farm, TIME_LIMIT, succeed};
+use crate::{Farm, TIME_LIMIT, in_parallel, succeed};
 
 /// Longer than any name would last without the option, and than the mount takes to trust a
 /// directory again after a change.
@@ -195,4 +196,69 @@ fn readers_see_every_acknowledged_change_while_their_mount_changes_names_and_fre
         });
         check();
     }
+}
+
+/// The kernel drops a changed file's pages in the middle of taking in the answer to a revalidation,
+/// which makes that thread late.
+#[test]
+fn a_name_that_is_replaced_while_a_late_thread_revalidates_it_leads_to_the_new_file() {
+    let farm = farm(2, Duration::from_secs(2));
+    farm.bash("head -c 128M /dev/urandom > cache; echo -n new > new; sync cache new");
+    sleep(AT_REST);
+    // Having just changed the directory, the mount gives the name no long timeout yet.
+    farm.bash("touch $THERE/log; cat $THERE/cache > /dev/null");
+    sleep(AT_REST);
+    farm.bash("touch cache");
+    scope(|scope| {
+        scope.spawn(|| fs::metadata(farm.there.join("cache")).unwrap());
+        sleep(Duration::from_millis(2));
+        let [new, cache] = ["new", "cache"].map(|name| farm.here.join(name));
+        renameat_with(CWD, new, CWD, cache, RenameFlags::EXCHANGE).unwrap();
+    });
+    assert_eq!(fs::metadata(farm.there.join("cache")).unwrap().len(), 3);
+}
+
+/// The `mkdir` waits for a frozen mount that has its name cached, which is not woken until the other
+/// paths have been walked.
+#[test]
+fn a_slow_change_holds_up_no_path_through_its_directory_whatever_is_revoked_there() {
+    let farm = farm(3, Duration::from_secs(60));
+    farm.bash("mkdir -p show/textures; touch show/{textures/wood,done}");
+    sleep(AT_REST);
+    let said = farm.bash(&format!(
+        "cd $THERE; ls show/textures/wood show/done > /dev/null; test ! -e show/new
+         test ! -e {third}/work/show/slow; kill -STOP {reader}; trap 'kill -CONT {reader}' EXIT
+         mkdir show/slow & changing=$!
+         sleep 1; rm $HERE/show/done
+         timeout -s KILL 20 ls show/textures/wood; kill -0 $changing
+         kill -CONT {reader}; wait $changing; touch $HERE/show/new; ls -d show/{{slow,new}}; test ! -e show/done",
+        third = farm.cluster.mount(2).display(),
+        reader = farm.cluster.pid("mount-2")
+    ));
+    assert_eq!(said, "show/textures/wood\nshow/new\nshow/slow\n");
+}
+
+/// Only a listing can give a long timeout to a name that the kernel already has. Each revalidation that
+/// ends after that listing undoes it, and here one is nearly always under way.
+#[test]
+fn a_name_that_many_threads_keep_using_becomes_long_again() {
+    const WALKS: u64 = 500;
+    let farm = farm(2, Duration::from_secs(2));
+    farm.bash("mkdir $THERE/busy; ln -s nowhere $THERE/busy/link");
+    eventually("the walks cost next to no requests", || {
+        let before = requests(&farm.cluster.mount(1));
+        in_parallel(8, |_| {
+            (0..WALKS).for_each(|_| drop(fs::read_link(farm.there.join("busy/link")).unwrap()))
+        });
+        requests(&farm.cluster.mount(1)) - before < WALKS / 10
+    });
+    assert_eq!(farm.bash("ln -sfn new busy/link; readlink $THERE/busy/link"), "new\n");
+}
+
+#[test]
+fn a_mount_that_cannot_see_every_caller_keeps_names_short_and_says_so() {
+    let cluster = Cluster::builder().mounts_in_pid_namespaces().time_limit(TIME_LIMIT);
+    let farm = Farm::on(cluster.option("--mount-options", "long_names").start());
+    eventually("the mount warns", || farm.cluster.log("mount-1").contains("names stay short"));
+    farm.bash("test ! -e $THERE/new; touch new; test -e $THERE/new");
 }

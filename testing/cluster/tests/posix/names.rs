@@ -47,6 +47,59 @@ fn exclusive_creation_has_one_winner_and_plain_creation_no_loser() {
     }
 }
 
+/// The kernel checks no permission on a file that it believes to have created.
+#[test]
+fn users_who_race_to_open_one_new_log_all_get_it_unless_its_mode_says_no() {
+    let farm = Farm::start();
+    let script = r#"
+import multiprocessing, os
+os.umask(0)
+rounds, together = range(100), multiprocessing.Barrier(4)
+for n in rounds:
+    os.makedirs(f"{n}"), open(f"{n}/scene", "w").close()
+def race(user):
+    os.chdir(os.environ["THERE" if user % 2 else "HERE"]), os.setgroups([]), os.setuid(1000 + user)
+    outcomes = []
+    for n in rounds:
+        os.stat(f"{n}/scene"), together.wait()
+        try:
+            os.close(os.open(f"{n}/log", os.O_WRONLY | os.O_CREAT, [0o666, 0o644][n % 2]))
+            outcomes.append("opened")
+        except OSError as error:
+            outcomes.append(os.strerror(error.errno))
+    return outcomes
+with multiprocessing.Pool(4) as pool:
+    by_round = list(zip(*pool.map(race, range(4), 1)))
+for mode in 0, 1:
+    print({tuple(sorted(outcomes)) for outcomes in by_round[mode::2]})
+"#;
+    fs::write(farm.cluster.dir().join("race.py"), script).unwrap();
+    let refused = "'Permission denied', ".repeat(3);
+    let expected =
+        format!("{{('opened', 'opened', 'opened', 'opened')}}\n{{({refused}'opened')}}\n");
+    assert_eq!(farm.bash("python3 $LOCAL/race.py"), expected);
+}
+
+/// A server's death takes back every name, although none has changed.
+#[test]
+fn mounts_and_working_directories_survive_the_revocation_of_their_names() {
+    for farm in [Farm::start(), Farm::with_mount_options("long_names")] {
+        farm.bash("mkdir -p shot/scratch shot/frames; touch shot/settings");
+        let script = format!(
+            "cd $THERE/shot/frames; echo local > $LOCAL/settings; mount --bind $LOCAL/settings ../settings
+             mount -t tmpfs none ../scratch; echo kept > ../scratch/kept
+             look() {{ for n in 1 2 3 4; do cat $THERE/shot/settings $THERE/shot/scratch/kept; done | sort -u; }}
+             look > /dev/null; sleep 0.3; look > /dev/null; kill -KILL {server}
+             touch $HERE/shot/new; ls ../new; /bin/pwd; look",
+            server = farm.cluster.pid(&farm.cluster.server_of("/work"))
+        );
+        fs::write(farm.cluster.dir().join("inside"), script).unwrap();
+        let said =
+            farm.bash("unshare --mount --propagation slave bash -euo pipefail $LOCAL/inside");
+        assert_eq!(said, format!("../new\n{}/shot/frames\nkept\nlocal\n", farm.there.display()));
+    }
+}
+
 #[test]
 fn an_exchange_across_shards_never_shows_a_missing_name() {
     let farm = two_shards();
@@ -120,6 +173,20 @@ fn making_a_name_that_a_moved_directory_has_taken_says_so_while_its_old_parent_i
         making.join().unwrap()
     });
     assert_eq!(made.unwrap_err().kind(), ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn a_moved_directory_fails_no_caller_whom_the_mount_cannot_see() {
+    let farm =
+        Farm::on(Cluster::builder().mounts_in_pid_namespaces().time_limit(TIME_LIMIT).start());
+    farm.bash("mkdir -p a/shot b");
+    let [a, b] = ["a/shot", "b/shot"].map(|dir| farm.here.join(dir));
+    let _in_use = File::open(&a).unwrap();
+    for _ in 0..3 {
+        fs::rename(farm.there.join("a/shot"), farm.there.join("b/shot")).unwrap();
+        assert_eq!(fs::create_dir(&b).unwrap_err().kind(), ErrorKind::AlreadyExists);
+        fs::rename(&b, &a).unwrap();
+    }
 }
 
 #[test]

@@ -1,0 +1,313 @@
+//! What a mount must do to keep the ledger's promises, step by step.
+//!
+//! These steps wait for the kernel, so they are futures. They reach the kernel and the clock only
+//! through a [`Driver`], which is a real mount or the model in `tests/model`.
+
+use std::time::Duration;
+
+use baton_client_core::Leased;
+use baton_protocol::{Kind, Name, Tick};
+
+use crate::errands::Errand;
+use crate::gate::Gate;
+use crate::ledger::{Change, Found, Ledger, RequestContext};
+use crate::node_id::NodeId;
+use crate::places::Place;
+use crate::recall::{Chore, Recall};
+use crate::renewal::Renewal;
+
+/// Most waits are over before it is worth looking why they are not.
+const FIRST_LOOK_AFTER: Duration = Duration::from_millis(1);
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(50);
+/// How long walks wait for a change's lock before the names are expired without it.
+const EXPIRE_AFTER: Duration = Duration::from_millis(100);
+/// How long we hold a thread that may have the lock and may use a name.
+const UNKNOWN_THREAD_PATIENCE: Duration = Duration::from_secs(3);
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(10);
+/// How long a lookup waits for a directory to be moved, before it makes do with a stand-in.
+const MOVE_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Where in the kernel a thread is, while it waits for a directory's attributes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Position {
+    /// It is about to use a name in the directory, and has no directory locked.
+    Walking,
+    /// It will use no further name there, and may have the directory locked.
+    Elsewhere,
+    /// It has not gone to sleep yet, so its stack says nothing.
+    Running,
+    Unknown,
+}
+
+/// The answer is `ESTALE`, upon which the kernel lets go of any lock and tries the call once more.
+#[derive(Debug, PartialEq)]
+pub struct Refused;
+
+/// The mount's clock, its tasks, and its ways to reach the kernel.
+pub trait Driver {
+    fn now(&self) -> Tick;
+    fn with_ledger<T>(&self, act: impl FnOnce(&mut Ledger) -> T) -> T;
+    /// Returns at that time, or as soon as `is_over` holds, which is asked after each `wake`.
+    fn wait(&self, until: Tick, is_over: impl Fn(&Ledger) -> bool) -> impl Future<Output = ()>;
+    fn wake(&self);
+    /// Runs [`do_chore`] in a task of its own.
+    fn start(&self, chore: Chore);
+
+    /// Returns whether the kernel has the inode. It takes no lock.
+    fn drop_attrs(&self, node: NodeId) -> bool;
+    /// Expires the names. It waits for the directory's lock even if there are none.
+    fn expire_names(&self, dir: NodeId, names: Vec<Name>) -> impl Future<Output = ()>;
+    /// Drops the name outright, under the same lock, and with it all that is unused below it.
+    fn drop_name(&self, dir: NodeId, name: Name) -> impl Future<Output = ()>;
+    /// Returns whether the errand did what it was for.
+    fn run(&self, errand: Errand) -> impl Future<Output = bool>;
+    fn position(&self, thread: u32) -> Position;
+}
+
+/// Returns once the kernel will no longer use the attributes and names that are recalled.
+pub async fn recall(driver: &impl Driver, recall: &Recall) {
+    for &dir in &recall.gates {
+        driver.drop_attrs(dir);
+        driver.start(Chore::Drop(dir));
+    }
+    // If the kernel lacks an inode that it has not forgotten, a late thread has yet to make it, with
+    // the old attributes. It is waited for as long as the lease lasts.
+    let (mut missing, mut pause) = (Vec::from_iter(&recall.attrs), FIRST_LOOK_AFTER / 8);
+    loop {
+        missing.retain(|&(&node, &until)| {
+            !driver.drop_attrs(node)
+                && driver.now() < until
+                && driver.with_ledger(|ledger| ledger.id(node).is_some())
+        });
+        if missing.is_empty() {
+            break;
+        }
+        driver.wait(driver.now() + pause, |_| false).await;
+        pause = LOOK_AT_LEAST_EVERY.min(pause * 2);
+    }
+    if recall.loose_until > Tick(0) {
+        driver.wait(recall.loose_until, |_| false).await;
+    }
+}
+
+/// Returns once a request for a directory's attributes may be answered. `has_lease` says whether the
+/// client, which has just given those attributes, has a lease on the directory.
+pub async fn pass_gate(
+    driver: &impl Driver,
+    context: &RequestContext,
+    has_lease: impl FnOnce() -> bool,
+) -> Result<(), Refused> {
+    let dir = context.node;
+    if let Some(passes) = driver.with_ledger(|it| it.errands().lets_through(context.thread, dir)) {
+        return passes.then_some(()).ok_or(Refused);
+    }
+    let holds_until = |ledger: &Ledger| ledger.renewal(dir).map_or(Tick(0), Renewal::holds_until);
+    let (has_long_names, held_until) = driver.with_ledger(|ledger| {
+        (ledger.gate(dir).is_some_and(|gate| gate.long_names() > 0), holds_until(ledger))
+    });
+    if has_long_names && !has_lease() {
+        recall(driver, &driver.with_ledger(|ledger| ledger.lacks_lease(dir))).await;
+    }
+    if held_until > Tick(0) {
+        driver.wait(held_until, |ledger| holds_until(ledger) == Tick(0)).await;
+    }
+
+    let (doubt, arrived) = (driver.with_ledger(|ledger| ledger.last_doubt()), driver.now());
+    let bars_until =
+        |ledger: &Ledger| ledger.gate(dir).map_or(Some(Tick(0)), |it| it.bars_until(doubt));
+    let (mut pause, mut last_seen) = (FIRST_LOOK_AFTER, arrived);
+    loop {
+        let (barred, now) = (driver.with_ledger(|ledger| bars_until(ledger)), driver.now());
+        if let Some(until) = barred.filter(|until| *until <= now) {
+            if until > arrived {
+                driver.with_ledger(|ledger| ledger.jam(dir, now));
+            }
+            return Ok(());
+        }
+        if pause > FIRST_LOOK_AFTER {
+            // The lock's holder makes the same request, and to hold it back would be a deadlock.
+            match driver.position(context.thread) {
+                Position::Elsewhere => return Ok(()),
+                Position::Walking | Position::Running => last_seen = now,
+                Position::Unknown
+                    if barred.is_some() || now - last_seen < UNKNOWN_THREAD_PATIENCE => {}
+                Position::Unknown => return Err(Refused),
+            }
+        }
+        if barred.is_none() && now - arrived > EXPIRE_AFTER {
+            driver.start(Chore::Expire(dir));
+        }
+        driver.wait(now + pause, |ledger| bars_until(ledger) == Some(Tick(0))).await;
+        pause = LOOK_AT_LEAST_EVERY.min(pause * 2);
+    }
+}
+
+/// `None` unless the lookup is an errand's. If that is to find a node, the kernel will ignore the
+/// attributes that go with it, and [`Ledger::tell_again`] must follow.
+pub fn find_for_errand(
+    driver: &impl Driver,
+    context: &RequestContext,
+    name: &Name,
+) -> Option<Option<NodeId>> {
+    let node = driver.with_ledger(|ledger| {
+        let is_locked = ledger.is_locked_for_us(context.node);
+        ledger.errands().finds(context.thread, (context.node, name), is_locked)
+    })?;
+    Some(node.filter(|node| driver.drop_attrs(*node)))
+}
+
+/// A lookup has found this in `parent`. If it is a directory that the kernel has under another parent,
+/// gives the mount a moment to move it.
+pub async fn make_way(driver: &impl Driver, parent: NodeId, found: &Found) {
+    if found.entry.value.kind != Kind::Directory {
+        return;
+    }
+    let (dir, to) = (NodeId(found.entry.value.ino.0), (parent, found.name.clone()));
+    let starts = driver.with_ledger(|ledger| {
+        // If it is trusted elsewhere, this answer is out of date. And the kernel would refuse to make a
+        // directory its own ancestor.
+        let can_move = ledger.places().has_moved(dir, parent)
+            && !ledger.is_trusted_elsewhere(dir, &to, driver.now())
+            && parent != dir
+            && !ledger.places().ancestry(parent).any(|place| place.0 == dir);
+        can_move.then(|| ledger.places().start_move(dir))
+    });
+    let Some(starts) = starts else { return };
+    let until = driver.now() + MOVE_PATIENCE;
+    if starts {
+        driver.start(Chore::Move { dir, to, until });
+    }
+    driver.wait(until, |ledger| !ledger.is_moving(dir)).await;
+}
+
+/// A rename has been made, and its other name leads to `found` now. The kernel is about to move the
+/// dentry of its first or second name there, timeout and all. Returns once that can do no harm.
+pub async fn before_carrying(
+    driver: &impl Driver,
+    change: &Change,
+    from: usize,
+    found: Leased<Option<NodeId>>,
+) {
+    let ((dir, name), believed) = change.source(from);
+    let Some((life, loose_until, node)) = driver.with_ledger(|ledger| {
+        let gate = ledger.gate(*dir)?;
+        Some((gate.life(name), gate.loose_until(name), gate.last_node(name).flatten()))
+    }) else {
+        return;
+    };
+    if believed.iter().any(|node| *node != found.value) {
+        // Another mount has replaced the name. Walks that are past the gate would find the wrong inode.
+        if life.is_long {
+            driver.run(Errand::Expire { dir: *dir, name: name.clone(), node }).await;
+        }
+        driver.wait(life.short_until.max(loose_until), |_| false).await;
+    } else if driver.now() + found.valid_for < loose_until {
+        // No notice ends a loose name, so its new place needs a lease.
+        driver.wait(loose_until, |_| false).await;
+    }
+}
+
+pub async fn do_chore(driver: &impl Driver, chore: Chore) {
+    match chore {
+        Chore::Drop(dir) => drop_doubtful_names(driver, dir).await,
+        Chore::Expire(dir) => expire_without_the_lock(driver, dir).await,
+        Chore::RenewNames(dir) => renew_names(driver, dir).await,
+        Chore::RenewAttrs(dir, limit) => {
+            driver.run(Errand::List { dir, limit }).await;
+            driver.with_ledger(|ledger| ledger.renewal_mut(dir).map(Renewal::end));
+        }
+        Chore::Move { dir, to, until } => move_directory(driver, dir, to, until).await,
+    }
+    driver.wake();
+}
+
+async fn drop_doubtful_names(driver: &impl Driver, dir: NodeId) {
+    while let Some((names, oldest)) =
+        driver.with_ledger(|ledger| ledger.with_gate(dir, Gate::start_drop).flatten())
+    {
+        driver.drop_attrs(dir);
+        driver.expire_names(dir, names).await;
+        driver.with_ledger(|ledger| ledger.with_gate(dir, |gate| gate.end_drop(oldest)));
+        driver.wake();
+    }
+}
+
+/// A change can hold its directory's lock for a write lease. That it has the lock proves that no late
+/// thread is left to put a timeout back.
+async fn expire_without_the_lock(driver: &impl Driver, dir: NodeId) {
+    let Some((names, mark)) = driver.with_ledger(|ledger| {
+        ledger.is_locked_for_us(dir).then(|| ledger.with_gate(dir, Gate::start_expiry))??
+    }) else {
+        return;
+    };
+    let mut expired = Vec::new();
+    for (name, node) in names {
+        if !driver.run(Errand::Expire { dir, name: name.clone(), node }).await {
+            break;
+        }
+        expired.push(name);
+    }
+    driver.with_ledger(|ledger| ledger.with_gate(dir, |gate| gate.end_expiry(expired, mark)));
+}
+
+async fn renew_names(driver: &impl Driver, dir: NodeId) {
+    let until = driver.now() + RENEWAL_PATIENCE;
+    let (names, holds_walks) = driver.with_ledger(|ledger| {
+        let names = ledger.renewal_mut(dir).map(Renewal::take_names).unwrap_or_default();
+        // A revalidation that ends after a renewal undoes it, and a busy name always has one under
+        // way. So the second attempt keeps walks out meanwhile.
+        let was_undone =
+            ledger.gate(dir).is_some_and(|it| names.iter().any(|name| it.has_long(name)));
+        if was_undone {
+            ledger.attrs_changing(dir);
+            ledger.renewal_mut(dir).into_iter().for_each(|renewal| renewal.hold_walks(until));
+        }
+        (names, was_undone)
+    });
+    if holds_walks {
+        driver.drop_attrs(dir);
+    }
+    driver.run(Errand::Renew { dir, names }).await;
+    driver.with_ledger(|ledger| {
+        if holds_walks {
+            ledger.attrs_changed(dir);
+        }
+        ledger.renewal_mut(dir).map(Renewal::end)
+    });
+}
+
+/// The kernel fails a move between parents if a lock is busy, and one within a parent never. So the
+/// mount's own thread takes that risk, under a made-up name, since a lookup has the real one in hand.
+async fn move_directory(driver: &impl Driver, dir: NodeId, to: Place, until: Tick) {
+    let (places, parent) = (driver.with_ledger(|ledger| ledger.places().of(dir).to_vec()), to.0);
+    let has_left = places.iter().all(|place| place.0 != parent);
+    // An old parent's lock shows that no late thread is left to give the directory a timeout.
+    for old in places.iter().filter(|place| place.0 != parent) {
+        if has_left && driver.with_ledger(|ledger| ledger.places().occupant(old)) == Some(dir) {
+            driver.drop_name(old.0, old.1.clone()).await;
+        } else {
+            driver.expire_names(old.0, Vec::new()).await;
+        }
+    }
+    // If it may be there already, the lookup may be a revalidation, and would not bring it back.
+    let is_made_up = !places.contains(&to);
+    let made_up = || Name::new(format!(".baton-moving-{}", dir.0)).expect("it is a valid name");
+    let name = if is_made_up { made_up() } else { to.1 };
+    let is_forgotten = |ledger: &Ledger| !ledger.has_place(dir);
+    let mut has_moved = false;
+    while !has_moved {
+        // Unless the directory is in use, the kernel now forgets it, and has nothing to move.
+        driver.wait(driver.now() + FIRST_LOOK_AFTER, is_forgotten).await;
+        if driver.now() >= until || driver.with_ledger(|ledger| is_forgotten(ledger)) {
+            break;
+        }
+        has_moved = driver.run(Errand::Move { dir, parent, name: name.clone() }).await;
+    }
+    let place = has_moved.then(|| (parent, name.clone()));
+    driver.with_ledger(|ledger| ledger.places().end_move(dir, place));
+    if has_moved && is_made_up {
+        driver.wake();
+        // The lookup may have given up, and `getcwd` had better fail than give this name.
+        driver.drop_name(parent, name).await;
+    }
+}

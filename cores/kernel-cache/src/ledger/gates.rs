@@ -1,0 +1,217 @@
+//! Taking names back: from revocations, and for our own changes, which nobody revokes from us.
+//!
+//! The ledger does not time long names out. Each is also in the client's cache, whose size is
+//! bounded, and is revoked when it leaves that cache.
+
+use baton_client_core::Stale;
+use baton_protocol::{Entry, Kind, Name, Tick};
+
+use super::{Ledger, Naming, Node};
+use crate::gate::{Doubt, Gate, Life};
+use crate::node_id::NodeId;
+use crate::places::Place;
+use crate::recall::Recall;
+use crate::renewal::Renewal;
+use crate::timing::NAME_IS_GONE_IN;
+
+/// A change of names that the kernel has asked for. Meanwhile it is promised no name in their
+/// directories.
+#[derive(Debug, Default)]
+#[must_use = "a change must be ended"]
+pub struct Change {
+    places: Vec<Place>,
+    /// For each, what the kernel may have taken it to lead to without asking.
+    believed: Vec<Vec<Option<NodeId>>>,
+    /// Those of their directories of which the kernel named only a stand-in.
+    unlocked: Vec<NodeId>,
+}
+
+impl Change {
+    /// Whether a rename would carry a timeout along from its first name, or from its second.
+    pub fn carries_a_timeout(&self, from: usize) -> bool {
+        self.believed.get(from).is_some_and(|nodes| !nodes.is_empty())
+    }
+
+    pub(crate) fn source(&self, from: usize) -> (&Place, &[Option<NodeId>]) {
+        (&self.places[from], &self.believed[from])
+    }
+}
+
+impl Node {
+    /// Adds the directory to the recall if its gate is shut, even if an earlier recall shut it:
+    /// that recall may still be at work.
+    pub(super) fn recall_gate(&self, node: NodeId, recall: &mut Recall) {
+        recall.gates.extend(self.gate.as_ref().is_some_and(|gate| gate.is_shut()).then_some(node));
+    }
+}
+
+impl Ledger {
+    pub(crate) fn gate(&self, dir: NodeId) -> Option<&Gate> {
+        self.nodes.get(&dir)?.gate.as_deref()
+    }
+
+    /// Acts on the directory's gate, which is kept only while it has something in it.
+    pub(crate) fn with_gate<T>(
+        &mut self,
+        dir: NodeId,
+        act: impl FnOnce(&mut Gate) -> T,
+    ) -> Option<T> {
+        let slot = &mut self.nodes.get_mut(&dir)?.gate;
+        let outcome = act(slot.get_or_insert_default());
+        if slot.take_if(|gate| gate.is_idle()).is_none() {
+            self.live.insert(dir);
+        }
+        Some(outcome)
+    }
+
+    pub(crate) fn renewal(&self, dir: NodeId) -> Option<&Renewal> {
+        self.nodes.get(&dir)?.renewal.as_deref()
+    }
+
+    pub(crate) fn renewal_mut(&mut self, dir: NodeId) -> Option<&mut Renewal> {
+        self.nodes.get_mut(&dir)?.renewal.as_deref_mut()
+    }
+
+    /// Later doubts need not hold up a walk that has already arrived.
+    pub(crate) fn last_doubt(&self) -> Doubt {
+        self.last_doubt
+    }
+
+    pub(super) fn next_doubt(&mut self) -> Doubt {
+        self.last_doubt.0 += 1;
+        self.last_doubt
+    }
+
+    /// Somebody has had to wait for a name there to time out.
+    pub(crate) fn jam(&mut self, dir: NodeId, now: Tick) {
+        self.each(&[dir], |_, dir| dir.unrest.jam(now));
+    }
+
+    pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall, now: Tick) {
+        let (doubt, is_directory) = (self.next_doubt(), self.places.occupant(place).is_some());
+        self.each(&[place.0], |node, dir| {
+            let Some(gate) = &mut dir.gate else { return };
+            gate.doubt(&place.1, doubt);
+            let loose_until = gate.loose_until(&place.1);
+            recall.loose_until = recall.loose_until.max(loose_until);
+            if is_directory && loose_until > now {
+                dir.unrest.jam(now);
+            }
+            dir.recall_gate(node, recall);
+        });
+    }
+
+    /// The client has the directory's attributes, but no lease that would cover its long names.
+    pub(crate) fn lacks_lease(&mut self, dir: NodeId) -> Recall {
+        let (mut recall, doubt) = (Recall::default(), self.next_doubt());
+        self.with_gate(dir, |gate| gate.doubt_long_names(doubt));
+        self.each(&[dir], |node, dir| dir.recall_gate(node, &mut recall));
+        recall
+    }
+
+    /// Whether the directory is promised under any name but this. Told of it here, the kernel would
+    /// move its dentry, timeout and all.
+    pub(crate) fn is_trusted_elsewhere(&self, dir: NodeId, here: &Place, now: Tick) -> bool {
+        self.places.of(dir).iter().filter(|place| *place != here).any(|(parent, name)| {
+            self.gate(*parent)
+                .is_some_and(|it| it.trusted_nodes(name, now).any(|it| it == Some(dir)))
+        })
+    }
+
+    /// Whether the kernel would have to be told of a stand-in there: this is a directory that it may
+    /// have under another parent, or under another name that has a timeout.
+    pub fn has_moved(&self, entry: Entry, here: &Place, now: Tick) -> bool {
+        let dir = NodeId(entry.ino.0);
+        let is_doubtful = |place: &Place| {
+            place != here
+                && self.gate(place.0).is_some_and(|it| it.doubtful_nodes(&place.1).count() > 0)
+        };
+        entry.kind == Kind::Directory
+            && (self.places.has_moved(dir, here.0)
+                || self.is_trusted_elsewhere(dir, here, now)
+                || self.places.of(dir).iter().any(is_doubtful))
+    }
+
+    /// What the kernel may take the name to lead to, without asking.
+    fn believed_nodes(&self, (dir, name): &Place, now: Tick) -> Vec<Option<NodeId>> {
+        let gate = self.gate(*dir).into_iter();
+        gate.flat_map(|it| it.trusted_nodes(name, now).chain(it.doubtful_nodes(name))).collect()
+    }
+
+    fn life(&self, (dir, name): &Place) -> Life {
+        self.gate(*dir).map(|gate| gate.life(name)).unwrap_or_default()
+    }
+
+    /// The kernel has locked the directories of these names, and asks us to change them. Others may see
+    /// the change before the kernel does, so the recall must be carried out first. Walks there then
+    /// wait until the kernel has let go of the lock.
+    pub fn begin_change(&mut self, places: Vec<Place>, now: Tick) -> (Change, Recall) {
+        let (mut change, mut recall) = (Change::default(), Recall::default());
+        // A rename carries each name's timeout to the other.
+        let carried = places.iter().fold(Life::default(), |life, it| life.or(self.life(it)));
+        let loose_until = |(dir, name): &Place| Some(self.gate(*dir)?.loose_until(name));
+        let loose_until = places.iter().filter_map(loose_until).max().filter(|until| *until > now);
+        change.believed = places.iter().map(|place| self.believed_nodes(place, now)).collect();
+        let moved = change.believed.iter().flatten().find_map(|node| *node);
+        for place in places {
+            let (doubt, occupant) = (self.next_doubt(), self.places.occupant(&place));
+            let real = self.stands_in_for(place.0);
+            self.with_gate(place.0, |gate| {
+                gate.begin_change();
+                gate.doubt_as(&place.1, carried, occupant, doubt);
+                gate.was_locked(now + NAME_IS_GONE_IN);
+                if let Some(until) = loose_until.filter(|_| real.is_none()) {
+                    gate.promise_loose(&place.1, (until, moved));
+                    gate.shut_until(until, doubt);
+                }
+            });
+            self.each(&[place.0], |node, dir| dir.recall_gate(node, &mut recall));
+            // The kernel does not know that a change in a stand-in is one in the real directory too.
+            if let Some(real) = real {
+                recall.loose_until = recall.loose_until.max(loose_until.unwrap_or_default());
+                recall.attrs.extend(self.attrs_changing(real).attrs);
+                self.recall_name(&(real, place.1.clone()), &mut recall, now);
+                self.each(&[real], |_, real| real.changes_elsewhere += 1);
+                change.unlocked.push(real);
+            }
+            change.places.push(place);
+        }
+        (change, recall)
+    }
+
+    /// Whether the kernel has the directory locked for a change that we have yet to answer.
+    pub(crate) fn is_locked_for_us(&self, dir: NodeId) -> bool {
+        self.gate(dir).is_some_and(Gate::is_changing)
+    }
+
+    pub fn end_change(&mut self, change: Change, now: Tick) {
+        for (dir, name) in change.places {
+            self.with_gate(dir, Gate::end_change);
+            self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
+            self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
+        }
+        for real in change.unlocked {
+            self.each(&[real], |_, it| {
+                it.changes_elsewhere = it.changes_elsewhere.saturating_sub(1)
+            });
+            self.attrs_changed(real);
+        }
+    }
+
+    /// The kernel is about to hear that it may make this rename.
+    pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
+        for (dir, name) in [&from, &to].into_iter().take(1 + usize::from(exchange)) {
+            if self.naming != Naming::Long {
+                self.with_gate(*dir, |gate| gate.renamed(name));
+            }
+        }
+        self.places.renamed(from, to, exchange);
+    }
+
+    /// The names by which the kernel reaches the directory from the root, if we know them.
+    pub fn path(&self, dir: NodeId) -> Option<Vec<Name>> {
+        let places = Vec::from_iter(self.places.ancestry(dir));
+        let top = places.last().map_or(dir, |place| place.0);
+        (top == NodeId::ROOT).then(|| places.iter().rev().map(|place| place.1.clone()).collect())
+    }
+}

@@ -1,0 +1,295 @@
+//! The timeouts that go with a name.
+//!
+//! An answer enters the kernel's cache only when the waiting thread runs, which may be much later. A
+//! notice for a name waits for the directory's lock, so it comes after every answer that is taken in
+//! under that lock: those to listings, to changes, and to lookups of what the kernel does not have.
+//! But the kernel **revalidates** a name that it has without the lock, and would put a timeout back
+//! on a name that we had just taken away. So a revalidation gets no timeout that a notice must end.
+//!
+//! | Name | Timeout | Given | Ended by |
+//! |---|---|---|---|
+//! | long | an hour | under the lock | a notice, while the gate is shut |
+//! | short | 0.25 s | under the lock, where names cannot be long | the same, or its timeout |
+//! | loose | 0.25 s | to a revalidation, where names cannot be long | its timeout, for which a revocation waits |
+
+use std::time::Duration;
+
+use baton_client_core::{Attr, Leased, Stale};
+use baton_protocol::{Entry, Inode, Kind, Name, Tick};
+
+use super::{Ledger, RequestContext, STAND_INS};
+use crate::node_id::NodeId;
+use crate::recall::Chore;
+use crate::timing::{LONG_NAME_TIMEOUT, MARGIN, NAME_LEASE, NAME_TIMEOUT};
+
+/// Two readings of one lease differ by the time that their requests took to be answered.
+const SAME_LEASE_WITHIN: Duration = Duration::from_millis(20);
+/// A listing renews the attributes that have less than this left.
+const RENEWED_WITHIN: Duration = MARGIN.saturating_mul(2);
+
+/// A name is hot once it has been revalidated this often in a short time.
+const HOT: u32 = 3;
+/// A program often uses a new file's name a few times, and then renames it.
+const HOT_AMID_CHANGES: u32 = 16;
+
+/// What a mount can do about names.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Naming {
+    /// A notice would miss a name or detach what is mounted on it, so every name is loose.
+    #[default]
+    Loose,
+    Short,
+    /// It can run errands, and tell a path walk from a lock's holder.
+    Long,
+}
+
+/// The request that an entry answers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Occasion {
+    Lookup,
+    Listing,
+    /// A listing of the mount's own, of names that the kernel keeps asking for.
+    Renewal,
+    /// One that makes the name.
+    Change,
+}
+
+/// A name in the directory asked about, and what it leads to.
+pub struct Found {
+    pub name: Name,
+    pub entry: Leased<Entry>,
+    pub attr: Leased<Attr>,
+}
+
+/// What the kernel is to be told of a name that is present.
+#[derive(Debug)]
+pub struct Terms {
+    pub node: NodeId,
+    pub name_timeout: Duration,
+    pub attr_timeout: Duration,
+    /// To be started once the reply has been sent.
+    pub chore: Option<Chore>,
+}
+
+impl Ledger {
+    pub fn set_naming(&mut self, naming: Naming) {
+        self.naming = naming;
+    }
+
+    /// The timeout for a name that is absent. The kernel never revalidates such a name.
+    pub fn tell_absent(
+        &mut self,
+        context: &RequestContext,
+        name: &Leased<Name>,
+        now: Tick,
+    ) -> Duration {
+        let until = self.name_lease(context, Occasion::Lookup, &name.value, name.valid_for, now);
+        // Each create is preceded by the lookup of an absent name.
+        match until.filter(|_| !self.is_unsettled(context.node, now)) {
+            Some(until) => self.promise_name(context.node, (&name.value, None), until, now),
+            None => Duration::ZERO,
+        }
+    }
+
+    /// Counts an entry that is about to be sent, and says on which terms.
+    pub fn tell_entry(
+        &mut self,
+        context: &RequestContext,
+        occasion: Occasion,
+        found: &Found,
+        now: Tick,
+    ) -> Terms {
+        let (Found { name, entry, attr }, dir) = (found, context.node);
+        let (is_directory, zero) = (entry.value.kind == Kind::Directory, Duration::ZERO);
+        let place = (dir, name.clone());
+        if self.has_moved(entry.value, &place, now) {
+            let node = self.stand_in(entry.value, &attr.value);
+            self.places.add(node, place);
+            return Terms { node, name_timeout: zero, attr_timeout: zero, chore: None };
+        }
+        let node = self.remember(entry.value, &attr.value);
+        let known = self.nodes.get_mut(&node).expect("it has just been remembered");
+        let (is_new, by) = (known.lookups == 1, Some((dir, name.hashed())));
+        let is_found_as_before = std::mem::replace(&mut known.found_by, by) == by;
+        if is_directory && occasion == Occasion::Change {
+            known.unrest.changed_by_us(now);
+        }
+        if is_directory {
+            self.places.add(node, place);
+        } else {
+            self.places.add_rival(&place);
+        }
+
+        // The kernel ignores attributes that a notice has overtaken, but not in the answer to a change,
+        // nor if it has let go of the inode since. It may do that if it knew the inode by another name.
+        let attr_timeout =
+            self.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
+        let may_be_overtaken = occasion != Occasion::Change && (is_new || is_found_as_before);
+        let attr_timeout = if may_be_overtaken { attr_timeout } else { zero };
+        if !attr_timeout.is_zero() {
+            self.each(&[node], |_, known| known.introduced_until = known.attrs_until);
+        }
+
+        let mut terms = Terms { node, name_timeout: zero, attr_timeout, chore: None };
+        if let Some(until) = self.name_lease(context, occasion, name, entry.valid_for, now) {
+            if occasion == Occasion::Lookup && !is_new {
+                (terms.name_timeout, terms.chore) = self.revalidate((dir, node), found, until, now);
+            } else if is_directory || self.is_file_worth_caching(dir, occasion, now) {
+                terms.name_timeout = self.promise_name(dir, (name, Some(node)), until, now);
+            }
+        }
+        terms
+    }
+
+    /// For attributes that answer a change of them, or a file handle. They get no timeout, since the
+    /// kernel believes them whatever notice came first.
+    pub fn tell_attrs_once(
+        &mut self,
+        context: &RequestContext,
+        node: NodeId,
+        attr: &Leased<Attr>,
+        now: Tick,
+    ) {
+        self.promise_attrs(context, (node, &attr.value), false, attr.valid_for, now);
+    }
+
+    /// Counts an entry with no timeouts for a node that the kernel has, in answer to an errand.
+    pub fn tell_again(&mut self, node: NodeId) -> Option<Inode> {
+        self.nodes.get_mut(&node).filter(|known| known.lookups > 0)?.lookups += 1;
+        self.as_last_told(node)
+    }
+
+    /// When the lease on the name ends, if the name may be promised at all.
+    fn name_lease(
+        &self,
+        context: &RequestContext,
+        occasion: Occasion,
+        name: &Name,
+        valid_for: Duration,
+        now: Tick,
+    ) -> Option<Tick> {
+        // A change overtakes the other answers about its name, but not its own.
+        let overtakings = self.overtakings(context, &Stale::Name(context.id, name.clone()));
+        let is_current = overtakings <= usize::from(occasion == Occasion::Change);
+        let until = context.at + valid_for;
+        let is_changing = self.nodes.get(&context.node)?.changes_elsewhere > 0
+            || self.is_locked_for_us(context.node);
+        (is_current && until > now + MARGIN && context.node.0 < STAND_INS && !is_changing)
+            .then_some(until)
+    }
+
+    /// Few changes touch a subdirectory, and every path below needs its name. Files are different.
+    fn is_file_worth_caching(&self, dir: NodeId, occasion: Occasion, now: Tick) -> bool {
+        match occasion {
+            Occasion::Lookup | Occasion::Listing => self.caches_files(dir, now),
+            Occasion::Renewal => true,
+            // It is often renamed next. And if the client has just expired, its node may be old.
+            Occasion::Change => false,
+        }
+    }
+
+    fn caches_files(&self, dir: NodeId, now: Tick) -> bool {
+        let Some(unrest) = self.nodes.get(&dir).map(|dir| &dir.unrest) else { return false };
+        !unrest.is_ours_to_change(now)
+            && (self.naming == Naming::Long || !unrest.is_others_to_change(now))
+    }
+
+    /// For an answer that the kernel takes in under the directory's lock.
+    fn promise_name(
+        &mut self,
+        dir: NodeId,
+        (name, node): (&Name, Option<NodeId>),
+        until: Tick,
+        now: Tick,
+    ) -> Duration {
+        let known = self.nodes.get_mut(&dir).expect("the name has a lease");
+        // A directory's attributes share a lease with its names, but revoked ones may still be
+        // holding the gate open under an older lease.
+        if self.naming == Naming::Long && known.revoked_attrs_until <= until + SAME_LEASE_WITHIN {
+            known.gate.get_or_insert_default().promise_long(name, node);
+            return LONG_NAME_TIMEOUT;
+        }
+        self.promise_timeout((dir, name), self.naming == Naming::Loose, (until, node), now)
+    }
+
+    fn promise_timeout(
+        &mut self,
+        (dir, name): (NodeId, &Name),
+        is_loose: bool,
+        (until, node): (Tick, Option<NodeId>),
+        now: Tick,
+    ) -> Duration {
+        let known = self.nodes.get_mut(&dir).expect("the name has a lease");
+        if known.unrest.is_jammed(now) {
+            return Duration::ZERO;
+        }
+        let (gate, gone_by) = (known.gate.get_or_insert_default(), until.min(now + NAME_LEASE));
+        if is_loose {
+            gate.promise_loose(name, (gone_by, node))
+        } else {
+            gate.promise_short(name, (gone_by, node))
+        }
+        self.live.insert(dir);
+        NAME_TIMEOUT.min(until - (now + MARGIN))
+    }
+
+    /// For an answer that the kernel may take in without the lock.
+    fn revalidate(
+        &mut self,
+        (dir, node): (NodeId, NodeId),
+        found: &Found,
+        until: Tick,
+        now: Tick,
+    ) -> (Duration, Option<Chore>) {
+        let caches_files = self.caches_files(dir, now);
+        let known = self.nodes.get_mut(&dir).expect("the name has a lease");
+        let renewal = known.renewal.get_or_insert_default();
+        let is_directory = found.entry.value.kind == Kind::Directory;
+        let hot = if is_directory || caches_files { HOT } else { HOT_AMID_CHANGES };
+        let is_hot = renewal.asked_for_name(&found.name, now) >= hot;
+        self.live.insert(dir);
+        if self.naming == Naming::Long {
+            let is_due = is_hot || caches_files && renewal.has_many_names();
+            return (Duration::ZERO, (is_due && renewal.start()).then_some(Chore::RenewNames(dir)));
+        }
+        let is_wanted = is_directory || is_hot && !known.unrest.is_others_to_change(now);
+        let gate = known.gate.as_ref();
+        // A rename that the kernel has yet to take in would carry the timeout to another name.
+        if !is_wanted || gate.is_some_and(|gate| gate.is_shut()) {
+            return (Duration::ZERO, None);
+        } else if gate.is_some_and(|gate| gate.may_be_moving(&found.name)) {
+            let doubt = self.next_doubt();
+            self.with_gate(dir, |gate| gate.wait_for_rename(doubt));
+            return (Duration::ZERO, Some(Chore::Drop(dir)));
+        }
+        (self.promise_timeout((dir, &found.name), true, (until, Some(node)), now), None)
+    }
+
+    /// Counts a request for a file's attributes, which time out with the lease even where its name
+    /// does not.
+    pub fn asked_for_attrs(&mut self, file: &RequestContext, now: Tick) -> Option<Chore> {
+        if self.naming != Naming::Long {
+            return None;
+        }
+        let dir = self.node(file.id.home()).filter(|dir| !self.is_contended(*dir, now))?;
+        let long_names = self.gate(dir).map(|gate| gate.long_names()).filter(|it| *it > 0)?;
+        self.live.insert(dir);
+        let renewal = self.nodes.get_mut(&dir)?.renewal.get_or_insert_default();
+        let limit = renewal.asked_for_attrs(long_names, now)?;
+        renewal.start().then_some(Chore::RenewAttrs(dir, limit))
+    }
+
+    /// Whether the entries in a listing of the directory are likely to be cached.
+    pub fn is_worth_entries(&self, dir: NodeId, now: Tick) -> bool {
+        self.caches_files(dir, now) && (self.naming == Naming::Long || !self.is_contended(dir, now))
+    }
+
+    /// Whether a listing can leave out the entry for this name, because the kernel probably has it.
+    /// An entry would make the kernel drop the file's ACL, and ask for that again.
+    pub fn is_fresh(&self, dir: NodeId, name: &Name, entry: Entry, now: Tick) -> bool {
+        let attrs_until = self.nodes.get(&self.node_for(entry.ino)).map(|it| it.attrs_until);
+        self.gate(dir).is_some_and(|gate| gate.has_long(name))
+            && !self.renewal(dir).is_some_and(|renewal| renewal.is_running())
+            && attrs_until > Some(now + RENEWED_WITHIN)
+    }
+}

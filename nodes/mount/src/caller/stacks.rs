@@ -1,0 +1,42 @@
+//! Where in the kernel a sleeping thread is. This is the mount's one reader of kernel stacks.
+//!
+//! It knows functions by name, so the mount first tries it on a thread of its own.
+
+use baton_kernel_cache::duties::Position;
+
+/// The thread's kernel stack, innermost function first. That of a running thread may be cut short.
+fn stack_of_sleeper(thread: u32) -> Result<String, Position> {
+    let read = |file| {
+        let text = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/{file}"));
+        text.map_err(|_| Position::Unknown)
+    };
+    let (first, stat, second) = (read("stack")?, read("stat")?, read("stack")?);
+    // The state follows the command's name, which may itself hold anything.
+    let is_running = stat.rsplit_once(") ").is_none_or(|(_, rest)| rest.starts_with('R'));
+    if is_running || first != second { Err(Position::Running) } else { Ok(first) }
+}
+
+/// For a thread that has asked for a directory's attributes.
+pub fn position(thread: u32) -> Position {
+    stack_of_sleeper(thread).map_or_else(|position| position, |stack| position_in(&stack))
+}
+
+/// Overlay file systems and the NFS server look up single names, with the lock or without it.
+fn position_in(stack: &str) -> Position {
+    let looks_up_one = stack.contains("lookup_one") || stack.contains("lookup_noperm");
+    if stack.contains("link_path_walk") || (looks_up_one && stack.contains("_unlocked")) {
+        Position::Walking
+    } else if stack.contains("fuse_") && !looks_up_one {
+        Position::Elsewhere
+    } else {
+        Position::Unknown
+    }
+}
+
+/// Whether a walk has found no name in the kernel's cache, and is waiting for the lock to ask us.
+pub fn waits_to_look_up(thread: u32) -> bool {
+    stack_of_sleeper(thread).is_ok_and(|stack| {
+        let looks_up = stack.contains("lookup_slow") || stack.contains("walk_component");
+        looks_up && !stack.contains("fuse_")
+    })
+}

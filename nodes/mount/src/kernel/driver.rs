@@ -1,0 +1,79 @@
+//! The real kernel and the real clock, for the duties of `baton-kernel-cache`.
+
+use std::sync::Arc;
+
+use baton_fuse::{NodeId, Notice};
+use baton_kernel_cache::duties::{self, Driver, Position};
+use baton_kernel_cache::{Chore, Errand, Ledger};
+use baton_net::clock::tick as now;
+use baton_protocol::{Name, Tick};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Caches;
+
+/// A notice for a name that nobody uses only waits for the lock.
+const NO_NAME: &[u8] = b".baton-no-name";
+
+impl Driver for Caches {
+    fn now(&self) -> Tick {
+        now()
+    }
+
+    fn with_ledger<T>(&self, act: impl FnOnce(&mut Ledger) -> T) -> T {
+        act(&mut self.ledger())
+    }
+
+    async fn wait(&self, until: Tick, is_over: impl Fn(&Ledger) -> bool) {
+        while now() < until {
+            let woken = self.woken.notified();
+            if is_over(&self.ledger()) {
+                return;
+            }
+            let _ = timeout(until - now(), woken).await;
+        }
+    }
+
+    fn wake(&self) {
+        self.woken.notify_waiters();
+    }
+
+    fn start(&self, chore: Chore) {
+        let caches = self.shared();
+        tokio::spawn(async move { duties::do_chore(&*caches, chore).await });
+    }
+
+    fn drop_attrs(&self, node: NodeId) -> bool {
+        self.forget_attrs(node)
+    }
+
+    async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
+        let kernel = self.kernel.clone();
+        let _ = spawn_blocking(move || {
+            for name in names.iter().map(Name::as_bytes).chain(names.is_empty().then_some(NO_NAME))
+            {
+                kernel.notify(Notice::Name(dir, name));
+            }
+        })
+        .await;
+    }
+
+    async fn drop_name(&self, dir: NodeId, name: Name) {
+        let kernel = self.kernel.clone();
+        let _ = spawn_blocking(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;
+    }
+
+    async fn run(&self, errand: Errand) -> bool {
+        self.shared().run_errand(errand).await
+    }
+
+    fn position(&self, thread: u32) -> Position {
+        self.trial.position(thread)
+    }
+}
+
+impl Caches {
+    fn shared(&self) -> Arc<Caches> {
+        self.this.upgrade().expect("whoever calls has a reference")
+    }
+}

@@ -1,0 +1,103 @@
+//! Makes the system calls of an [`Errand`], each on a thread of its own.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_fuse::Errno;
+use baton_kernel_cache::Errand;
+use baton_protocol::Name;
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Caches;
+use crate::caller::stacks;
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// The number by which our own thread's requests come.
+pub(super) fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_pid() as u32
+}
+
+impl Caches {
+    /// Returns whether the errand did what it was for.
+    pub(super) async fn run_errand(self: &Arc<Self>, errand: Errand) -> bool {
+        let (caches, running) = (self.clone(), Arc::new(Mutex::new(None)));
+        let (is_expiry, thread) = (matches!(errand, Errand::Expire { .. }), running.clone());
+        let mut call = spawn_blocking(move || {
+            if !caches.ledger().errands().begin(this_thread()) {
+                return false;
+            }
+            *thread.lock() = Some(this_thread());
+            let outcome = caches.make_call(&errand);
+            *thread.lock() = None;
+            caches.ledger().errands().end(this_thread());
+            outcome
+                .inspect_err(|error| tracing::debug!(%error, ?errand, "an errand failed"))
+                .is_ok()
+        });
+        // A walk that has dropped an absent name goes on to wait for the lock.
+        let has_dropped = |thread| {
+            let trusts_no_name = self.ledger().errands().trusts_no_name(thread);
+            trusts_no_name && stacks::waits_to_look_up(thread)
+        };
+        while is_expiry && !call.is_finished() {
+            if let Ok(outcome) = timeout(LOOK_EVERY, &mut call).await {
+                return outcome.unwrap_or(false);
+            } else if running.lock().is_some_and(has_dropped) {
+                return true;
+            }
+        }
+        call.await.unwrap_or(false)
+    }
+
+    fn make_call(&self, errand: &Errand) -> Result<(), Errno> {
+        let thread = this_thread();
+        let visit = |dir| {
+            let visited = self.inode_probe.as_ref().ok_or(Errno::PERM).and_then(|it| it.visit(dir));
+            self.ledger().errands().arrive(thread, errand.clone());
+            visited
+        };
+        match *errand {
+            Errand::List { dir, limit } => visit(dir)?.list(limit),
+            Errand::Renew { dir, ref names } => {
+                let is_unfinished = |_: &usize| {
+                    self.ledger()
+                        .errands()
+                        .names_to_renew(thread, dir)
+                        .is_some_and(|it| !it.is_empty())
+                };
+                visit(dir)?.begin_listing((0..names.len()).take_while(is_unfinished))
+            }
+            Errand::Expire { dir, ref name, .. } => match visit(dir)?.look_up(name.as_bytes()) {
+                _ if !self.ledger().errands().trusts_no_name(thread) => Err(Errno::AGAIN),
+                Err(Errno::NOENT) => Ok(()),
+                outcome => outcome,
+            },
+            Errand::Move { parent, ref name, .. } => {
+                if let Ok(visited) = visit(parent) {
+                    visited.look_up(name.as_bytes())?;
+                } else {
+                    let path = self.ledger().path(parent).ok_or(Errno::NOENT)?;
+                    self.look_up_path(path.iter().chain([name]).map(Name::as_bytes))?;
+                }
+                self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
+            }
+        }
+    }
+
+    /// Takes no privilege.
+    pub(super) fn look_up_path<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), Errno> {
+        let mut path = self.mountpoint.clone();
+        path.extend(names.into_iter().map(OsStr::from_bytes));
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+        statx(CWD, path, flags, StatxFlags::empty()).map(drop)
+    }
+}

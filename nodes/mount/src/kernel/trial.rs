@@ -1,0 +1,108 @@
+//! Finds out, when the mount starts, which names this kernel can safely be given.
+//!
+//! The mount uses a name in its own root. Its requests are answered without the cluster: the name is
+//! absent, and cannot be made.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use baton_fuse::{Errno, NodeId, Notice};
+use baton_kernel_cache::Naming;
+use baton_kernel_cache::duties::Position;
+use parking_lot::Mutex;
+
+use super::Caches;
+use super::errands::this_thread;
+use crate::caller::stacks;
+
+const NAME: &[u8] = b".baton-trial";
+/// How often we look for the trial's thread to have gone to sleep.
+const LOOKS: usize = 100_000;
+const LOOK_EVERY: Duration = Duration::from_micros(100);
+
+#[derive(Default)]
+pub struct Trial {
+    /// Zero, which is none of ours, unless the trial is under way.
+    thread: AtomicU32,
+    /// Where the thread was when it asked for attributes, and `None` for its lookup.
+    requests: Mutex<Vec<Option<Position>>>,
+    reads_stacks: AtomicBool,
+}
+
+impl Trial {
+    pub fn is_on(&self, thread: u32) -> bool {
+        thread != 0 && self.thread.load(SeqCst) == thread
+    }
+
+    /// The trial's thread has asked for attributes. This blocks until it is asleep.
+    pub fn asked_for_attrs(&self) {
+        let look = |_| match stacks::position(self.thread.load(SeqCst)) {
+            Position::Running => {
+                std::thread::sleep(LOOK_EVERY);
+                None
+            }
+            position => Some(position),
+        };
+        let position = (0..LOOKS).find_map(look).unwrap_or(Position::Unknown);
+        self.requests.lock().push(Some(position));
+    }
+
+    pub fn asked_for_name(&self) {
+        self.requests.lock().push(None);
+    }
+
+    /// Where a thread is, if stacks have been seen to tell a path walk from a lock's holder.
+    pub(super) fn position(&self, thread: u32) -> Position {
+        if self.reads_stacks.load(SeqCst) { stacks::position(thread) } else { Position::Unknown }
+    }
+
+    /// Returns the outcome of the call, and its requests.
+    fn watch<T>(&self, call: impl FnOnce() -> T) -> (T, Vec<Option<Position>>) {
+        self.thread.store(this_thread(), SeqCst);
+        let outcome = call();
+        self.thread.store(0, SeqCst);
+        (outcome, std::mem::take(&mut self.requests.lock()))
+    }
+}
+
+impl Caches {
+    /// Tries the kernel, and from then on gives it the longest names that both it and `allowed` permit.
+    /// It blocks, and others must be serving requests.
+    pub fn choose_naming(&self, allowed: Naming) -> Naming {
+        let reads_stacks = self.stacks_show_who_has_the_lock();
+        self.trial.reads_stacks.store(reads_stacks, SeqCst);
+        let naming = match allowed {
+            _ if !self.notices_find_absent_names() => Naming::Loose,
+            Naming::Long if !reads_stacks => Naming::Short,
+            allowed => allowed,
+        };
+        self.ledger().set_naming(naming);
+        naming
+    }
+
+    /// A `mkdir` is a path walk before its lookup, and the lock's holder after it.
+    fn stacks_show_who_has_the_lock(&self) -> bool {
+        let Some(probe) = &self.inode_probe else { return false };
+        self.ledger().attrs_changing(NodeId::ROOT);
+        self.forget_attrs(NodeId::ROOT);
+        let (outcome, requests) =
+            self.trial.watch(|| probe.visit(NodeId::ROOT)?.make_directory(NAME));
+        self.ledger().attrs_changed(NodeId::ROOT);
+        match requests[..] {
+            [.., Some(Position::Walking), None, Some(Position::Elsewhere)] => true,
+            // On a read-only mount, nobody checks permissions under the lock.
+            [.., Some(Position::Walking), None] => outcome == Err(Errno::ROFS),
+            _ => false,
+        }
+    }
+
+    /// From Linux 6.19 until it was mended in 7.1, a notice missed them, and took no lock for them.
+    fn notices_find_absent_names(&self) -> bool {
+        // If memory is short, the kernel may have let go of the name by itself.
+        (0..3).any(|_| {
+            let (_, requests) = self.trial.watch(|| self.look_up_path([NAME]));
+            !requests.contains(&None) || self.kernel.notify(Notice::Name(NodeId::ROOT, NAME))
+        })
+    }
+}
