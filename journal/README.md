@@ -38,6 +38,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
 | [Long names](long-names.md) | Names that last until they are revoked, with the directory's attributes as the lease check |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
+| [Mapped pages](mapped-pages.md) | Finding the stores in a page exactly and in bounded memory, and what Linux 6.1 adds to that |
 | [Late sizes](late-sizes.md) | Proving that the kernel has taken an answer in, and telling a rollback from a truncate, without watching threads |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |

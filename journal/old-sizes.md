@@ -108,7 +108,7 @@ the requests as they are read and to apply each file's appends in that order. It
 The kernel drops the pages before a write that bypasses them, but nothing stops a mapping from fetching one again before we have applied
 the write. That page is dirtied, and when we drop it, it is written back with the old bytes. Holding back the fetch would deadlock, since
 dropping a page waits for its fetch. So a change stays on record until its pages are gone, and is laid over any write-back in between.
-Punching a hole and `copy_file_range` had the same race, and take the same path.
+Punching a hole and `copy_file_range` had the same race, and take the same path. [The copies of pages now do this work too](mapped-pages.md).
 
 ## Locks of the dead
 `FOPEN_NOFLUSH` spares a read-only `close` its request, and that request is the only word of a process's `fcntl` locks ending. Asking for it

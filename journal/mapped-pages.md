@@ -1,0 +1,80 @@
+# Finding the stores in a mapped page
+
+## The problem
+Linux writes a dirty page back whole. We had two mechanisms against the old bytes in it: copies of pages, and a record of our own writes that was laid over
+each write-back. Neither was exact, and together they were worse.
+
+| What was undone | Why |
+|---|---|
+| Another mount's synced write, after 256 MiB of other pages had been fetched, and on Linux 6.1 always | A page without a copy was written whole |
+| Another mount's write between two stores less than 64 bytes apart | Such stores were joined |
+| Another mount's synced write, 1,000 bytes from the nearest store | Whole pages were chosen while we were the only writer, and written after we no longer were |
+| Our own `copy_file_range` or punch, on 6.1 and 6.12 | There a drop does not wait for a write-back that is already on its way, so the record ended too soon. And the copy was taken from the overlaid page, so the next write-back saw the old byte as a store |
+| A store beside a `copy_file_range` | The kernel throws the whole page away afterwards |
+
+The times on this page are single runs on a machine at a load of 30 to 80, with the old release build against a new debug build, so they are rough.
+
+## One mechanism
+A page's **original** is what it would hold had nobody stored into it. A write-back writes the bytes that differ from it, and no others. Old bytes are then never written, so
+nothing needs laying over them. What is left of the second mechanism is one range for each page: before 6.6 the kernel does not write a page back ahead of a `write` that bypasses it, so the
+write voids older stores into its own bytes. `cores/kernel-cache/src/originals` has the rules, and `tests/mappings.rs` tries them against a model of the page cache.
+
+## Bounding the originals
+We weighed these on paper, and built the last.
+
+| Option | Verdict |
+|---|---|
+| A hash of each piece of 64 bytes | It finds the piece and not the byte, so the second row above would stay |
+| A hash of each page, with the file itself as the original while the two agree | Under 1% of the memory, and no cap on mappings. But it fails in the one case that matters, when another mount has written to a dirty page, and can then only report the stores as lost |
+| Spill to a local file | Exact, and the cap is a disk's size. But it is still a cap, so it needs the last option too, and it puts file data and new ways to fail on render nodes' disks |
+| *Chosen:* have the kernel drop a page before its original goes | Exact, in memory, and with no I/O of its own. It caps the cached pages of files that are open for reading and writing |
+
+A drop is no proof that the page's write-back has arrived, as the table above shows. So a drop counts only once the write-backs and truncates that we have in hand have ended, and the original then stays for another quarter of the budget. A write-back that comes later
+still is reported as lost, and is never written. A fetch waits while its own file's drop is stuck, unless that drop is waiting for the very pages that the fetch has locked.
+
+Our first test of this gave the originals 8 MiB, passed on Linux 7.3, and seemed to hang on 6.1. We looked for a deadlock. It was three threads whose faults each read 4 MiB and pushed out the others'
+pages.
+
+A fixed budget of 256 MiB had the same flaw further out. These are 20,000 loads at random from a mapping of 512 MiB that had been read once:
+
+| | Requests | Time |
+|---|---:|---:|
+| Before, with pages that had no copy | 1 | 0.01 s |
+| A fixed budget | 53,125 | 53 s |
+| *Chosen:* the budget grows when a file comes back to pages that it has shed, up to an eighth of the memory | 360 | 0.41 s |
+
+A file that is read straight through never grows it, which matters on 6.1, where every read through `O_RDWR` makes originals. Beyond an eighth the cliff is still there. The way to remove it is to keep
+a page's extents instead of its bytes, since blocks never change; but a block can be deleted while a frozen mount still needs it.
+
+## Many small stores
+An array of small integers makes a thousand runs in a page, and each run is an extent. While no other mount can write, the runs are laid over the file's own bytes and written as one. That is
+sound only if the right to write alone lasts from the read until the write is taken, so the write names that **tenure**, and the client refuses it if the tenure is over. The runs are then written as they are.
+
+We first sent each run as a write of its own. The independent check then saw a sector that had been stored and synced at once half written, 71 times in 160 s: its runs, split wherever a byte happened
+to keep its value, were committed one by one. Now the runs of a page are always in one flush.
+
+| Storing 8 MiB into a file of zeros, and `msync` | Before | Now |
+|---|---:|---:|
+| Random bytes, alone | 0.04 s | 0.04 s |
+| Small integers, alone | 0.03 s | 0.09 s |
+| Random bytes, while another mount writes to the file | 0.04 s | 0.16 s |
+| Small integers, while another mount writes to the file: two million runs | 0.04 s | 7.0 s |
+
+We did not build the way out of the last row, which is a flush that the shard makes only if the extents beneath it are still those that the writer read.
+
+## Linux 6.1
+There a descriptor that bypasses the page cache cannot be mapped shared, and we cannot know at `open` whether one will be. So `O_RDWR` goes through the cache.
+
+- **A write changes the page before we hear of it,** so it changes the original too. But the page is unlocked in between, and another thread can drop it and fetch the old bytes. The
+  original would then be wrong whichever we assumed. So if another thread has fetched those pages since the last write, they are voided and dropped. We wait only 50 ms for that, since the kernel
+  keeps the last page locked if it has no copy of it. A drop that is slower for another reason leaves that race open.
+- **A write is cut at the end of a page that is not cached,** and nothing marks a piece as the last. Holding the first piece back would need a timer, and would report its failure too late. So
+  we read the length of the call from `/proc`, and its bytes from the caller's memory, and make the whole write at once.
+- **`a+` cannot be mapped.** Putting such descriptors through the cache would allow it, but would tear the appends of callers that we cannot see. An error for a rare mapping is better.
+- **Without a loop device** such writes never had other mounts catch up. Now they do.
+
+## The stall of two truncates
+A truncate waits for other mounts to drop their pages, and its own kernel drops no dirty page until it is answered. We knew that, and gave up after 0.25 s if the file was mapped. But we asked whether it
+had pages when the truncate *began*. The last truncate had just dropped them, and a store during the call dirtied one again. Both mounts then waited until the shard's own patience of a read lease ran out.
+
+A mapping that stores without pause never showed it, because it always has a page. One that stores every 10 ms did: 2.12 s, twice in 1,100 rounds. Now a truncate waits for as long as it takes, unless a drop on its own mount is waiting too.
