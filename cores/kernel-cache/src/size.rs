@@ -61,8 +61,9 @@ struct LateAnswer {
     span: Span,
     /// The false atime by which it can be seen in the kernel.
     mark: Option<Timestamp>,
-    /// It answers a piece of a write whose next piece has arrived, and takes effect with that one.
-    is_continued: bool,
+    /// Nobody should wait for it. Either we cannot get the lock, or it answers a piece of a write
+    /// whose next piece has arrived, and takes effect with that one.
+    is_beyond_proof: bool,
     sweeps: u8,
 }
 
@@ -196,7 +197,7 @@ impl Size {
             size,
             sets,
             span: (size, size),
-            is_continued: false,
+            is_beyond_proof: false,
             sweeps: 0,
             mark: None,
         });
@@ -208,7 +209,7 @@ impl Size {
         match &mut self.late {
             // The kernel raises the size once, after the last piece.
             Some(late) if !late.sets && offset == Some(late.size) => {
-                late.is_continued = true;
+                late.is_beyond_proof = true;
                 self.pass.is_some()
             }
             _ => self.settle(),
@@ -246,7 +247,7 @@ impl Size {
     /// The late answer that could make the kernel believe something other than this size.
     pub fn late_against(&self, size: u64) -> Option<Late> {
         let differs = |late: &LateAnswer| late.size > size || (late.sets && late.size < size);
-        let late = self.late.as_ref().filter(|late| differs(late) && !late.is_continued);
+        let late = self.late.as_ref().filter(|late| differs(late) && !late.is_beyond_proof);
         late.map(|_| Late(self.late_answers))
     }
 
@@ -269,7 +270,7 @@ impl Size {
             self.lately = (self.lately.0.max(least), self.lately.1.min(most));
             _ = is_behind_it && self.settle();
         } else if let Some(late) = self.late.as_mut().filter(|_| is_behind_it) {
-            late.is_continued = true;
+            late.is_beyond_proof = true;
         }
     }
 
