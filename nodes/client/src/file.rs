@@ -8,18 +8,11 @@ use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome,
 };
 use bytes::Bytes;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use crate::read::ReadaheadState;
 use crate::{Attr, Client, Error, Leased, Result};
-
-/// A write-back of no more runs than this is not worth a read.
-const RUNS_UNMERGED_MAX: usize = 16;
-/// A wider grant, which a growing file needs now and then, begins a new tenure.
-const MERGE_ATTEMPTS: usize = 2;
-/// Enough to fill a flush while the one before it is on its way.
-const RUNS_AT_ONCE: usize = 1024;
 
 /// Dropping it is `close`: what is still buffered is flushed in the background.
 pub struct File {
@@ -64,81 +57,14 @@ impl File {
     }
 
     /// Every client sees it once this returns. Each 4 MiB of it is atomic.
-    pub async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
-        self.write_in_parts(Write::At, offset, data).await
-    }
-
-    async fn write_in_parts(
-        &self,
-        kind: fn(u64, Bytes) -> Write,
-        mut offset: u64,
-        mut data: Bytes,
-    ) -> Result<()> {
+    pub async fn write(&self, mut offset: u64, mut data: Bytes) -> Result<()> {
         while !data.is_empty() {
             let part = data.split_to(data.len().min(Write::AT_MAX));
             let len = part.len() as u64;
-            self.change(kind(offset, part)).await?;
+            self.change(Write::At(offset, part)).await?;
             offset += len;
         }
         Ok(())
-    }
-
-    /// Writes these runs of a mapping's `pages`, which begin at `offset`, and leaves the bytes between them alone.
-    ///
-    /// Their stores have returned long ago, so a store that is full or refuses does not fail this.
-    /// They are then kept, and only a sync fails.
-    pub async fn write_back_runs(
-        &self,
-        offset: u64,
-        pages: &Bytes,
-        runs: &[Range<u64>],
-    ) -> Result<()> {
-        self.write_runs(offset, pages, runs).await?;
-        self.client
-            .driver()
-            .with(|core| runs.iter().for_each(|run| core.stored(self.handle, run.clone())));
-        Ok(())
-    }
-
-    /// Each run makes an extent. So while no other client can be writing, many are laid over the
-    /// file's own bytes and written as one. The caller keeps its other writes away meanwhile.
-    async fn write_runs(&self, offset: u64, pages: &Bytes, mut runs: &[Range<u64>]) -> Result<()> {
-        let write = |run: &Range<u64>| {
-            let part = pages.slice((run.start - offset) as usize..(run.end - offset) as usize);
-            self.write_in_parts(Write::Back, run.start, part)
-        };
-        for _ in 0..MERGE_ATTEMPTS {
-            let [first, rest @ ..] = runs else { break };
-            if rest.len() < RUNS_UNMERGED_MAX {
-                break;
-            }
-            // This also asks for the right to write alone.
-            write(first).await?;
-            runs = rest;
-            if self.merge(runs, offset, pages).await.is_some() {
-                return Ok(());
-            }
-        }
-        for runs in runs.chunks(RUNS_AT_ONCE) {
-            join_all(runs.iter().map(write)).await.into_iter().collect::<Result<()>>()?;
-        }
-        Ok(())
-    }
-
-    /// `None` if the runs have to be written in some other way.
-    async fn merge(&self, runs: &[Range<u64>], offset: u64, pages: &[u8]) -> Option<()> {
-        let tenure = self.client.driver().with(|core| core.tenure(self.id))?;
-        let (start, len) = (runs[0].start, (runs.last()?.end - runs[0].start) as usize);
-        if len > Write::AT_MAX {
-            return None;
-        }
-        let mut merged = self.read_pieces(start, len).await.ok()?.concat();
-        merged.resize(len, 0);
-        for run in runs {
-            let from = |base: u64| (run.start - base) as usize..(run.end - base) as usize;
-            merged[from(start)].copy_from_slice(&pages[from(offset)]);
-        }
-        self.change(Write::Merged(start, merged.into(), tenure)).await.ok().map(drop)
     }
 
     /// Returns where it landed. Up to 1 MiB lands in one piece, whoever else is appending.
@@ -165,7 +91,7 @@ impl File {
         if hole.is_empty() { Ok(()) } else { self.change(Write::Punch(hole)).await.map(drop) }
     }
 
-    async fn change(&self, write: Write) -> Result<u64> {
+    pub(crate) async fn change(&self, write: Write) -> Result<u64> {
         let driver = self.client.driver();
         let mtime = driver.host.wall();
         let ((), done) = driver.begin(|core, ticket| core.write(ticket, self.handle, write, mtime));

@@ -50,6 +50,7 @@ pub mod routing;
 mod search;
 mod sqlite;
 mod transfers;
+mod write_back;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
 pub use blocks::BlockCache;

@@ -14,7 +14,7 @@ use crate::requests::Purpose;
 use crate::{Generation, LinkId, Ticket};
 
 /// With one write on top, this keeps a batch within one flush's limit on extents.
-const PIECES_MAX: usize = 2048;
+pub(super) const PIECES_MAX: usize = 2048;
 /// Scattered small writes beyond this become blocks, so that they do not flood the shard's log.
 const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
 /// What one piece and one batch cost in memory, roughly, beside their data.
@@ -126,6 +126,15 @@ impl Buffer {
         self.cost += PIECE_COST + data.len();
         self.marks.wrote(mtime);
         self.data.write(Extent::inline(offset, data));
+    }
+
+    /// Whether these would still fit into one flush with what is here.
+    pub fn has_room_for(&self, runs: &[(u64, Bytes)]) -> bool {
+        self.data.len() + runs.len() <= PIECES_MAX
+    }
+
+    pub fn write_runs(&mut self, now: Tick, runs: &[(u64, Bytes)], mtime: Timestamp) {
+        runs.iter().for_each(|(offset, data)| self.write(now, *offset, data.clone(), mtime));
     }
 
     pub fn set_attr(&mut self, now: Tick, change: &AttrChange, at: Timestamp) {

@@ -88,9 +88,8 @@ impl File {
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
-            Write::At(_, data) | Write::Back(_, data) | Write::Merged(_, data, _) => {
-                (write.end(), Some(data))
-            }
+            Write::At(_, data) | Write::Merged(_, data, _) => (write.end(), Some(data)),
+            Write::Back(runs) => (write.end(), runs.last().map(|(_, data)| data)),
             Write::Punch(_) | Write::ExtendTo(_) => (write.end(), None),
         };
         let granted = self.grant().is_some_and(|grant| end <= grant.size);
@@ -102,12 +101,18 @@ impl File {
             } else if self.buffer.is_full(0..0) {
                 // It cannot be sealed before the file is born.
                 return Progress::Waiting;
+            } else if matches!(write, Write::Back(runs) if !self.buffer.has_room_for(runs)) {
+                self.seal(session);
+                return if self.buffer.is_empty() { Progress::Done } else { Progress::Waiting };
             }
             let (now, offset) = (session.turn.now, end - data.len() as u64);
             // Raised as the shard will raise it, so that it never seems to go back.
             let (ctime, mtime) = (*mtime, self.mtime_over(old_mtime).raised_to(*mtime));
             self.buffer.marks.ctime = self.buffer.marks.ctime.max(ctime);
-            self.buffer.write(now, offset, data.clone(), mtime);
+            match write {
+                Write::Back(runs) => self.buffer.write_runs(now, runs, mtime),
+                _ => self.buffer.write(now, offset, data.clone(), mtime),
+            }
             session.turn.wake_by(flush_time(session, now));
             session.turn.done(*ticket, Ok(Answer::at(offset)));
             // An append or a page lands where lost bytes would have been, but is not meant to
@@ -161,12 +166,13 @@ impl File {
             && batch.waiters.len() < GROUP_MAX
         {
             let alone = batch.waiters.is_empty();
+            let may_join = (1..WINDOW).contains(&(data.cost as u64)) && write.end() <= granted;
             let mut offset = appended.len() as u64;
             match write {
-                Write::At(at, bytes) | Write::Back(at, bytes)
-                    if alone
-                        || (1..WINDOW).contains(&(data.cost as u64)) && write.end() <= granted =>
-                {
+                Write::Back(runs) if alone || may_join && data.has_room_for(runs) => {
+                    data.write_runs(session.turn.now, runs, *mtime);
+                }
+                Write::At(at, bytes) if alone || may_join => {
                     offset = *at;
                     data.write(session.turn.now, offset, bytes.clone(), *mtime);
                 }

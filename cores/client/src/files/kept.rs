@@ -239,12 +239,19 @@ impl File {
             }
         }
         while let Some(at) = self.jobs.iter().position(|job| !matches!(job, Job::Lock(..)))
-            && let Job::Write(ticket, Write::Back(offset, data), mtime) = &self.jobs[at]
+            && let Job::Write(ticket, Write::Back(runs), mtime) = &self.jobs[at]
             && others + self.cost() < limit
             && !self.buffer.is_full(0..0)
         {
-            self.buffer.write(session.turn.now, *offset, data.clone(), *mtime);
-            session.turn.done(*ticket, Ok(Answer::at(*offset)));
+            if !self.buffer.has_room_for(runs) {
+                self.seal(session);
+                if self.buffer.is_empty() {
+                    continue;
+                }
+                break;
+            }
+            self.buffer.write_runs(session.turn.now, runs, *mtime);
+            session.turn.done(*ticket, Ok(Answer::at(runs.last().map_or(0, |(at, _)| *at))));
             self.jobs.remove(at);
             if self.buffer.is_full(0..0) {
                 self.seal(session);

@@ -37,9 +37,10 @@ use crate::{Answer, Attr, Effect, Error, Handle, LinkId, Ticket, Urgency, View};
 pub enum Write {
     /// At most [`Write::AT_MAX`] bytes.
     At(u64, Bytes),
-    /// The same from a mapping's pages, whose stores have returned long ago. So it is kept, and does
-    /// not fail, if the store refuses. It may hold bytes that nobody stored, so it mends no loss.
-    Back(u64, Bytes),
+    /// Runs of bytes from a mapping's pages, in order: at most [`Write::RUNS_MAX`], with as many bytes
+    /// in all as `At`. Their stores have returned long ago, so they are kept, and do not fail, if the
+    /// store refuses. They mend no loss by themselves.
+    Back(Vec<(u64, Bytes)>),
     /// At most [`Write::APPEND_MAX`] bytes.
     Append(Bytes),
     /// As `At`, of bytes that were partly read from the file in this tenure. If that is over, they
@@ -55,14 +56,16 @@ pub struct Tenure(u64);
 
 impl Write {
     pub const AT_MAX: usize = WINDOW as usize;
+    /// As many as one page can have.
+    pub const RUNS_MAX: usize = buffer::PIECES_MAX;
     pub const APPEND_MAX: usize = FLUSH_INLINE_MAX as usize;
 
     /// How large the file must be allowed to be. An append needs its length on top of the size.
     fn end(&self) -> u64 {
+        let end_of = |offset: u64, data: &Bytes| offset.saturating_add(data.len() as u64);
         match self {
-            Write::At(offset, data)
-            | Write::Back(offset, data)
-            | Write::Merged(offset, data, _) => offset.saturating_add(data.len() as u64),
+            Write::At(offset, data) | Write::Merged(offset, data, _) => end_of(*offset, data),
+            Write::Back(runs) => runs.last().map_or(0, |(offset, data)| end_of(*offset, data)),
             Write::Append(data) => data.len() as u64,
             Write::Punch(_) => 0,
             Write::ExtendTo(size) => *size,

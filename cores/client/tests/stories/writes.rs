@@ -251,7 +251,7 @@ fn write_backs_that_the_store_refuses_are_accepted_up_to_a_bound_and_a_lock_pass
     flush_and_wait(&mut story);
     let first = story.request(A);
     story.refuse(&first, Refusal::NoSpace);
-    let pages = (0..6).map(|number| Write::Back(number << 20, vec![7; 1 << 20].into()));
+    let pages = (0..6).map(|number| Write::Back(vec![(number << 20, vec![7; 1 << 20].into())]));
     let tickets = Vec::from_iter(
         pages.map(|it| story.begin(|core, ticket| core.write(ticket, handle, it, Timestamp(1)))),
     );
@@ -342,4 +342,24 @@ fn a_first_write_outlasts_an_outage_so_long_that_the_shard_distrusts_its_request
     let held = Outcome::Held { token: Token(again.seq.0), grant: Some(BUFFERING) };
     story.reply(A, &again, held, vec![frame_fact(0, 0)]);
     assert_eq!(story.outcome(write), Some(Ok(0)));
+}
+
+#[test]
+fn a_merged_write_that_waits_beyond_its_tenure_is_refused_and_the_runs_go_in_one_flush() {
+    let mut story = Story::with(|config| config.dirty_bytes = 1);
+    let (handle, _) = story.start_writing(BUFFERING);
+    let tenure = story.act(|core| core.tenure(frame().id)).unwrap();
+    let merged = Write::Merged(0, "A.A".into(), tenure);
+    let merged = story.begin(|core, ticket| core.write(ticket, handle, merged, Timestamp(1)));
+    let first = story.request(A);
+    story.hear(A, ToClient::Recall { id: frame().id });
+    story.commit(&first, 0, 3, 1);
+    let release = story.request(A);
+    story.reply(A, &release, Outcome::Done, vec![]);
+    assert_eq!(story.outcome(merged), Some(Err(Refusal::Raced.into())));
+
+    let runs = Write::Back(vec![(0, "A".into()), (2, "A".into())]);
+    story.begin(|core, ticket| core.write(ticket, handle, runs, Timestamp(1)));
+    let extents = [0, 2].map(|offset| Extent::inline(offset, "A".into()));
+    assert_eq!(flush(&story.request(A)).extents, extents);
 }

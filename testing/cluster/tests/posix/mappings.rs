@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use baton_testing::Cluster;
@@ -30,6 +30,12 @@ impl Mapping {
 
     fn load(&self, at: usize) -> u8 {
         self.0[at].load(Relaxed)
+    }
+
+    fn store_at_once(&self, first: [u8; 8]) {
+        // SAFETY: a mapping begins a page, and no other thread is using these bytes.
+        let word = unsafe { &*self.0.as_ptr().cast::<AtomicU64>() };
+        word.store(u64::from_ne_bytes(first), Relaxed);
     }
 
     fn store(&self, at: usize, byte: u8) {
@@ -71,6 +77,25 @@ fn two_mounts_that_store_into_alternate_bytes_keep_each_others_stores() {
         (1..=20).filter(is_whole).count()
     });
     assert_eq!(rounds, [20, 20]);
+}
+
+#[test]
+fn the_stores_into_one_page_are_seen_together() {
+    let farm = Farm::with_mount_options("no_loop");
+    let [ours, theirs] = shared(&farm, 2 * PAGE);
+    let mapping = Mapping::of(&ours, PAGE);
+    for round in 1..=size(30) as u8 {
+        theirs.write_all_at(b"another writer", PAGE as u64).unwrap();
+        mapping.store_at_once([round, 0, round, 0, round, 0, round, 0]);
+        std::thread::scope(|scope| {
+            let sync = scope.spawn(|| ours.sync_all().unwrap());
+            while !sync.is_finished() {
+                let mut word = [0; 8];
+                theirs.read_exact_at(&mut word, 0).unwrap();
+                assert!(word.iter().step_by(2).all(|byte| *byte == word[0]), "{word:?}");
+            }
+        });
+    }
 }
 
 #[test]
