@@ -7,7 +7,6 @@
 mod descriptor;
 mod signals;
 pub mod stacks;
-pub mod threads;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -19,8 +18,7 @@ use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
-pub use self::signals::{Listener, Signals};
-pub use self::threads::is_dying;
+pub use self::signals::{Listener, Signals, is_dying};
 
 /// How long we wait for a thread to go to sleep, before its system call counts as unknown.
 const ASLEEP_PATIENCE: Duration = Duration::from_millis(600);

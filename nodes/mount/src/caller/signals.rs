@@ -50,6 +50,20 @@ impl Drop for Listener {
     }
 }
 
+/// Whether the thread has been killed or is exiting. `None` if we cannot see it.
+pub fn is_dying(thread: u32) -> Option<bool> {
+    const FLAGS: usize = 9;
+    const PF_EXITING: u64 = 4;
+    const PENDING_SIGNALS: usize = 31;
+    let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+    // The third field follows the command's name, which may itself hold anything.
+    let fields = stat.rsplit_once(") ")?.1;
+    let field = |number: usize| fields.split(' ').nth(number - 3)?.parse::<u64>().ok();
+    // The kernel turns every fatal signal into a pending `SIGKILL`.
+    let is_killed = field(PENDING_SIGNALS)? & (1 << (libc::SIGKILL - 1)) != 0;
+    Some(is_killed || field(FLAGS)? & PF_EXITING != 0)
+}
+
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;

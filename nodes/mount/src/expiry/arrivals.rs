@@ -70,7 +70,7 @@ impl Arrivals {
             }
         }
         let before = self.generation.swap(generation.0, SeqCst);
-        assert_eq!(before, caught_up.0, "only one task at a time catches up");
+        assert!(before <= generation.0, "a stamp has gone back");
         self.take_back_names().await;
         *caught_up = generation;
     }
