@@ -49,5 +49,8 @@ pays one request. A credential that may act as root is not checked, and pays not
 
 ## What we had wrong
 
-We first meant to refuse a write to a file that is setuid to somebody else, unless the client had cleared the bit. But an honest write can race with root's `chmod u+s`, and would then be refused for
+At first a squashed root was checked only against the file that it opened, so it could still read a file of mode 0644 in a home directory of mode 0700. The kernel walks through cached names without asking,
+and to fail root's lookups would make it drop those names for every user. So the mount checks the way afterwards, from the directory in which the kernel last found the file up to the root.
+
+We also meant to refuse a write to a file that is setuid to somebody else, unless the client had cleared the bit. But an honest write can race with root's `chmod u+s`, and would then be refused for
 the file's mode. So the shard clears the bit itself, as a local file system does.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{Id, Op, Outcome};
+use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Op, Outcome};
 
 use crate::{Client, Error, File, Result};
 
@@ -41,12 +41,23 @@ impl Client {
         }
     }
 
-    /// The same for all that an operation needs.
+    /// Fails unless `who` may search this directory and every one above it.
+    pub async fn check_way_to(&self, mut dir: Id, who: &Identities) -> Result<()> {
+        for _ in 0..ANCESTRY_MAX {
+            let inode = self.getattr(dir).await?.value;
+            who.meet(Need::Search, &inode)?;
+            let Some(parent) = inode.parent else { return Ok(()) };
+            dir = parent;
+        }
+        Err(Refusal::TooDeep.into())
+    }
+
+    /// As [`Client::check_access`], for all that an operation needs.
     pub(crate) async fn check_permission(&self, op: &Op) -> Result<()> {
         let Some(who) = of_the_call() else { return Ok(()) };
         for (id, need) in who.judge(op, &self.getattr(op.target()).await?.value, false)? {
             self.check_access(id, need).await.map_err(|error| match error {
-                Error::Refused(baton_protocol::Error::Stale) => baton_protocol::Error::Raced.into(),
+                Error::Refused(Refusal::Stale) => Refusal::Raced.into(),
                 error => error,
             })?;
         }

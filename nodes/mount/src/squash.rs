@@ -6,19 +6,27 @@
 use std::sync::Arc;
 
 use baton_client::Client;
-use baton_fuse::{Caller, Operation, SetAttr};
+use baton_fuse::{Caller, NodeId, Operation, SetAttr};
 use baton_protocol::permission::{Identities, NOBODY};
 
+use crate::convert::Result;
+use crate::kernel::Caches;
+
 pub struct Squash {
+    client: Client,
+    caches: Arc<Caches>,
     credential: Arc<Identities>,
-    nobody: Arc<Identities>,
+    /// Root reads as `nobody`, and changes things as `nobody` only if the credential lists that user.
+    reader: Arc<Identities>,
+    writer: Arc<Identities>,
 }
 
 impl Squash {
     /// `None` if the credential may act as root.
-    pub fn of(client: &Client) -> Option<Squash> {
+    pub fn new(client: Client, caches: Arc<Caches>) -> Option<Squash> {
         let credential = client.confined_to()?.clone();
-        Some(Squash { nobody: Arc::new(credential.nobody()), credential })
+        let (reader, writer) = (Identities::all_but_root().nobody(), credential.nobody());
+        Some(Squash { client, caches, credential, reader: reader.into(), writer: writer.into() })
     }
 
     /// Gives a caller the user and group that will own what it creates.
@@ -28,23 +36,37 @@ impl Squash {
     }
 
     /// The identities that a request is held to, if the kernel's check was not enough.
-    pub fn identities(&self, caller: Caller, operation: &Operation) -> Option<Arc<Identities>> {
+    pub async fn admit(
+        &self,
+        node: NodeId,
+        caller: Caller,
+        operation: &Operation,
+    ) -> Result<Option<Arc<Identities>>> {
         use Operation::*;
-        let only_reads = match *operation {
-            Open { flags } => flags & libc::O_ACCMODE == libc::O_RDONLY,
-            OpenDir => true,
+        let found_in = |node| self.caches.ledger().found_in(node);
+        let (only_reads, searched) = match *operation {
+            OpenDir if self.caches.ledger().errands().has(caller.thread) => return Ok(None),
+            OpenDir => (true, [found_in(node), None]),
+            Open { flags } => (flags & libc::O_ACCMODE == libc::O_RDONLY, [found_in(node), None]),
             // What is done through a descriptor was allowed when that was opened.
-            SetAttr(self::SetAttr { handle: Some(_), size: Some(_), .. }) => return None,
-            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => false,
-            Make { .. } | Symlink { .. } | Create { .. } | Link { .. } => false,
-            Unlink { .. } | RemoveDir { .. } | Rename { .. } => false,
-            _ => return None,
+            SetAttr(self::SetAttr { handle: Some(_), size: Some(_), .. }) => return Ok(None),
+            SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => (false, [found_in(node), None]),
+            Make { .. } | Symlink { .. } | Create { .. } | Unlink { .. } | RemoveDir { .. } => {
+                (false, [self.caches.id(node).ok(), None])
+            }
+            Link { target, .. } => (false, [self.caches.id(node).ok(), found_in(target)]),
+            Rename { to_dir, .. } => (false, [node, to_dir].map(|it| self.caches.id(it).ok())),
+            _ => return Ok(None),
         };
-        match caller.uid {
-            0 if only_reads => Some(Arc::new(Identities::all_but_root().nobody())),
-            0 => Some(self.nobody.clone()),
-            uid if only_reads || self.credential.users.contains(uid) => None,
-            _ => Some(Arc::default()),
+        if caller.uid != 0 {
+            let is_allowed = only_reads || self.credential.users.contains(caller.uid);
+            return Ok((!is_allowed).then(Arc::default));
         }
+        // The kernel walks through the names that it has cached without asking us, so we cannot
+        // stop root on its way. We check the way afterwards.
+        for dir in searched.into_iter().flatten() {
+            self.client.check_way_to(dir, &self.reader).await?;
+        }
+        Ok(Some(if only_reads { &self.reader } else { &self.writer }.clone()))
     }
 }

@@ -30,6 +30,8 @@ pub struct Identities {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
     Read,
+    /// To use the names in a directory.
+    Search,
     /// To write to a file, or to change the names in a directory.
     Write,
     /// To change the names in a directory, also those of other users' files.
@@ -62,6 +64,7 @@ impl Identities {
         let write = if inode.kind == Kind::Directory { 0o3 } else { 0o2 };
         match need {
             Need::Read if !self.are_granted(0o4, inode) => Err(Error::NoAccess),
+            Need::Search if !self.are_granted(0o1, inode) => Err(Error::NoAccess),
             Need::Write | Need::WriteAnyName if !self.are_granted(write, inode) => {
                 Err(Error::NoAccess)
             }

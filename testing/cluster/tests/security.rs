@@ -178,6 +178,7 @@ fn assert_refused(user: u32, dir: &Path, scripts: &[&str]) {
 fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
     let cluster = secure_cluster();
     let studio = "mkdir -m 700 home; mkdir -m 1777 tmp; mkdir -m 2777 open; mkdir open/bin
+        mkdir -m 777 home/public; echo 1 > home/public/note; chmod 666 home/public/note
         echo secret | tee home/scene tmp/scene open/scene; chmod 600 open/scene
         chown -R 1000:1000 home tmp/scene open/scene";
     run_as(0, &cluster.mount(0), studio).unwrap();
@@ -187,6 +188,9 @@ fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
     let attacks = [
         "cat open/scene",
         "ls home",
+        "cat home/scene",
+        "touch home/public/new",
+        "ln home/public/note open/note",
         "echo mine >> tmp/scene",
         "truncate -s 0 tmp/scene",
         "chmod 666 open/scene",
@@ -206,6 +210,8 @@ fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
         r#"[ "$(cat home/scene tmp/scene open/scene | uniq)" = secret ]; [ ! -g open/shell ]"#;
     run_as(0, &cluster.mount(0), intact).unwrap();
     run_as(0, &farm, "cat tmp/scene > tmp/copy; mv -f open/mine tmp/copy; rm tmp/copy").unwrap();
+    run_as(1000, &farm, "cat home/public/note; mv home/public/note tmp/note").unwrap();
+    run_as(0, &farm, "cat tmp/note").unwrap();
 }
 
 #[test]

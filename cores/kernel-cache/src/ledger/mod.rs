@@ -53,6 +53,8 @@ struct Node {
     kind: Kind,
     /// The name by which the kernel was last told of it.
     found_by: Option<(NodeId, NameHash)>,
+    /// The directory of that name, or the one into which the kernel has renamed it since.
+    found_in: Option<NodeId>,
     /// Entries sent, less those forgotten.
     lookups: u64,
     /// The stand-ins for this directory, which keep it in the ledger.
@@ -85,6 +87,7 @@ impl Node {
             id: entry.id,
             kind: entry.kind,
             found_by: None,
+            found_in: None,
             lookups: 0,
             stand_ins: 0,
             attrs_until: Tick(0),

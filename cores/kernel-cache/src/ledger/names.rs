@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use baton_client_core::{Attr, Leased, Stale};
-use baton_protocol::{Entry, Inode, Kind, Name, Tick};
+use baton_protocol::{Entry, Id, Inode, Kind, Name, Tick};
 
 use super::{Ledger, RequestContext, STAND_INS};
 use crate::node_id::NodeId;
@@ -111,6 +111,7 @@ impl Ledger {
         let known = self.nodes.get_mut(&node).expect("it has just been remembered");
         let (is_new, by) = (known.lookups == 1, Some((dir, name.hashed())));
         let is_found_as_before = std::mem::replace(&mut known.found_by, by) == by;
+        known.found_in = Some(dir);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);
         }
@@ -139,6 +140,17 @@ impl Ledger {
             }
         }
         terms
+    }
+
+    /// The directory through which the kernel last reached the node. The root has none.
+    pub fn found_in(&self, node: NodeId) -> Option<Id> {
+        let known = self.nodes.get(&node).filter(|_| node != NodeId::ROOT)?;
+        Some(known.found_in.and_then(|dir| self.id(dir)).unwrap_or(known.id.home()))
+    }
+
+    /// A rename of ours has put the inode into this directory.
+    pub fn moved_into(&mut self, entry: Entry, dir: NodeId) {
+        self.each(&[self.node_for(entry.ino)], |_, known| known.found_in = Some(dir));
     }
 
     /// For attributes that answer a change of them, or a file handle. They get no timeout, since the

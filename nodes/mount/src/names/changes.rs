@@ -56,6 +56,10 @@ impl Names {
         }
         let [(from_dir, from), (to_dir, to)] = names;
         self.client.rename(from_dir, from, to_dir, to, mode).await.map_err(in_directory)?;
+        for to in moved.clone().map(|source| 1 - source).filter(|_| from_dir != to_dir) {
+            let entry = self.client.cached_name(names[to].0, names[to].1).and_then(|it| it.value);
+            entry.into_iter().for_each(|it| self.caches.ledger().moved_into(it, places[to].0));
+        }
         for source in moved.filter(|source| changing.1.carries_a_timeout(*source)) {
             let (dir, name) = names[1 - source];
             let Leased { value, valid_for } =

@@ -98,7 +98,7 @@ impl FileSystem {
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             waits: Arc::default(),
-            squash: Squash::of(&client),
+            squash: Squash::new(client.clone(), caches.clone()),
             client,
             caches,
             attrs,
@@ -191,7 +191,10 @@ impl FileSystem {
         let mut answer = Box::pin(Client::began_in(began, async move {
             let admitted = this.expiry.admit(node, &operation, began).await?;
             let rewritten = this.rewritten_by(node, &operation);
-            let who = this.squash.as_ref().and_then(|it| it.identities(caller, &operation));
+            let who = match &this.squash {
+                Some(squash) => squash.admit(node, caller, &operation).await?,
+                None => None,
+            };
             let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
             let answer = Client::acting_as(who, answer).await;
             OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
