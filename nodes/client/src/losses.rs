@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, Id};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 
 use crate::{Client, Error, Result};
 
@@ -39,7 +40,7 @@ impl Client {
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
-        if let Some((_, why)) = self.flush_all().await.pop_first() {
+        if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }
         self.driver().announce_all().await?;
@@ -53,11 +54,14 @@ impl Client {
         Ok(())
     }
 
-    /// Commits every dirty file, and returns those whose writes the store has refused.
-    async fn flush_all(&self) -> BTreeMap<Id, Error> {
-        let dirty = self.driver().with(|core| core.dirty_files());
+    fn dirty_files(&self) -> Vec<Id> {
+        self.driver().with(|core| core.dirty_files())
+    }
+
+    /// Commits the files, and returns those whose writes the store has refused.
+    async fn flush(&self, files: impl IntoIterator<Item = Id>) -> BTreeMap<Id, Error> {
         let flush = async |id| Some((id, self.driver().flush_and_wait(id).await.err()?));
-        join_all(dirty.into_iter().map(flush)).await.into_iter().flatten().collect()
+        join_all(files.into_iter().map(flush)).await.into_iter().flatten().collect()
     }
 
     /// The files that are incomplete, and then those whose writes are being kept.
@@ -137,7 +141,14 @@ impl Client {
             return Ok(());
         }
         // A file does not know its names, so any that is dirty may have one below the directory.
-        let kept = self.flush_all().await;
+        // If that is slow, it is worth finding out which of them do.
+        let patience = self.driver().host.sleep(self.driver().host.leases().read / 4);
+        let kept = match select(pin!(self.flush(self.dirty_files())), patience).await {
+            Either::Left((kept, _)) => kept,
+            Either::Right(_) => {
+                self.flush(self.published_with(id, parent, self.dirty_files()).await?).await
+            }
+        };
         let mut suspects: Vec<Id> =
             self.driver().with(|core| core.incomplete_files(None).collect());
         suspects.extend(kept.keys());

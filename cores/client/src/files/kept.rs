@@ -13,7 +13,7 @@
 
 use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{AttrChange, Id, Op, Outcome, Seq};
+use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
 
 use super::buffer::{Buffer, Standing, Waiter};
 use super::file::{Change, File, Job};
@@ -42,6 +42,8 @@ pub(super) struct Kept {
     commit: Option<Error>,
     /// The store is to be tried again, as soon as no change is in flight.
     is_due: bool,
+    /// Since when a try has been under way, and has not been refused.
+    trying_since: Option<Tick>,
     must_reconcile: bool,
     /// Those who wait to hear what a truncate leaves of the kept writes.
     after_truncate: Vec<Waiter>,
@@ -118,6 +120,7 @@ impl File {
     pub fn refused(&mut self, session: &mut Session, step: Step, why: Error) {
         let kept = if step == Step::Upload { &mut self.kept.upload } else { &mut self.kept.commit };
         *kept = Some(why.clone());
+        self.kept.trying_since = None;
 
         let mut write_backs = Vec::new();
         for job in std::mem::take(&mut self.jobs) {
@@ -199,6 +202,7 @@ impl File {
     pub fn try_again(&mut self, session: &mut Session) {
         if self.is_kept() {
             self.kept.is_due = true;
+            self.kept.trying_since.get_or_insert(session.turn.now);
             self.reconcile_if_overtaken(session);
             self.seal(session);
         }
@@ -206,6 +210,11 @@ impl File {
 
     /// The first part of [`File::advance`].
     pub fn advance_kept(&mut self, session: &mut Session, others: usize) {
+        // A store that is now merely slow makes calls wait. One that refuses says so in a read lease.
+        let patience = session.config.leases.read * 3 / 2;
+        if self.kept.trying_since.is_some_and(|since| since + patience <= session.turn.now) {
+            (self.kept.upload, self.kept.commit) = (None, None);
+        }
         if self.is_kept() {
             self.accept_write_backs(session, others);
             let is_waiting = self.jobs.iter().any(Job::is_write_back) && !self.kept.is_due;
@@ -214,7 +223,9 @@ impl File {
             }
             self.kept.upload.take_if(|_| self.batches.iter().all(|it| it.uploads.is_empty()));
         }
-        self.kept.is_due &= self.is_kept();
+        if !self.is_kept() {
+            (self.kept.is_due, self.kept.trying_since) = (false, None);
+        }
         self.kept.must_reconcile &= self.keeps_its_hold();
         if !self.may_be_cut_off() {
             for waiter in std::mem::take(&mut self.kept.after_truncate) {

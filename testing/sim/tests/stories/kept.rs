@@ -4,8 +4,9 @@ use baton_client::{Access, Error, RenameMode};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_sim::faults::Fault;
+use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
-use baton_sim::world::{Refusing, Room, Traffic, ms, secs, sleep, within};
+use baton_sim::world::{Machine, Refusing, Room, Traffic, ms, secs, sleep, within};
 
 use crate::stage::*;
 
@@ -129,6 +130,19 @@ fn calls_that_need_kept_writes_fail_in_time_and_the_others_go_on() {
 }
 
 #[test]
+fn a_store_that_has_stopped_refusing_and_is_only_slow_makes_readers_wait() {
+    tell(async |stage| {
+        let (writer, _file, stamp, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        let ways = vec![(writer.machine(), Machine::Store)];
+        let cut = stage.cluster.cut("fault: cut from store", Victim::Client(writer.number), ways);
+        full.heal();
+        sleep(3 * READ_LEASE).await;
+        let (read, ()) = futures::join!(read_elsewhere(&stage), cut.lasting(READ_LEASE));
+        assert_eq!(read, Ok(vec![stamp; 40]));
+    });
+}
+
+#[test]
 fn a_truncate_by_anybody_overtakes_kept_writes_and_leaves_those_before_it() {
     for (no, is_own, size) in EVERY_NO
         .into_iter()
@@ -201,6 +215,20 @@ fn kept_writes_that_fill_the_buffers_hold_up_no_other_file_and_no_other_director
         in_time(rename(stage.shot, "take", "last")).await.unwrap();
         assert!(is_refused(rename(Id::ROOT, "shot", "final")).await);
         full.heal();
+    });
+}
+
+#[test]
+fn the_rename_of_a_directory_does_not_wait_for_a_slow_upload_elsewhere() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        writer.create(stage.shot, &name("take"), Kind::Directory).await.unwrap();
+        let ways = vec![(writer.machine(), Machine::Store)];
+        let cut = stage.cluster.cut("fault: cut from store", Victim::Client(writer.number), ways);
+        file.write(0..40).await.unwrap();
+        let (from, to) = ((stage.shot, name("take")), (stage.shot, name("last")));
+        in_time(writer.rename(from, to, RenameMode::Replace)).await.unwrap();
+        cut.heal();
     });
 }
 
