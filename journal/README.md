@@ -15,6 +15,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Expiry](expiry.md) | Why nothing that an expired client began takes effect, wherever it was waiting |
 | [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
+| [Kept writes](kept-writes.md) | Why a full store drops nothing, how truncates and removals overtake what is kept, and how a loss ends |
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |

@@ -1,5 +1,7 @@
 # Who is told of a lost write
 
+[Kept writes](kept-writes.md) has since changed some of this: a full store loses nothing, a mapping can mend a loss, and an operator can acknowledge one.
+
 ## The problem
 A buffered write can be lost, to an expiry or to a full store. We reported that once: to the next `fsync` of the file, and to the next `syncfs`. Through real mounts, that
 hid a loss in four ways. `cat new > tmp && mv tmp scene` on a full store put an empty file in place of a synced one, with no error from any call, and

@@ -1,0 +1,56 @@
+# Keeping the writes that the store refuses
+
+## The problem
+A mount dropped its buffered writes as soon as the store said that it was full, and marked the file as incomplete. That was honest, but programs are not built for it.
+A disk that was full for two seconds left a SQLite database that could not even be read on that mount, because its loss had more than 64 pieces and could no longer be mended.
+A refused write-back of the WAL's index destroyed commits that had been synced long before. And one lost line of a log failed every later `syncfs`, with no remedy but to find the file by its id.
+
+Keeping the writes is easy. The work is in everything that used to wait for them, since it could now wait for ever.
+
+## What waits, and for how long
+A refusal is an event. It fails every write and sync that is waiting, and answers every reader. A later write or sync has the store tried again, and waits for that one answer.
+We considered failing those at once, but then a program that frees room and syncs would fail for no reason. Readers do not wait for a try, since `rm` makes several calls and a refusal of keys takes a read lease to confirm.
+
+- **Other files.** Kept writes can fill all 64 MiB of a mount's buffers. We considered an allowance of their own, which only moves the limit, and refusing all writes, which is wrong when a small file
+  would fit. Instead, nothing new is buffered while anything is kept. That needs no room, and each write hears its own fate. Its price is a round trip for each write meanwhile.
+- **Retries.** The files of a mount take turns, with one block in each half of a read lease, and all try when one has succeeded. With 20 kept files that is 10 uploads in 10 s.
+- **Write-backs.** To make them wait would be simplest, but Linux then holds up `msync`, `munmap` and `truncate`. So they are accepted, up to 256 MiB, even without a hold. A block therefore gets its name when it is sent, and not when it is sealed.
+- **Buffered creates** could have been kept too, but every request in their directory waits for them. The shard now makes them from the reserve and recalls the delegation, which has at most 64 under way.
+
+## What another mount sees
+Its reads fail. But `rm` begins with a lookup, and Linux wants attributes with that.
+
+| `stat` from another mount | Why not |
+|---|---|
+| Fails | Neither `rm` nor `du` would work on the very files that fill the store |
+| Shows the writer's size, as NFSv4 does with `CB_GETATTR` | The size would go backward if the writer then expired |
+| **Shows the committed attributes** | The kernel would end a `read` at that size without asking. So an `open` for reading, and the `GETATTR` that precedes a read, fail instead |
+
+## Overtaking
+A truncate from another mount must be atomic with the discarding. If the writer discarded first and the truncate then failed, a write would be lost with nobody told. If the writer made the truncate on the other's behalf,
+it could take effect after its caller had expired. So the shard makes it, logs its size in the writer's hold, and shows the writer nothing until it has fetched that. No message announces it: whoever truncates
+takes the writer's capability, so a writer without one asks.
+
+A removed file may be open elsewhere without a hold, for up to a read lease, or longer on a frozen mount. To wait until that is ruled out would keep the writes for 22 s, and send them into the room that `rm` had just made.
+So the shard frees the file at once if nobody else holds it, and such a reader gets `ESTALE` and not old bytes.
+
+## Mending a loss
+Lost ranges are now an exact set, with a million pieces for the whole mount. Beyond that a range is not split, so a loss can always be mended by writing in order. A mapping mends the bytes that it is known to have changed.
+
+That is not enough for SQLite, which syncs a hot journal before it rolls it back, and never rewrites the journal's lost end. We weighed four rules.
+
+| A sync through a new descriptor succeeds | Why not |
+|---|---|
+| Never | No program on that mount could read the database until a person had stepped in |
+| Once somebody has been told, as with Linux's `errseq_t` | It hides the loss from the second of two jobs |
+| Under a lock that was lost in the same expiry, in the same directory | We built this. It also passes a renderer's log beside its lock file, which the independent check's load has |
+| **For a SQLite database and its journals, while the mount has it locked** | It names one program. Another database with a journal needs `baton losses --acknowledge` |
+
+## Wrong guesses
+- We let a refusal stand until a try had succeeded. The simulator found reads that failed 10 s after the store had recovered, behind a try that was only slow. A refusal now lapses after a try of one and a half read leases.
+- The first run with the core's invariants found a file that was dropped during an expiry while it was still listed as kept. The mount would never have buffered again.
+- A flush from before an expiry that was answered `PastGrant` was sent again as a new request. That was so before, and keeping would have made it common.
+
+## How we know
+The simulator's checkers used to excuse every write near a full store. They now excuse none, allow `ENOSPC` only within a write lease of the fault, and let only a `stat` miss kept writes.
+`RefusedWritesAreKept` and `TruncatesCutKeptWrites` show that they can fail. `testing/sim/tests/stories/kept.rs` has the stories, and `testing/cluster/tests/expiry/losses.rs` those that need a kernel.
