@@ -49,6 +49,8 @@ That is not enough for SQLite, which syncs a hot journal before it rolls it back
 ## Wrong guesses
 - We let a refusal stand until a try had succeeded. The simulator found reads that failed 10 s after the store had recovered, behind a try that was only slow. A refusal now lapses after a try of one and a half read leases.
 - The first run with the core's invariants found a file that was dropped during an expiry while it was still listed as kept. The mount would never have buffered again.
+- We discarded the times of the writes that a truncate had cut off, and mtime went backward under a slow clock. What is left of them is now committed as an empty flush.
+- Once the checker of progress no longer excused a full store, it found lookups that waited for as long as it lasted. They needed the head of a directory that had never been stored, and a shard explains a missing head only while it serves.
 - A flush from before an expiry that was answered `PastGrant` was sent again as a new request. That was so before, and keeping would have made it common.
 
 ## How we know

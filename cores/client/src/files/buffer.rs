@@ -163,16 +163,6 @@ impl Buffer {
         self.cost as u64 >= enough || self.data.len() >= PIECES_MAX
     }
 
-    /// Drops the bytes from `size` on.
-    pub fn cut_off(&mut self, size: u64) {
-        self.data.clear(size..u64::MAX);
-        self.cost = self.cost.min(cost_of(&self.data));
-        if self.data.len() == 0 {
-            self.marks.mtime = None;
-            self.since = self.since.filter(|_| self.marks.attrs.is_some());
-        }
-    }
-
     /// Its blocks are numbered on from `last_block`.
     pub fn seal(self, inline_bytes: usize, last_block: &mut u64) -> Batch {
         let mut batch = Batch::new(Standing::Accepted, self.marks);
@@ -264,7 +254,6 @@ impl Batch {
         self.data.clear(size..u64::MAX);
         self.cost = self.cost.min(BATCH_COST + cost_of(&self.data));
         self.extents = self.extents.iter().filter_map(|it| it.clipped(0..size)).collect();
-        self.marks.mtime = self.marks.mtime.filter(|_| !self.extents.is_empty());
         let last = self.extents.iter().filter_map(Extent::block).map(|it| it.number).max();
         self.uploads.retain(|upload| Some(upload.number) <= last);
         &stored - &self.stored_blocks()

@@ -15,7 +15,7 @@ use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
 
-use super::buffer::{Buffer, Standing, Waiter};
+use super::buffer::{Standing, Waiter};
 use super::file::{Change, File, Job};
 use super::{Answered, Files, Write};
 use crate::session::Session;
@@ -325,9 +325,9 @@ impl File {
                 self.overtaken_by(session, &AttrChange { size: Some(size), ..Default::default() });
             }
             Ok(Outcome::Removed) => {
+                self.seal(session);
                 self.batches.iter_mut().for_each(|batch| batch.marks.attrs = None);
-                self.buffer = Buffer::default();
-                self.cut_off(session, 0);
+                self.cut_off(session, 0, false);
             }
             _ => {}
         }
@@ -335,24 +335,24 @@ impl File {
 
     /// The shard has made a change that comes after all that is buffered.
     pub fn overtaken_by(&mut self, session: &mut Session, change: &AttrChange) {
-        let marks = self.batches.iter_mut().map(|batch| &mut batch.marks);
-        marks.chain([&mut self.buffer.marks]).for_each(|marks| marks.overtaken_by(change));
+        self.seal(session);
+        self.batches.iter_mut().for_each(|batch| batch.marks.overtaken_by(change));
         if let Some(size) = change.size.filter(|_| !is_off(Defence::TruncatesCutKeptWrites)) {
-            self.cut_off(session, size);
+            self.cut_off(session, size, change.mtime.is_none());
         }
     }
 
-    /// Discards the accepted bytes from `size` on. That loses nothing.
-    fn cut_off(&mut self, session: &mut Session, size: u64) {
+    /// Discards the accepted bytes from `size` on. That loses nothing. If it `keeps_mtime`, a batch
+    /// that is left empty is still committed, which takes no room.
+    fn cut_off(&mut self, session: &mut Session, size: u64, keeps_mtime: bool) {
         if self.is_dirty() {
             session.withdraw_from_upper_cache(self.id);
         }
         self.contents_changed = session.requests.last();
-        self.buffer.cut_off(size);
         for mut batch in std::mem::take(&mut self.batches) {
             if batch.is_accepted() {
                 self.discard(session, batch.cut_off(size));
-                if batch.extents.is_empty() && batch.marks.attrs.is_none() {
+                if batch.extents.is_empty() && batch.marks.attrs.is_none() && !keeps_mtime {
                     let place = self.batches.len();
                     batch
                         .waiters
@@ -362,6 +362,9 @@ impl File {
                 }
             }
             self.batches.push_back(batch);
+        }
+        if self.batches.iter().all(|batch| batch.extents.is_empty()) {
+            self.taken(Step::Commit);
         }
     }
 

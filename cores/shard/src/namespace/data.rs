@@ -88,7 +88,10 @@ impl Draft<'_> {
         check_flush(flush, session)?;
         let mut inode = self.inode(flush.id)?;
         let base = if flush.append { inode.size } else { 0 };
-        if flush.extents.is_empty() && flush.size_at_least <= inode.size {
+        // Writes that a truncate has cut off still raise mtime, since their writer has shown it.
+        let raises_mtime =
+            flush.size_at_least == 0 && flush.mtime > inode.mtime && inode.kind == Kind::File;
+        if flush.extents.is_empty() && flush.size_at_least <= inode.size && !raises_mtime {
             return Ok((inode, base, Written::new()));
         }
         let data = flush.extents.iter().filter(|extent| extent.source != Source::Hole);

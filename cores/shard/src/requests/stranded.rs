@@ -46,6 +46,8 @@ impl Handler<'_> {
         let cx = &*self.cx;
         let has_no_room = cx.writable_bytes() >= cx.config.limits.dirty_bytes;
         match wait {
+            // Only a shard that is serving decides what it means that a head is missing.
+            Wait::Page(page) if self.cache.is_unexplained(page.home) => cx.log_refusal(),
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if has_no_room => cx.log_refusal().or_else(|| {

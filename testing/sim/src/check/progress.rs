@@ -44,8 +44,10 @@ fn passes_the_documented_bound(history: &History, call: &Call) -> bool {
         return false;
     }
     let outages = [Victim::Service, Victim::Store, Victim::Room, Victim::Client(call.client)];
-    let unserved: Duration =
-        outages.map(|it| history.troubled(it, call.start..call.end)).iter().sum();
+    // A full store fails calls in time, unless it keeps a shard from being taken over.
+    let has_lost_a_server = !history.troubled(Victim::Service, Duration::ZERO..call.end).is_zero();
+    let outages = outages.into_iter().filter(|it| *it != Victim::Room || has_lost_a_server);
+    let unserved: Duration = outages.map(|it| history.troubled(it, call.start..call.end)).sum();
     let lately = call.start.saturating_sub(per_fault);
     let faults =
         history.troubles.iter().filter(|it| it.during.start < call.end && it.during.end >= lately);

@@ -3,6 +3,7 @@
 use baton_client::{Access, Error, RenameMode};
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_shard::Limits;
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Opened, Settings, name};
@@ -160,6 +161,37 @@ fn a_truncate_by_anybody_overtakes_kept_writes_and_leaves_those_before_it() {
             assert_eq!((read_elsewhere(&stage).await, writer.sync_all().await), (left, Ok(())));
         });
     }
+}
+
+#[test]
+fn the_mtime_of_kept_writes_outlasts_a_truncate_that_discards_them() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        writer.utimens(stage.file, Timestamp(i64::MAX / 2)).await.unwrap();
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let full = No::RoomForBlocks.begin(&stage);
+        // Each raises mtime, if only by a nanosecond, and the truncate raises it once.
+        for _ in 0..3 {
+            file.write(0..40).await.unwrap();
+        }
+        let shown = file.stat().await.unwrap().mtime;
+        assert!(is_refused(file.sync()).await);
+        stage.operator.truncate(stage.file, 0).await.and(file.sync().await).unwrap();
+        assert!(stage.operator.stat(stage.file).await.unwrap().mtime >= shown);
+        full.heal();
+    });
+}
+
+#[test]
+fn a_lookup_in_a_directory_that_was_never_stored_does_not_wait_for_the_log() {
+    let limits = Limits { cache_bytes: 1, ..Limits::default() };
+    tell_with(Settings { limits, ..Settings::default() }, async |stage| {
+        let take = stage.operator.create(stage.shot, &name("take"), Kind::Directory).await.unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(2 * READ_LEASE).await;
+        drop(in_time(stage.cluster.client().lookup(take.id, &name("frame"))).await);
+        full.heal();
+    });
 }
 
 #[test]
