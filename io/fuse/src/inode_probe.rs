@@ -40,10 +40,20 @@ impl InodeProbe {
         })
     }
 
-    /// Fails if the mount has left its mount point.
+    /// Fails if the mount has left its mount point. The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root), OFlags::PATH)
             .map(Visited)
+    }
+
+    /// Reaches a directory by its path, which leaves its name as it is.
+    pub fn walk_to(&self, dir: NodeId, path: &Path) -> Result<Visited, Errno> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let reached = rustix::fs::open(path, flags, Mode::empty())?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let ino = statx(&reached, "", flags, StatxFlags::INO)?.stx_ino;
+        let is_right = device_of(&reached, "")? == self.device && ino == dir.0;
+        is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
     }
 
     pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {

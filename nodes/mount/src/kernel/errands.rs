@@ -2,12 +2,12 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::Errno;
+use baton_fuse::{Errno, NodeId, Visited};
 use baton_kernel_cache::Errand;
-use baton_protocol::Name;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::task::spawn_blocking;
@@ -58,7 +58,8 @@ impl Caches {
     fn make_call(&self, errand: &Errand) -> Result<(), Errno> {
         let thread = this_thread();
         let visit = |dir| {
-            let visited = self.inode_probe.as_ref().ok_or(Errno::PERM).and_then(|it| it.visit(dir));
+            let visited =
+                self.reach(dir, matches!(errand, Errand::List { .. } | Errand::Renew { .. }));
             self.ledger().errands().arrive(thread, errand.clone());
             visited
         };
@@ -82,22 +83,30 @@ impl Caches {
                 if let Ok(visited) = visit(parent) {
                     visited.look_up(name.as_bytes())?;
                 } else {
-                    let path = self.ledger().path(parent).ok_or(Errno::NOENT)?;
-                    self.look_up_path(path.iter().chain([name]).map(Name::as_bytes))?;
+                    look_up_path(&self.path(parent)?.join(OsStr::from_bytes(name.as_bytes())))?;
                 }
                 self.ledger().errands().was_answered(thread).then_some(()).ok_or(Errno::AGAIN)
             }
         }
     }
 
-    /// Takes no privilege.
-    pub(super) fn look_up_path<'a>(
-        &self,
-        names: impl IntoIterator<Item = &'a [u8]>,
-    ) -> Result<(), Errno> {
-        let mut path = self.mountpoint.clone();
-        path.extend(names.into_iter().map(OsStr::from_bytes));
-        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
-        statx(CWD, path, flags, StatxFlags::empty()).map(drop)
+    /// A file handle waits for nothing, but costs the directory its name's timeout. A path does not.
+    fn reach(&self, dir: NodeId, prefers_path: bool) -> Result<Visited, Errno> {
+        let probe = self.inode_probe.as_ref().ok_or(Errno::PERM)?;
+        let walked = prefers_path.then(|| probe.walk_to(dir, &self.path(dir)?));
+        walked.and_then(Result::ok).map_or_else(|| probe.visit(dir), Ok)
     }
+
+    fn path(&self, dir: NodeId) -> Result<PathBuf, Errno> {
+        let (mut path, names) =
+            (self.mountpoint.clone(), self.ledger().path(dir).ok_or(Errno::NOENT)?);
+        path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
+        Ok(path)
+    }
+}
+
+/// Takes no privilege.
+pub(super) fn look_up_path(path: &Path) -> Result<(), Errno> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+    statx(CWD, path, flags, StatxFlags::empty()).map(drop)
 }

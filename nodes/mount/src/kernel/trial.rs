@@ -13,10 +13,10 @@ use baton_kernel_cache::duties::Position;
 use parking_lot::Mutex;
 
 use super::Caches;
-use super::errands::this_thread;
+use super::errands::{look_up_path, this_thread};
 use crate::caller::stacks;
 
-const NAME: &[u8] = b".baton-trial";
+const NAME: &str = ".baton-trial";
 /// How often we look for the trial's thread to have gone to sleep.
 const LOOKS: usize = 100_000;
 const LOOK_EVERY: Duration = Duration::from_micros(100);
@@ -87,7 +87,7 @@ impl Caches {
         self.ledger().attrs_changing(NodeId::ROOT);
         self.forget_attrs(NodeId::ROOT);
         let (outcome, requests) =
-            self.trial.watch(|| probe.visit(NodeId::ROOT)?.make_directory(NAME));
+            self.trial.watch(|| probe.visit(NodeId::ROOT)?.make_directory(NAME.as_bytes()));
         self.ledger().attrs_changed(NodeId::ROOT);
         match requests[..] {
             [.., Some(Position::Walking), None, Some(Position::Elsewhere)] => true,
@@ -101,8 +101,9 @@ impl Caches {
     fn notices_find_absent_names(&self) -> bool {
         // If memory is short, the kernel may have let go of the name by itself.
         (0..3).any(|_| {
-            let (_, requests) = self.trial.watch(|| self.look_up_path([NAME]));
-            !requests.contains(&None) || self.kernel.notify(Notice::Name(NodeId::ROOT, NAME))
+            let (_, requests) = self.trial.watch(|| look_up_path(&self.mountpoint.join(NAME)));
+            !requests.contains(&None)
+                || self.kernel.notify(Notice::Name(NodeId::ROOT, NAME.as_bytes()))
         })
     }
 }
