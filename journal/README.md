@@ -38,6 +38,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Sync on old kernels](sync-on-old-kernels.md) | One dirty page on the loop device, and the races around it |
 | [Name timeouts](name-timeouts.md) | Why the kernel keeps a name for only 0.25 s, and what that costs |
 | [Long names](long-names.md) | Names that last until they are revoked, with the directory's attributes as the lease check |
+| [Names without watching threads](late-threads.md) | Timeouts only under the directory's lock, one gate for all names, and calls that the mount makes on itself |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Mapped pages](mapped-pages.md) | Finding the stores in a page exactly and in bounded memory, and what Linux 6.1 adds to that |
 | [Late sizes](late-sizes.md) | Proving that the kernel has taken an answer in, and telling a rollback from a truncate, without watching threads |

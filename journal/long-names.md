@@ -1,5 +1,7 @@
 # Long names
 
+[A later entry](late-threads.md) replaces the watching of threads and the second tries that this one describes.
+
 ## The problem
 The kernel keeps a name for [only 0.25 s](name-timeouts.md), because dropping one needs its directory's lock. So a warm render task spends
 about 300 of its 464 FUSE requests on lookups, and a loop of `stat` falls off a cliff once a pass takes longer than the timeout.
