@@ -33,8 +33,8 @@ enum Command {
         label: String,
         #[arg(long)]
         history: PathBuf,
-        /// takeover, detour, outage, store-full, reserve-only, harmless, or with :SEAT hindered, silent, cut-off,
-        /// evicted, revoked or killed
+        /// takeover, detour, outage, witnesses-lost, store-full, reserve-only, store-refuses, harmless, or
+        /// with :SEAT hindered, silent, cut-off, evicted, revoked or killed
         #[arg(long, required_unless_present = "mended")]
         effect: Option<Effect>,
         #[arg(long, conflicts_with = "effect")]
@@ -68,6 +68,9 @@ enum Command {
         #[arg(long)]
         exclusive: bool,
     },
+    /// Count in a shared mapping of a file. A load starts this
+    #[command(hide = true)]
+    Count { file: PathBuf, lane: usize },
 }
 
 fn main() -> Result<ExitCode> {
@@ -75,6 +78,7 @@ fn main() -> Result<ExitCode> {
         Command::Run(options) => run(&options)?,
         Command::Record(options) => load::record(&options).map(|()| true)?,
         Command::HoldLock { exclusive } => load::hold_lock(exclusive).map(|()| true)?,
+        Command::Count { file, lane } => load::count(&file, lane).map(|()| true)?,
         Command::Note { label, history, effect, at, .. } => {
             let at = at.map_or_else(history::now, |at| history::nanos(Duration::from_secs_f64(at)));
             Writer::open(&history, "faults", true)?.write_through(&match effect {
@@ -123,8 +127,9 @@ fn judge(
     clock_error: Duration,
     leases: Leases,
 ) -> Result<(Figures, String)> {
-    let history = History::load(folders, history::nanos(clock_error))?;
+    let mut history = History::load(folders, history::nanos(clock_error))?;
     ensure!(!history.ops.is_empty() || !history.damage.is_empty(), "the history is empty");
+    judge::undo_lost_answers(&mut history, leases);
     let verdict = judge::judge(&history, leases);
     let figures = verdict.figures(&history);
     let mut report = figures.to_string();

@@ -18,6 +18,7 @@ pub enum Promise {
     Buffered,
     Unlinked,
     Mapped,
+    Programs,
     Locks,
     Revoked,
     NoFailure,
@@ -29,7 +30,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 22] = [
+    pub const ALL: [Promise; 23] = [
         Promise::Durable,
         Promise::Fresh,
         Promise::Monotonic,
@@ -44,6 +45,7 @@ impl Promise {
         Promise::Buffered,
         Promise::Unlinked,
         Promise::Mapped,
+        Promise::Programs,
         Promise::Locks,
         Promise::Revoked,
         Promise::NoFailure,
@@ -97,8 +99,9 @@ impl Promise {
             ),
             Promise::FullStore => (
                 "full store",
-                "A full store fails a change with ENOSPC. Reads and removals never fail for it, and do not \
-                 wait while the room that is kept for deleting is left.",
+                "A store that is full or refuses drops no write, and fails a call within the bound, only while \
+                 it lasts. A read fails only if it needs writes that are being kept, and a removal \
+                 or a lock only if the reserve is gone.",
             ),
             Promise::Contained => (
                 "contained",
@@ -124,7 +127,9 @@ impl Promise {
                 "Creates, links, renames and unlinks are atomic to every observer and durable when \
                  they return, across shards. A listing misses and doubles nothing. A race for a name \
                  has one winner. Renames never make a cycle, rmdir takes only what is empty, and \
-                 inode numbers are stable and never used twice.",
+                 inode numbers are stable and never used twice. With witnesses, only the loss of \
+                 three servers undoes an answer, only one of the last moment that no sync has \
+                 covered, and every client that was given it reports that.",
             ),
             Promise::Buffered => (
                 "buffer_names",
@@ -140,6 +145,12 @@ impl Promise {
                 "A mapping or sendfile lags another client's write by a moment at most, unless its \
                  mount is frozen.",
             ),
+            Promise::Programs => (
+                "programs",
+                "SQLite, in both journal modes, and a program with a shared mapping keep every commit \
+                 that they acknowledged, and pass their own checks, as do git, tar and rsync. A mapping \
+                 never goes back to older bytes. After an expiry or a full store, new programs work.",
+            ),
             Promise::Locks => (
                 "locks",
                 "A lock has one holder, unless all share it, until it lets go or its lease ends, and \
@@ -150,8 +161,9 @@ impl Promise {
             }
             Promise::NoFailure => (
                 "no failure",
-                "No call fails unless its own client was unreachable for a write lease or the store \
-                 is full. An outage expires nobody.",
+                "No call fails unless its own client was unreachable for a write lease, the store \
+                 says no, or three servers were lost. An outage, a slow store or a lost gateway fails \
+                 nothing and expires nobody. Only a removed file gives ESTALE, after an expiry.",
             ),
             Promise::NoHang => (
                 "no hang",

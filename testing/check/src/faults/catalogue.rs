@@ -13,7 +13,9 @@ use super::strike::{Reach, Strike, Way};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Target {
     Servers,
+    Gateways,
     Client,
+    Programs,
     Store,
     Network,
     Clock,
@@ -49,6 +51,10 @@ const fn on_two_mounts(name: &'static str, cause: fn(&Strike) -> Result<()>) -> 
 
 const fn on_library(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
     Fault { name, target: Target::Client, possible: |options| options.libraries > 0, cause }
+}
+
+const fn on_gateways(name: &'static str, cause: fn(&Strike) -> Result<()>) -> Fault {
+    Fault { name, target: Target::Gateways, possible: |options| options.gateways > 0, cause }
 }
 
 pub const FAULTS: &[Fault] = {
@@ -122,6 +128,20 @@ pub const FAULTS: &[Fault] = {
             s.pause_servers(s.everyone(), s.past_write_lease())
         }),
         fault("power-cut", Everything, |s| s.cut_power()),
+        on_gateways("kill-gateway", |s| s.kill_gateways(&s.a_gateway(), s.past_takeover())),
+        on_gateways("kill-all-gateways", |s| {
+            s.kill_gateways(&s.every_gateway(), s.past_takeover())
+        }),
+        on_gateways("pause-gateway", |s| s.pause_gateways(&s.a_gateway())),
+        on_gateways("pause-all-gateways", |s| s.pause_gateways(&s.every_gateway())),
+        on_gateways("isolate-gateway", |s| s.cut_gateway(Reach::All, Way::Both)),
+        on_gateways("mute-gateway", |s| s.cut_gateway(Reach::All, Way::Out)),
+        Fault {
+            possible: |options| options.gateways > 0 && options.store == store::Kind::Rados,
+            ..on_gateways("gateway-from-store", |s| s.cut_gateway(Reach::Store, Way::Both))
+        },
+        on_directory(fault("refusing-store", Store, |s| s.refuse_writes())),
+        Fault { target: Programs, ..on_mount("starve-programs", |s| s.starve_programs()) },
     ]
 };
 
@@ -134,4 +154,6 @@ pub const EXTREMES: &[Fault] = &[
     on_directory(fault("lose-directory", Target::Everything, |s| s.spoil_relic(false))),
     on_directory(fault("damage-directory", Target::Everything, |s| s.spoil_relic(true))),
     on_directory(fault("make-room", Target::Everything, |s| s.make_room())),
+    // Longer than a minute, after which clients once gave up on an upload.
+    fault("long-stall", Target::Store, |s| s.stall_store(Duration::from_secs(75))),
 ];

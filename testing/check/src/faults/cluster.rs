@@ -6,17 +6,18 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
 
 use super::Options;
+use super::clients::Occupant;
 use super::lab::{Host, PATIENCE, output, shell, wait_for};
 use super::store::Store;
-use crate::history::{Call, Effect, Line, Reply, Seat, Stamp, WITH_THE_REST, Writer, now};
+use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
 
 pub const FIRST_PORT: u16 = 7400;
 pub const RESTING_SHOT: &str = "/c";
@@ -28,28 +29,21 @@ pub struct Cluster<'a> {
     pub store: Store,
     pub notes: Writer,
     pub servers: Vec<Host>,
+    pub gateways: Vec<Host>,
     pub seats: Vec<Host>,
     operator: Host,
-    dir: PathBuf,
-    seed: u64,
+    pub dir: PathBuf,
+    pub seed: u64,
     /// By name: a host's own for its `baton`, and `load-SEAT` for a recorder.
     running: Mutex<BTreeMap<String, Child>>,
-    clients: AtomicU32,
-    occupants: Mutex<BTreeMap<Seat, Occupant>>,
+    pub clients: AtomicU32,
+    pub occupants: Mutex<BTreeMap<Seat, Occupant>>,
     /// Of the servers that have left the first one.
     ports: Mutex<BTreeMap<String, u16>>,
     /// Whoever moves [`RESTING_SHOT`] holds this for reading.
     pub resting_shot: RwLock<()>,
     /// Odd while the power is off, or an object of the store is spoilt on purpose.
     pub store_switched: AtomicU32,
-}
-
-/// Who is in a seat now.
-struct Occupant {
-    /// In the history.
-    number: u32,
-    /// In `baton clients`.
-    name: String,
 }
 
 impl<'a> Cluster<'a> {
@@ -62,6 +56,7 @@ impl<'a> Cluster<'a> {
             store: Store::start(options.store, options.data_apart, dir.join("store"))?,
             notes: Writer::open(&dir.join("history"), "faults", false)?,
             servers: hosts("server", options.servers, 10)?,
+            gateways: hosts("gateway", options.gateways, 70)?,
             seats: hosts("seat", usize::from(options.mounts + options.libraries), 100)?,
             operator: Host::plug_in("operator".into(), 2)?,
             dir,
@@ -74,19 +69,27 @@ impl<'a> Cluster<'a> {
             store_switched: 0.into(),
         };
         fs::create_dir_all(cluster.dir.join("log"))?;
-        for host in cluster.servers.iter().chain(&cluster.seats) {
+        shell(&format!(
+            "mkdir '{0}'; mount --bind --make-shared '{0}' '{0}'",
+            cluster.dir.join("mnt").display()
+        ))?;
+        for host in cluster.hosts() {
             fs::create_dir_all(cluster.disk(host))?;
             cluster.set_clock(host, 0)?;
         }
         let lease = |lease| humantime::format_duration(lease).to_string();
         let (read, write) = (lease(options.leases.read_lease), lease(options.leases.write_lease));
         let url = cluster.store.url();
-        let mut format = vec!["format", &url, "--read-lease", &read, "--write-lease", &write];
-        format.extend(options.witnesses.then_some("--witnesses=on"));
+        let witnesses = if options.no_witnesses { "--witnesses=off" } else { "--witnesses=on" };
+        let format = ["format", &url, "--read-lease", &read, "--write-lease", &write, witnesses];
         cluster.baton(PATIENCE, &format)?;
         cluster.issue(&cluster.operator, "admin")?;
         cluster.seats.iter().try_for_each(|seat| cluster.issue(seat, "read-write"))?;
         Ok(cluster)
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.servers.iter().chain(&self.seats).chain(&self.gateways)
     }
 
     fn credential(&self, host: &Host) -> PathBuf {
@@ -100,19 +103,6 @@ impl<'a> Cluster<'a> {
         self.baton(PATIENCE, &words).map(drop)
     }
 
-    /// Every option of a mount has a seat, and the seed says which library buffers names.
-    fn flavour(&self, seat: Seat) -> &'static str {
-        match seat.checked_sub(self.options.mounts) {
-            None => ["plain", "buffer-names", "sync-close", "no-loop"][usize::from(seat % 4)],
-            Some(library) if seat > 0 && u64::from(library) == self.seed % 3 => "buffer-names",
-            Some(_) => "plain",
-        }
-    }
-
-    pub fn client_name(&self, seat: Seat) -> String {
-        self.occupants.lock().expect("no panics")[&seat].name.clone()
-    }
-
     pub fn history(&self) -> PathBuf {
         self.dir.join("history")
     }
@@ -122,15 +112,7 @@ impl<'a> Cluster<'a> {
         self.dir.join("disks").join(&host.name)
     }
 
-    fn mountpoint(&self, seat: Seat) -> PathBuf {
-        self.dir.join(format!("mnt/{seat}"))
-    }
-
-    pub fn is_mount(&self, seat: Seat) -> bool {
-        seat < self.options.mounts
-    }
-
-    fn addresses(&self) -> String {
+    pub fn addresses(&self) -> String {
         self.servers.iter().map(|server| self.address(server)).collect::<Vec<_>>().join(",")
     }
 
@@ -198,11 +180,15 @@ impl<'a> Cluster<'a> {
         )
     }
 
-    fn on(&self, host: &Host) -> Command {
+    pub fn on(&self, host: &Host) -> Command {
+        self.on_within(host, &[])
+    }
+
+    /// `namespaces` are further options of `unshare`.
+    pub fn on_within(&self, host: &Host, namespaces: &[&str]) -> Command {
         let (mut command, disk) = (host.command(), self.disk(host));
         let uptime = self.host_rng(host).u32(..10_000_000).to_string();
-        command.args([
-            "unshare",
+        command.arg("unshare").args(namespaces).args([
             "--time",
             "--fork",
             "--monotonic",
@@ -231,7 +217,7 @@ impl<'a> Cluster<'a> {
         command
     }
 
-    fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
+    pub fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
         let log = File::options()
             .create(true)
             .append(true)
@@ -281,115 +267,49 @@ impl<'a> Cluster<'a> {
         self.spawn(&host.name, command.args(["--listen", &self.address(host)]))
     }
 
+    pub fn start_gateway(&self, host: &Host) -> Result<()> {
+        let mut command = self.on(host);
+        command.arg(self.options.baton()).args([
+            "gateway",
+            &self.store.url(),
+            "--name",
+            &host.name,
+        ]);
+        // One has so little room that it is often busy, and must read most blocks from the store.
+        if self.gateways.first() != Some(host) {
+            command.args([
+                "--cache=4MiB",
+                "--block-buffers=16MiB",
+                "--uncommitted-per-session=32MiB",
+            ]);
+        }
+        self.spawn(&host.name, command.args(["--listen", &self.address(host)]))
+    }
+
+    pub fn start_gateways(&self) -> Result<()> {
+        self.gateways.iter().try_for_each(|gateway| self.start_gateway(gateway))
+    }
+
+    /// It waits for the gateways too, since a mount that finds none keeps to the store for good.
     pub fn await_servers(&self) -> Result<()> {
-        wait_for("every server to be up", || {
+        wait_for("every server and gateway to be up", || {
             let status = self.baton(Duration::from_secs(5), &["status", "--json"]).ok();
             let status =
                 status.and_then(|text| serde_json::from_str::<serde_json::Value>(&text).ok());
-            let servers = status.as_ref().and_then(|status| status["servers"].as_array());
-            servers.is_some_and(|all| {
-                all.iter().filter(|s| s["up"] == true).count() == self.servers.len()
-            })
+            let up = |kind: &str| {
+                let all = status.as_ref().and_then(|status| status[kind].as_array());
+                all.into_iter().flatten().filter(|one| one["up"] == true).count()
+            };
+            up("servers") == self.servers.len() && up("gateways") == self.gateways.len()
         })
     }
 
-    /// The process that holds a seat's caches and leases.
-    pub fn client_process(&self, seat: Seat) -> String {
-        format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
+    pub fn was_started(&self, name: &str) -> bool {
+        self.running.lock().expect("no panics").contains_key(name)
     }
 
-    fn mount(&self, seat: Seat, client: &str) -> Result<()> {
-        let mountpoint = self.mountpoint(seat);
-        fs::create_dir_all(&mountpoint)?;
-        let mut command = self.on(&self.seats[usize::from(seat)]);
-        command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
-        // A small memory, so that the cache on disk is used.
-        command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
-        let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
-        command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
-        let name = self.client_process(seat);
-        self.spawn(&name, &mut command)?;
-        let entry = format!(" {} ", mountpoint.display());
-        wait_for("a mount", || {
-            // It refuses to start while no server answers, which another fault may be seeing to.
-            if self.exit_status(&name).is_some_and(|status| status.code() == Some(1)) {
-                let _ = self.spawn(&name, &mut command);
-            }
-            fs::read_to_string("/proc/mounts").is_ok_and(|all| all.contains(&entry))
-        })
-    }
-
-    /// Starts `baton-check record PART` in a seat, after its mount if that is not running.
-    pub fn record(&self, part: &str, seat: Seat) -> Result<()> {
-        let this = std::env::current_exe()?;
-        let number = self.clients.fetch_add(1, Ordering::Relaxed);
-        let mounted =
-            self.running.lock().expect("no panics").contains_key(&self.client_process(seat));
-        let mut occupants = self.occupants.lock().expect("no panics");
-        let name = occupants.remove(&seat).filter(|_| mounted).map(|occupant| occupant.name);
-        let name = name.unwrap_or(format!("client-{number}"));
-        occupants.insert(seat, Occupant { number, name: name.clone() });
-        drop(occupants);
-        let mut command;
-        if self.is_mount(seat) {
-            if !mounted {
-                self.mount(seat, &name)?;
-            }
-            command = Command::new(this);
-            command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
-        } else {
-            command = self.on(&self.seats[usize::from(seat)]);
-            command.arg(this).args(["record", part, "--servers", &self.addresses()]);
-            command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
-        }
-        command.arg("--history").arg(self.history()).args([
-            format!("--client={number}"),
-            format!("--flavour={}", self.flavour(seat)),
-            format!("--seat={seat}"),
-            format!("--seats={}", self.seats.len()),
-            format!("--seed={}", self.seed),
-            format!("--seconds={}", u32::MAX),
-        ]);
-        self.spawn(&format!("load-{seat}"), &mut command)
-    }
-
-    fn exit_status(&self, name: &str) -> Option<ExitStatus> {
+    pub fn exit_status(&self, name: &str) -> Option<ExitStatus> {
         self.running.lock().expect("no panics").get_mut(name)?.try_wait().ok()?
-    }
-
-    pub fn await_record(&self, seat: Seat) -> Result<()> {
-        let name = format!("load-{seat}");
-        wait_for(&format!("{name} to finish"), || self.exit_status(&name).is_some())?;
-        let status = self.exit_status(&name);
-        self.running.lock().expect("no panics").remove(&name);
-        ensure!(status.is_some_and(|status| status.success()), "{name} failed; see its log");
-        Ok(())
-    }
-
-    pub fn kill_client(&self, seat: Seat) {
-        self.signal(&self.client_process(seat), Signal::KILL);
-        self.signal(&format!("load-{seat}"), Signal::KILL);
-        if self.is_mount(seat) {
-            // Forcing aborts the connection, which frees whatever still waits on it.
-            let _ = shell(&format!("umount -cifl '{}'", self.mountpoint(seat).display()));
-        }
-        self.kill(&self.client_process(seat));
-        self.kill(&format!("load-{seat}"));
-    }
-
-    /// Ends the load, and then records `umount` as its client's last sync.
-    pub fn unmount(&self, seat: Seat) -> Result<()> {
-        self.kill(&format!("load-{seat}"));
-        let stamp = Stamp::new(self.occupants.lock().expect("no panics")[&seat].number, u32::MAX);
-        self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
-        shell(&format!(
-            "timeout {} umount -ci '{}'",
-            PATIENCE.as_secs(),
-            self.mountpoint(seat).display()
-        ))?;
-        self.notes.write(&Line::End(stamp, now(), Reply::Done));
-        self.kill(&self.client_process(seat));
-        Ok(())
     }
 
     pub fn kill_all(&self) {

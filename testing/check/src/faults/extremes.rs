@@ -1,16 +1,17 @@
-//! Faults that are loads of an extreme size, and the loss of an object from the store.
+//! Faults that are loads of an extreme size, starved programs, and the loss of an object from the store.
 
 use std::fs;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::lab::{PATIENCE, wait_for};
+use super::lab::{PATIENCE, shell, wait_for};
 use super::strike::Strike;
 use crate::history::{Effect, Seat};
-use crate::load::Extreme;
 use crate::load::tree::{RELIC, relic_dir};
+use crate::load::{Extreme, PROGRAM_NAMES};
 
 impl Strike<'_> {
     /// Asks these clients for a load, and waits until all have finished it.
@@ -60,6 +61,41 @@ impl Strike<'_> {
             });
             std::thread::sleep(Duration::from_millis(100));
             self.ask(&[0], Extreme::ClaimHoard).and(killer.join().expect("faults do not panic"))
+        })
+    }
+
+    /// Gives the real programs only the idle time of one core, and keeps that core busy. Nobody may
+    /// wait for them. The check has a pid namespace of its own, so it finds no stranger by name.
+    pub fn starve_programs(&self) -> Result<()> {
+        let allowed = sched_getaffinity(None)?;
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let (core, mut busy) = (cores[self.below(cores.len())], CpuSet::new());
+        busy.set(core);
+        let schedule = |policy: &str, cores: &[usize]| {
+            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+            shell(&format!(
+                "for pid in $(grep -lsxE '{}' /proc/[0-9]*/comm | cut -d / -f 3); do
+                   taskset -apc {} $pid && chrt --{policy} -ap 0 $pid || true
+                 done",
+                PROGRAM_NAMES.join("|"),
+                cores.join(",")
+            ))
+        };
+        self.noted(Effect::Harmless, &format!("on core {core}"), || {
+            let deadline = Instant::now() + self.past_takeover();
+            std::thread::scope(|threads| {
+                for _ in 0..8 {
+                    threads.spawn(|| {
+                        sched_setaffinity(None, &busy).expect("the core is allowed");
+                        while Instant::now() < deadline {}
+                    });
+                }
+                while Instant::now() < deadline {
+                    schedule("idle", &[core])?;
+                    std::thread::sleep(Duration::from_millis(500));
+                }
+                schedule("other", &cores).map(drop)
+            })
         })
     }
 

@@ -85,6 +85,10 @@ impl Host {
         Ok(Host { name, address })
     }
 
+    pub fn names<'a>(hosts: &[&'a Host]) -> Vec<&'a str> {
+        hosts.iter().map(|host| host.name.as_str()).collect()
+    }
+
     pub fn hub() -> Host {
         Host { name: "store".into(), address: HUB.into() }
     }

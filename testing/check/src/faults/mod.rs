@@ -1,8 +1,10 @@
 //! A whole cluster on one machine, under load, with moves and faults throughout.
 
 mod catalogue;
+mod clients;
 mod cluster;
 mod extremes;
+mod gateways;
 mod lab;
 mod store;
 mod strike;
@@ -20,7 +22,7 @@ use serde_json::Value;
 
 use crate::history::{Effect, Line, SECOND, Seat, now};
 use crate::judge::Leases;
-use crate::load::tree::{JOBS_PATH, SHOTS};
+use crate::load::tree::{JOBS_PATH, PROGRAMS_PATH, SHOTS};
 pub use catalogue::{EXTREMES, FAULTS};
 use catalogue::{Fault, Target};
 use cluster::Cluster;
@@ -65,7 +67,10 @@ pub struct Options {
     pub keep: bool,
     #[arg(long, default_value_t = 5)]
     servers: usize,
-    /// They take turns at being plain, `buffer_names`, `sync_close` and `no_loop`
+    #[arg(long, default_value_t = 2)]
+    gateways: usize,
+    /// They take turns at being ordinary, in a pid namespace, `sync_close` with `direct`, and `no_loop`.
+    /// All but one in four have `buffer_names` and `long_names`
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(0..50))]
     mounts: Seat,
     /// Clients through the library. The last of them cheats
@@ -73,9 +78,9 @@ pub struct Options {
     libraries: Seat,
     #[command(flatten)]
     pub leases: Leases,
-    /// Format the file system to answer early. The judge still counts every lost answer as a failure
+    /// Format without witnesses, so that losing every server may lose no answer
     #[arg(long)]
-    witnesses: bool,
+    no_witnesses: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,
@@ -137,6 +142,7 @@ pub fn round(options: &Options, dir: &Path, seed: u64, length: Duration) -> Resu
 fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -> Result<()> {
     let mut seats = 0..cluster.seats.len() as Seat;
     cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
+    cluster.start_gateways()?;
     cluster.await_servers()?;
     cluster.record("prepare", 0)?;
     cluster.await_record(0)?;
@@ -153,7 +159,9 @@ fn exercise(cluster: &Cluster, faults: &[&Fault], seed: u64, length: Duration) -
             threads.spawn(move || keep_moving(cluster, calm, rng));
         }
         let (chores, calm) = (rng.fork(), &calm);
-        threads.spawn(move || move_jobs(cluster, calm, Rng::with_seed(!seed)));
+        for (path, seed) in [(JOBS_PATH, !seed), (PROGRAMS_PATH, !seed >> 1)] {
+            threads.spawn(move || move_slowly(cluster, path, calm, Rng::with_seed(seed)));
+        }
         threads.spawn(move || do_chores(cluster, calm, chores));
         let survived = cause_faults(cluster, faults, &mut rng, length);
         calm.store(true, Ordering::Relaxed);
@@ -231,9 +239,9 @@ fn keep_moving(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
     }
 }
 
-/// The jobs' files are in no shot, and have a slower mover of their own.
-fn move_jobs(cluster: &Cluster, calm: &AtomicBool, mut rng: Rng) {
-    let path = format!("/{JOBS_PATH}");
+/// The files of the jobs and of the programs are in no shot, and have slower movers of their own.
+fn move_slowly(cluster: &Cluster, path: &str, calm: &AtomicBool, mut rng: Rng) {
+    let path = format!("/{path}");
     while !calm.load(Ordering::Relaxed) {
         let to = &cluster.servers[rng.usize(..cluster.servers.len())].name;
         if cluster.disturb(Duration::from_secs(3), &path, &["move", &path, "--to", to]) {

@@ -168,6 +168,13 @@ impl Store {
         })
     }
 
+    /// While it refuses, the directory store can be read, and every write fails for want of a right.
+    pub fn refuse(&self, refusing: bool) -> Result<()> {
+        // Files vanish under the first pass, and the second finds those that were made behind it.
+        let pass = format!("chattr -Rf {}i ext4/store* || true", if refusing { '+' } else { '-' });
+        self.run(&format!("{pass}\n{pass}"))
+    }
+
     /// Takes all of the directory store's room but this much. `fill(false)` gives it back.
     pub fn leave(&self, mebibytes: u64) -> Result<()> {
         self.run(&format!(

@@ -126,13 +126,23 @@ impl<'a> Strike<'a> {
     fn lose_servers(&self, victims: &[&Host], story: impl FnOnce() -> Result<()>) -> Result<()> {
         let effect =
             if victims.len() > self.minority() { Effect::Outage } else { Effect::Takeover };
-        let names: Vec<_> = victims.iter().map(|victim| victim.name.as_str()).collect();
-        self.noted(effect, &names.join(" "), story)
+        self.noted(effect, &Host::names(victims).join(" "), story)
+    }
+
+    /// Runs the killing of so many servers. Three can be a server and both of its witnesses.
+    fn killing(&self, count: usize, kill: impl FnOnce() -> Result<()>) -> Result<()> {
+        if count < 3 || self.cluster.options.no_witnesses {
+            return kill();
+        }
+        self.noted_as(format!("{WITH_THE_REST}, {count} servers"), Effect::WitnessesLost, kill)
     }
 
     fn kill_then(&self, victims: &[&Host], meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         self.lose_servers(victims, || {
-            victims.iter().for_each(|victim| self.cluster.signal(&victim.name, Signal::KILL));
+            self.killing(victims.len(), || {
+                victims.iter().for_each(|victim| self.cluster.signal(&victim.name, Signal::KILL));
+                Ok(())
+            })?;
             victims.iter().for_each(|victim| self.cluster.kill(&victim.name));
             meanwhile()?;
             victims.iter().try_for_each(|victim| self.cluster.start_server(victim))
@@ -194,7 +204,7 @@ impl<'a> Strike<'a> {
         })
     }
 
-    fn pause(&self, processes: &[&str], length: Duration) -> Result<()> {
+    pub fn pause(&self, processes: &[&str], length: Duration) -> Result<()> {
         processes.iter().for_each(|name| self.cluster.signal(name, Signal::STOP));
         wait(length)?;
         processes.iter().for_each(|name| self.cluster.signal(name, Signal::CONT));
@@ -203,8 +213,7 @@ impl<'a> Strike<'a> {
 
     pub fn pause_servers(&self, count: usize, length: Duration) -> Result<()> {
         let victims = self.victims(count);
-        let names: Vec<_> = victims.iter().map(|victim| victim.name.as_str()).collect();
-        self.lose_servers(&victims, || self.pause(&names, length))
+        self.lose_servers(&victims, || self.pause(&Host::names(&victims), length))
     }
 
     /// When it wakes, the records after its own last are gone. Only a busy log is
@@ -251,13 +260,19 @@ impl<'a> Strike<'a> {
         partition.mend()
     }
 
+    pub fn cut_off(&self, victims: &[&Host], reach: Reach, way: Way) -> Result<()> {
+        let hub = Host::hub();
+        let others: Vec<_> = match reach {
+            Reach::Servers => self.cluster.servers.iter().collect(),
+            Reach::Store => vec![&hub],
+            Reach::All => self.cluster.hosts().chain([&hub]).collect(),
+        };
+        self.cut(victims, &others, way, self.past_takeover())
+    }
+
     pub fn cut_servers(&self, count: usize, reach: Reach, way: Way) -> Result<()> {
-        let (victims, hub) = (self.victims(count), Host::hub());
-        let mut others = Vec::new();
-        others.extend(self.cluster.servers.iter().filter(|_| reach != Reach::Store));
-        others.extend(self.cluster.seats.iter().filter(|_| reach == Reach::All));
-        others.extend((reach != Reach::Servers).then_some(&hub));
-        self.lose_servers(&victims, || self.cut(&victims, &others, way, self.past_takeover()))
+        let victims = self.victims(count);
+        self.lose_servers(&victims, || self.cut_off(&victims, reach, way))
     }
 
     /// The script sees to its disk before the next client takes the seat.
@@ -324,11 +339,12 @@ impl<'a> Strike<'a> {
         })
     }
 
-    /// It must carry on by way of a server.
+    /// It loses the gateways too, and must carry on by way of a server.
     pub fn cut_client_from_store(&self) -> Result<()> {
-        let (seat, host) = self.a_seat();
+        let ((seat, host), hub) = (self.a_seat(), Host::hub());
+        let ways: Vec<_> = self.cluster.gateways.iter().chain([&hub]).collect();
         self.noted(Effect::Detour, &format!("seat {seat}"), || {
-            self.cut(&[host], &[&Host::hub()], Way::Both, self.past_takeover())
+            self.cut(&[host], &ways, Way::Both, self.past_takeover())
         })
     }
 
@@ -372,6 +388,14 @@ impl<'a> Strike<'a> {
         })
     }
 
+    pub fn refuse_writes(&self) -> Result<()> {
+        self.noted(Effect::StoreRefuses, "store", || {
+            self.cluster.store.refuse(true)?;
+            wait(self.past_takeover())?;
+            self.cluster.store.refuse(false)
+        })
+    }
+
     pub fn hit_daemon(&self, daemon: &str, signal: Signal) -> Result<()> {
         let store = &self.cluster.store;
         self.noted(Effect::Outage, daemon, || {
@@ -397,14 +421,14 @@ impl<'a> Strike<'a> {
         })
     }
 
-    /// Every connection to every server ends at once, with whatever was in it, three times.
+    /// Every connection to every server and gateway ends at once, with whatever was in it, three times.
     pub fn reset_connections(&self) -> Result<()> {
         let ours = |end| format!("( {end} >= :{FIRST_PORT} and {end} < :{} )", FIRST_PORT + 500);
         let filter = format!("{} or {}", ours("sport"), ours("dport"));
         self.noted(Effect::Takeover, "every server", || {
             for _ in 0..3 {
-                for server in &self.cluster.servers {
-                    output(server.command().args(["ss", "-tK", "state", "established", &filter]))?;
+                for host in self.cluster.servers.iter().chain(&self.cluster.gateways) {
+                    output(host.command().args(["ss", "-tK", "state", "established", &filter]))?;
                 }
                 wait(Duration::from_millis(1500))?;
             }
@@ -424,7 +448,7 @@ impl<'a> Strike<'a> {
     }
 
     pub fn jump_clocks(&self) -> Result<()> {
-        let hosts = || self.cluster.servers.iter().chain(&self.cluster.seats);
+        let hosts = || self.cluster.hosts();
         self.noted(Effect::Harmless, "every host, by up to an hour each way", || {
             for _ in 0..3 {
                 for host in hosts() {
@@ -442,11 +466,15 @@ impl<'a> Strike<'a> {
         self.noted(Effect::Outage, "everything", || {
             cluster.note_all_killed(self.kind);
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
-            cluster.store.cut_power()?;
-            cluster.kill_all();
+            self.killing(self.everyone(), || {
+                cluster.store.cut_power()?;
+                cluster.kill_all();
+                Ok(())
+            })?;
             cluster.store.restore_power()?;
             cluster.store_switched.fetch_add(1, Ordering::Relaxed);
             cluster.servers.iter().try_for_each(|server| cluster.start_server(server))?;
+            cluster.start_gateways()?;
             cluster.await_servers()
         })?;
         meanwhile()
@@ -462,7 +490,7 @@ fn on_disk(cluster: &Cluster, host: &Host, script: &str) -> Result<()> {
     shell(&format!("disk='{}'\n{script}", cluster.disk(host).display())).map(drop)
 }
 
-fn wait(length: Duration) -> Result<()> {
+pub fn wait(length: Duration) -> Result<()> {
     std::thread::sleep(length);
     Ok(())
 }

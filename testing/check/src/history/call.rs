@@ -106,6 +106,25 @@ pub enum Trial {
     Hoist,
 }
 
+/// A real program that checks itself. It runs on mounts only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Program {
+    /// SQLite with its rollback journal, on one database that all mounts share.
+    Rollback,
+    /// SQLite with a write-ahead log, on a database that only this seat uses.
+    Wal(Seat),
+    /// Counts in a shared mapping, beside another process of this seat.
+    Counter(Seat),
+}
+
+/// Tools that fill a new directory, check it, and remove it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Tool {
+    Git,
+    /// `tar` and `rsync`.
+    Archive,
+}
+
 /// A file that is written through handles. With a seat, only that seat writes it, so that it is
 /// buffered; without, everybody does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -292,6 +311,15 @@ pub enum Call {
     Try(Trial),
     /// Lists the directory whose object the store may lose, and reads the file in it.
     ReadRelic,
+    /// Starts a process of the program, which this thread's next commits use.
+    Start(Program),
+    /// Has that process add this call's stamp to its records, durably. `Taken` is a locked database.
+    Commit(Program),
+    /// The same, but the process is killed at some moment. `Absent` says that it had not answered.
+    KilledCommit(Program),
+    /// Has a new process check the program's files and list their `Records`.
+    Verify(Program),
+    Run(Tool),
 }
 
 impl Call {
@@ -319,6 +347,12 @@ impl Call {
         matches!(self, Read(..) | Peek(..) | Tail(..) | Stat(_) | Get(_) | ReadAsset(_) | Inode(_))
             || matches!(self, Probe(_) | Fetch(_) | Grip(_) | Reread(_) | List(_))
             || matches!(self, Look(_) | Survey(_) | Roll | ReadRelic)
+    }
+
+    /// Whether a real program makes it, by many system calls that we do not see.
+    pub fn is_program(&self) -> bool {
+        use Call::*;
+        matches!(self, Start(_) | Commit(_) | KilledCommit(_) | Verify(_) | Run(_))
     }
 
     /// Whether all that it does is to unlink a name.
@@ -377,4 +411,8 @@ pub enum Reply {
     Count(u32),
     /// The call checked what it was told, and found this wrong.
     Wrong(String),
+    /// A program failed with these words. Like `Failed`, it needs a cause.
+    Complaint(String),
+    /// Never recorded. The judge puts it around an early answer that was lost with three servers.
+    Undone(Box<Reply>),
 }

@@ -13,17 +13,20 @@ pub enum Effect {
     Harmless,
     /// Servers are lost or cut off, and the rest can go on: one takeover's worth of time.
     Takeover,
-    /// A client reaches the servers but not the store: as much time, and no lease starts again.
+    /// A gateway is lost, or a client cannot reach the store: as much time, and no lease starts again.
     Detour,
     /// No majority, or no store: the time that it lasts.
     Outage,
     /// The machine itself stood still, clients included.
     Stall,
-    /// An outage in which writes may fail.
+    /// The moment at which three or more servers with witnesses die. It comes with an `Outage`.
+    WitnessesLost,
+    /// The store has no room at all. Calls that need it fail, within the bound, and nothing is lost.
     StoreFull,
-    /// Only the room that batonfs keeps for deleting is left. Writes may fail, and wait; reads and
-    /// removals may do neither.
+    /// The same, except that the room which batonfs keeps for removals and locks is left.
     ReserveOnly,
+    /// Like `StoreFull`, but the store refuses writes for another reason, and the error is `EIO`.
+    StoreRefuses,
     /// The store has lost the object of the directory that `ReadRelic` reads. That call may fail.
     RelicLost,
     /// The client reaches some servers only.
@@ -51,6 +54,8 @@ impl FromStr for Effect {
             "takeover" => Effect::Takeover,
             "detour" => Effect::Detour,
             "outage" => Effect::Outage,
+            "witnesses-lost" => Effect::WitnessesLost,
+            "store-refuses" => Effect::StoreRefuses,
             "store-full" => Effect::StoreFull,
             "reserve-only" => Effect::ReserveOnly,
             "hindered" => Effect::Hindered(seat()?),

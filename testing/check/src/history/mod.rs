@@ -23,7 +23,7 @@ pub type Time = u64;
 pub const NEVER: Time = Time::MAX;
 pub const SECOND: Time = 1_000_000_000;
 
-/// Labels a further effect of a fault that is noted already, so that it is counted once.
+/// Begins the label of a further effect of a fault that is noted already, so that it is counted once.
 pub const WITH_THE_REST: &str = "with the rest";
 
 pub fn nanos(duration: Duration) -> Time {
@@ -118,7 +118,7 @@ impl Op {
 
     /// Whether the caller cannot know if the call took effect.
     pub fn in_doubt(&self) -> bool {
-        matches!(self.reply, None | Some(Reply::Failed(_)))
+        matches!(self.reply, None | Some(Reply::Failed(_) | Reply::Complaint(_) | Reply::Undone(_)))
     }
 
     /// When the call has taken effect, if it ever does.
@@ -137,12 +137,18 @@ pub struct Fault {
 }
 
 impl Fault {
+    /// Whether no server can write its log, so that no write lease runs.
     pub fn is_outage(&self) -> bool {
-        matches!(self.effect, Effect::Outage) || self.is_full_store()
+        matches!(self.effect, Effect::Outage) || self.refusal().is_some()
     }
 
-    pub fn is_full_store(&self) -> bool {
-        matches!(self.effect, Effect::StoreFull | Effect::ReserveOnly)
+    /// The error with which a store that says no fails calls.
+    pub fn refusal(&self) -> Option<i32> {
+        match self.effect {
+            Effect::StoreFull | Effect::ReserveOnly => Some(libc::ENOSPC),
+            Effect::StoreRefuses => Some(libc::EIO),
+            _ => None,
+        }
     }
 }
 
@@ -237,10 +243,10 @@ impl History {
     }
 
     pub fn distinct_faults(&self) -> impl Iterator<Item = &Fault> {
-        self.faults.iter().filter(|fault| fault.label != WITH_THE_REST)
+        self.faults.iter().filter(|fault| !fault.label.starts_with(WITH_THE_REST))
     }
 
-    /// Whether a full store may fail or delay the call. A read by `copy_file_range` writes a copy.
+    /// Whether a full store may fail the call. A read by `copy_file_range` writes a copy.
     pub fn needs_room(&self, op: &Op) -> bool {
         !op.call.only_reads() && !op.call.only_removes()
             || self.means.get(&op.stamp) == Some(&Means::CopyFileRange)

@@ -1,11 +1,15 @@
-//! A fault may cost time. It makes a call fail only if the lease ran out or the store is full.
+//! A fault may cost time. It makes a call fail only if the lease ran out or the store says no.
 
 use std::collections::HashMap;
 
-use libc::{EIO, ENOENT, ENOSPC, ESTALE};
+use libc::{EIO, ENOENT, ENOMEM, ENOSPC, ESTALE};
 
+use super::creates::may_be_buffered;
+use super::footprint::Footprint;
 use super::{Case, Verdict};
-use crate::history::{Batch, Call, Effect, Fault, File, FrameName, Key, Op, Reply, Time, Trial};
+use crate::history::{
+    Batch, Call, Effect, Fault, File, FrameName, Key, Means, Op, Reply, Stamp, Through, Time, Trial,
+};
 use crate::load::tree::SLOTS;
 use crate::promise::Promise;
 
@@ -46,6 +50,8 @@ struct Concerns {
     gripped: HashMap<FrameName, Time>,
     planted: HashMap<Batch, Time>,
     descended: Time,
+    /// A rename of the two directories that was undone leaves one of them incomplete.
+    tangled: Option<Time>,
 }
 
 impl Concerns {
@@ -78,6 +84,8 @@ impl Concerns {
             Call::Put(Key::Saved(_)) => return self.unsynced(Some(File::Draft(op.stamp)), op),
             // A frame that has been renamed once has nothing left to lose.
             Call::Advance(frame, 1) => return self.unsynced(Some(File::Frame(frame)), op),
+            Call::Tangle if matches!(op.reply, Some(Reply::Undone(_))) => self.tangled = Some(now),
+            Call::Tangle => return self.tangled.unwrap_or(now),
             Call::Try(Trial::Descend) => self.descended = now,
             Call::Try(Trial::Hoist) => return self.descended,
             Call::Read(file @ File::Orphan(_), _) => {
@@ -102,34 +110,54 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let revokes = |fault: &&Fault| matches!(fault.effect, Effect::Revoked(_));
     let revocations: Vec<_> = history.faults.iter().filter(revokes).collect();
     let mut concerns = HashMap::<u32, Concerns>::new();
-    for op in history.ops.iter().filter(|op| !op.implied) {
+    // For each name that a later call will use, the calls that made it.
+    let mut makers = HashMap::<Stamp, Vec<&Op>>::new();
+    for op in history.ops.iter().filter(|op| !op.implied && !op.call.is_program()) {
         verdict.count(Promise::NoFailure);
-        let client = &history.clients[&op.client()];
-        let concerns = concerns.entry(client.number).or_default();
-        let since = concerns.since(op, history.durable.contains_key(&op.stamp));
-        let revocation = revocations.iter().find(|fault| trouble.revokes(fault, client.number));
+        let client = op.client();
+        let since =
+            concerns.entry(client).or_default().since(op, history.durable.contains_key(&op.stamp));
+        let makers = own_name(op).map(|name| makers.entry(name).or_default()).map(|makers| {
+            makers.push(op);
+            &makers[..makers.len() - 1]
+        });
+        let revocation = revocations.iter().find(|fault| trouble.revokes(fault, client));
         if let Some(revocation) = revocation.filter(|revocation| revocation.begin <= op.end) {
             check_revoked(case, revocation, op, verdict);
             continue;
         }
-        if trouble.store_was_full(op.begin, op.end) {
+        let refusal = trouble.refusals(op.begin, op.end).next();
+        if refusal.is_some() {
             verdict.count(Promise::FullStore);
         }
         let Some(Reply::Failed(errno)) = op.reply else { continue };
-        let full = trouble.store_was_full(since, op.end);
-        let expired = trouble.may_have_expired(client.number, since, op.end);
-        let excused = trouble.killed_at(client.number) <= op.end
+        let expired_since = |since| trouble.may_have_expired(client, since, op.end);
+        let excused = trouble.killed_at(client) <= op.end
+            || trouble
+                .refusals(op.begin, op.end)
+                .any(|fault| fault.refusal() == Some(errno) && may_be_refused(case, op, fault))
             || match errno {
                 EIO if op.call == Call::ReadRelic => {
-                    expired || trouble.relic_was_lost(since, op.end)
+                    expired_since(since) || trouble.relic_was_lost(since, op.end)
                 }
-                EIO => expired,
-                ENOSPC => full && history.needs_room(op),
-                ESTALE => expired,
-                // A file whose create was only buffered may be gone before it is used by name.
-                ENOENT if matches!(op.call, Call::Plant(_) | Call::Try(_)) => {
-                    client.buffers_names && (expired || full)
+                EIO => expired_since(since),
+                // A lookup that waited through an expiry must fail so, or Linux would make it again.
+                ENOMEM => {
+                    let mount = history.clients[&client].through == Through::Mount;
+                    mount && has_path(case, op) && expired_since(op.begin)
                 }
+                ESTALE => holds_removable_file(op) && expired_since(since),
+                ENOENT => match makers {
+                    Some(makers) if !makers.is_empty() => {
+                        makers.iter().any(|maker| case.made(maker).may_be_lost)
+                    }
+                    // The name was made earlier in the same call.
+                    _ if may_be_buffered(op, history) => expired_since(op.begin),
+                    _ => {
+                        (op.call.changes_names() || matches!(op.call, Call::Try(_)))
+                            && trouble.may_have_lost_answers(client, op.begin, op.end)
+                    }
+                },
                 _ => false,
             };
         if !excused {
@@ -139,13 +167,65 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 Call::Reread(_) | Call::Read(File::Orphan(_), _) | Call::Write(File::Orphan(_), _)
             );
             let promise = match errno {
-                EIO | ENOSPC if full => Promise::FullStore,
+                ENOSPC => Promise::FullStore,
+                EIO if trouble.refusals(since, op.end).next().is_some() => Promise::FullStore,
                 _ if nameless => Promise::Unlinked,
                 _ if op.call == Call::ReadRelic => Promise::Contained,
                 _ => Promise::NoFailure,
             };
             verdict.broken(promise, why, &[op]);
         }
+    }
+}
+
+/// The name that the call makes or uses, if no other client changes that name.
+fn own_name(op: &Op) -> Option<Stamp> {
+    match op.call {
+        Call::Open(File::Frame(name) | File::Draft(name)) | Call::Advance(name, _) => Some(name),
+        Call::Stock(name) | Call::Discard(name) | Call::Jostle(name, _) => Some(name),
+        Call::Put(Key::Saved(_)) => Some(op.stamp),
+        _ => None,
+    }
+}
+
+/// A copy opens its other file by path.
+fn has_path(case: &Case, op: &Op) -> bool {
+    Footprint::of(op, case.history).has_path()
+        || case.history.means.get(&op.stamp) == Some(&Means::CopyFileRange)
+}
+
+/// Whether the call uses a descriptor of a file that may have lost its last name. Only the write lease
+/// keeps such a file.
+fn holds_removable_file(op: &Op) -> bool {
+    use Call::*;
+    match op.call {
+        Reread(_) | Fetch(_) | Look(_) | Plant(_) | Try(_) | Read(File::Orphan(_), _) => true,
+        Get(key) | Put(key) => matches!(key, Key::Published(_) | Key::Saved(_)),
+        Open(_) => false,
+        _ => matches!(op.call.writes(), Some(File::Orphan(_) | File::Frame(_) | File::Draft(_))),
+    }
+}
+
+/// Whether a store that says no may fail this call. A read may fail only if it needs changes that are
+/// being kept, and a removal or a lock only if even the log is refused.
+fn may_be_refused(case: &Case, op: &Op, refusal: &Fault) -> bool {
+    use Call::*;
+    let log_is_refused = refusal.effect != Effect::ReserveOnly;
+    let is_kept = |file| case.fates.is_kept(file, op, &case.trouble);
+    let names_are_kept = || {
+        let (footprint, since) =
+            (Footprint::of(op, case.history), refusal.begin - case.trouble.allowance);
+        let mut clients = case.history.clients.keys();
+        log_is_refused || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
+    };
+    match op.call {
+        Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) | Get(_) => log_is_refused,
+        _ if case.history.needs_room(op) => true,
+        Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => is_kept(file),
+        Reread(name) => is_kept(File::Frame(name.0)),
+        Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),
+        Probe(_) | List(_) | Look(_) | Survey(_) | Roll => names_are_kept(),
+        _ => op.call.only_removes() && log_is_refused,
     }
 }
 

@@ -1,9 +1,9 @@
 //! From which moment each write has to be seen, and from which it may no longer take effect.
 //!
-//! A write is due when it returns. The one exception is a write whose client was in trouble before
-//! it had synced: that write is due when a sync vouches for it, and may otherwise be lost. Every
-//! sync that succeeds vouches for all that its client had written to the files that it covers,
-//! through whatever handle, and whatever errors were reported in between.
+//! A write is due when it returns, whatever becomes of the store. The one exception is a write whose
+//! client was in trouble before it had synced: that write is due when a sync vouches for it, and may
+//! otherwise be lost. Every sync that succeeds vouches for all that its client had written to the files
+//! that it covers, through whatever handle, and whatever errors were reported in between.
 
 use std::collections::{HashMap, HashSet};
 
@@ -78,6 +78,8 @@ pub struct Fates<'h> {
     no_loop: HashSet<u32>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
+    /// When a store that said no may have left a client with changes of a file that it could not send.
+    kept: HashMap<File, Vec<(u32, Time, Time)>>,
 }
 
 impl<'h> Fates<'h> {
@@ -86,7 +88,9 @@ impl<'h> Fates<'h> {
         let mut fates = Fates { no_loop, ..Fates::default() };
         for op in history.ops.iter().filter(|op| matches!(op.call, Call::Sync(_) | Call::SyncAll)) {
             let syncs = fates.syncs.entry((op.client(), op.call.writes())).or_default();
-            syncs.returned.extend(op.reply.is_some().then_some(op));
+            // A sync that the store refuses leaves the writes where they are.
+            let refused = !op.done() && trouble.refusals(op.begin, op.end).next().is_some();
+            syncs.returned.extend((op.reply.is_some() && !refused).then_some(op));
             syncs.succeeded.extend(op.done().then_some(op));
         }
         let expiries = Expiries::new(history, trouble);
@@ -101,7 +105,7 @@ impl<'h> Fates<'h> {
                 _ if handle.1.is_some() || matches!(op.call, Call::Put(_)) => {
                     let open = opens.get(&handle).copied();
                     let implied = history.durable.get(&op.stamp).map(|sync| implied[sync]);
-                    let fate = fates.decide(op, implied, trouble);
+                    let fate = fates.decide(op, implied, history, trouble);
                     let expiry = expiries.fencing(op, open, history);
                     let fate = Fate { open, expiry, ..fate };
                     let placed = fate.placed.min(fate.fenced_at());
@@ -114,7 +118,7 @@ impl<'h> Fates<'h> {
     }
 
     /// Of the syncs that cover a change, the first to return and the first to succeed. Even one that
-    /// fails waits until all that it covers is committed or lost.
+    /// fails waits until all that it covers is committed or lost, unless the store refuses it.
     pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
         // Without a loop device, `syncfs` starts to write dirty pages back, and waits for none.
         let unheard =
@@ -131,7 +135,13 @@ impl<'h> Fates<'h> {
         (first(|syncs| &syncs.returned), first(|syncs| &syncs.succeeded))
     }
 
-    fn decide(&mut self, write: &'h Op, implied: Option<&'h Op>, trouble: &Trouble) -> Fate<'h> {
+    fn decide(
+        &mut self,
+        write: &'h Op,
+        implied: Option<&'h Op>,
+        history: &History,
+        trouble: &Trouble,
+    ) -> Fate<'h> {
         use Call::{Backdate, Chmod, Chown, Put, Store, Truncate, TruncatePath};
         let client = write.client();
         let placed = if write.done() { write.end } else { trouble.void_by(write) };
@@ -145,14 +155,25 @@ impl<'h> Fates<'h> {
             expiry: None,
         };
         let unbuffered = matches!(write.call, Put(_) | Truncate(_) | TruncatePath(_))
-            || matches!(write.call, Backdate(_) | Chown(_) | Chmod(_));
-        let Some(file) = write.call.writes().filter(|_| !unbuffered) else { return fate };
-
+            || matches!(write.call, Chown(_) | Chmod(_))
+            || matches!(write.call, Backdate(_)) && !history.clients[&client].buffers_names;
+        let Some(file) = write.call.writes() else { return fate };
         let (returned, succeeded) = self.syncs_after(write);
         let returned = implied.filter(|sync| sync.done()).or(returned);
+        let buffered_until = returned.map_or(NEVER, |sync| sync.end);
+        let unsent_until = if unbuffered && write.done() { write.end } else { buffered_until };
+        if trouble.refusals(write.begin, unsent_until).next().is_some() {
+            let kept = self.kept.entry(file).or_default();
+            if kept.last().is_none_or(|&(by, _, to)| (by, to) != (client, unsent_until)) {
+                kept.push((client, write.begin, unsent_until));
+            }
+        }
+        if unbuffered {
+            return fate;
+        }
+
         fate.sync = implied.filter(|sync| sync.done()).or(succeeded).filter(|_| write.done());
         fate.doubted = returned.is_some_and(|sync| !sync.done());
-        let buffered_until = returned.map_or(NEVER, |sync| sync.end);
         // A dirty page is not even in the mount's hands before a sync.
         if let Store(_) = write.call {
             fate.at_risk = true;
@@ -173,9 +194,23 @@ impl<'h> Fates<'h> {
         self.fates[&write.stamp]
     }
 
-    /// Whether `read` may show its own client's writes that are at risk.
+    /// The clients that may be keeping writes to the file during this call.
+    fn keepers(&self, file: File, op: &Op) -> impl Iterator<Item = u32> {
+        let kept = self.kept.get(&file).into_iter().flatten();
+        kept.filter(|&&(_, from, to)| from <= op.end && op.begin <= to).map(|&(client, ..)| client)
+    }
+
+    /// Whether the store says no during this call, and the file has writes that wait for it.
+    pub fn is_kept(&self, file: File, op: &Op, trouble: &Trouble) -> bool {
+        self.keepers(file, op).next().is_some()
+            && trouble.refusals(op.begin, op.end).next().is_some()
+    }
+
+    /// Whether `read` may show its own client's writes that are at risk, or that another `stat` may miss.
     pub fn is_private(&self, read: &Op, file: File) -> bool {
         let views = self.private_views.get(&(read.client(), file));
         views.into_iter().flatten().any(|&(from, to)| from <= read.end && read.begin <= to)
+            || matches!(read.call, Call::Stat(_))
+                && self.keepers(file, read).any(|client| client == read.client())
     }
 }

@@ -51,13 +51,14 @@ fn span(name: FrameName) -> Option<(usize, usize)> {
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let mut lives = BTreeMap::<Stamp, Life>::new();
-    let mut sightings = Vec::new();
+    let (mut sightings, mut private) = (Vec::new(), HashSet::new());
     let mut listings = HashMap::<Shot, Vec<(&Op, HashSet<FrameName>)>>::new();
     for op in &case.history.ops {
         let mut ask = |frame, step: u8| {
-            let before = op.done().then_some(op);
+            let made = case.made(op);
+            private.extend(made.private.then_some((op.client(), FrameName(frame, 0))));
             lives.entry(frame).or_default()[usize::from(step)] =
-                Instant { asked: Some(op), after: Some(op), before };
+                Instant { asked: Some(op), after: Some(op), before: made.proof };
         };
         match (&op.call, &op.reply) {
             (&Call::Open(File::Frame(frame)), _) => ask(frame, 0),
@@ -83,6 +84,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         }
     }
 
+    // A client in trouble may be alone in seeing a frame whose create it has buffered.
+    sightings.retain(|&(op, name, _)| !private.contains(&(op.client(), name)));
     for &(op, name, _) in sightings.iter().filter(|&&(.., present)| present) {
         let (Some(life), Some((born, died))) = (lives.get_mut(&name.0), span(name)) else {
             verdict.broken(Promise::Names, format!("nobody made {name:?}"), &[op]);
@@ -137,7 +140,12 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
 fn check_numbers<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let (mut by_frame, mut by_number) = (HashMap::new(), HashMap::new());
     for op in &case.history.ops {
-        let (&Call::Probe(name), &Some(Reply::Value(number))) = (&op.call, &op.reply) else {
+        let reply = if let Some(Reply::Undone(reply)) = &op.reply {
+            Some(&**reply)
+        } else {
+            op.reply.as_ref()
+        };
+        let (&Call::Probe(name), Some(&Reply::Value(number))) = (&op.call, reply) else {
             continue;
         };
         let (first_number, first) = *by_frame.entry(name.0).or_insert((number, op));
@@ -187,7 +195,7 @@ fn check_contents<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     verdict.broken(promise, "a frame is short", &witness);
                 }
             }
-            if let Some(backdate) = backdate.filter(|op| op.done_by() < read.begin) {
+            if let Some(backdate) = backdate.filter(|op| case.fates.of(op).due < read.begin) {
                 verdict.count(Promise::ExactlyOnce);
                 if !backdated {
                     verdict.broken(

@@ -4,14 +4,18 @@
 //! whose times no order could explain. Those calls are the witness.
 
 mod attributes;
+mod creates;
+mod early;
 mod errors;
 mod exclusion;
 mod expiries;
 mod fates;
+mod footprint;
 mod frames;
 mod latest;
 mod locks;
 mod logs;
+mod programs;
 mod queues;
 mod registers;
 mod report;
@@ -25,6 +29,8 @@ use std::time::Duration;
 use crate::history::{Call, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
+use creates::Buffering;
+pub use early::undo_lost_answers;
 use fates::Fates;
 pub use report::Figures;
 pub use timing::Cost;
@@ -55,6 +61,8 @@ pub struct Verdict<'h> {
     pub costs: BTreeMap<String, Cost>,
     /// The long calls that kept their bound, each with the time that it had to spare.
     close_calls: Vec<(Time, Wait, &'h Op)>,
+    /// The calls that took over a second with no fault, each with that time.
+    calm_calls: Vec<(Time, &'h Op)>,
 }
 
 impl<'h> Verdict<'h> {
@@ -79,13 +87,18 @@ struct Case<'h> {
     history: &'h History,
     trouble: Trouble<'h>,
     fates: Fates<'h>,
+    buffering: Buffering,
 }
 
 impl<'h> Case<'h> {
     /// A read must see what was due before this moment, and all that was synced before it began.
-    /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
+    /// Only one that Linux answers without asking the mount may lag behind unsynced writes, and only
+    /// a `stat` may miss those that are being kept, since `rm` must get past it.
     fn horizon(&self, read: &Op) -> Time {
-        read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 }
+        match read.call {
+            Call::Stat(file) if self.fates.is_kept(file, read, &self.trouble) => 0,
+            _ => read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 },
+        }
     }
 
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.
@@ -112,9 +125,11 @@ impl<'h> Case<'h> {
     }
 }
 
+/// A history in which three servers were lost goes through [`undo_lost_answers`] first.
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
-    let case = Case { history, fates: Fates::new(history, &trouble), trouble };
+    let (fates, buffering) = (Fates::new(history, &trouble), Buffering::new(history));
+    let case = Case { history, fates, buffering, trouble };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);
@@ -124,6 +139,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     locks::check(&case, &mut verdict);
     spots::check(&case, &mut verdict);
     expiries::check(&case, &mut verdict);
+    programs::check(&case, &mut verdict);
     errors::check(&case, &mut verdict);
     timing::check(&case, &mut verdict);
     for op in history.ops.iter().filter(|op| !op.in_doubt()) {
@@ -131,6 +147,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
             let promise = match op.call {
                 Call::Put(_) => Promise::Reported,
                 Call::ReadRelic => Promise::Contained,
+                _ if op.call.is_program() => Promise::Programs,
                 _ => Promise::Intact,
             };
             verdict.broken(promise, what, &[op]);

@@ -21,12 +21,16 @@ pub struct Figures {
     clients: usize,
     time: Time,
     moves: usize,
+    /// Early answers that may have been lost with three servers.
+    undone: usize,
     chores: BTreeMap<String, u64>,
     checked: BTreeMap<Promise, u64>,
     broken: BTreeMap<Promise, u64>,
     costs: BTreeMap<String, Cost>,
     /// Each with the time that it had to spare, the least first.
     close_calls: Vec<(Time, String)>,
+    /// The longest calls that met no fault, whatever excused them, the longest first.
+    calm_calls: Vec<(Time, String)>,
 }
 
 impl Figures {
@@ -35,12 +39,16 @@ impl Figures {
         self.clients += more.clients;
         self.time += more.time;
         self.moves += more.moves;
+        self.undone += more.undone;
         add_counts(&mut self.chores, more.chores);
         add_counts(&mut self.checked, more.checked);
         add_counts(&mut self.broken, more.broken);
         self.close_calls.extend(more.close_calls);
         self.close_calls.sort();
         self.close_calls.truncate(CLOSE_CALLS);
+        self.calm_calls.extend(more.calm_calls);
+        self.calm_calls.sort_by(|a, b| b.cmp(a));
+        self.calm_calls.truncate(CLOSE_CALLS);
         for (kind, more) in more.costs {
             let cost = self.costs.entry(kind).or_default();
             *cost = Cost {
@@ -76,7 +84,8 @@ impl Display for Figures {
         )?;
         let chores: Vec<_> =
             self.chores.iter().map(|(what, times)| format!("{times} {what}")).collect();
-        writeln!(out, "Other commands that completed meanwhile: {}\n", chores.join(", "))?;
+        writeln!(out, "Other commands that completed meanwhile: {}", chores.join(", "))?;
+        writeln!(out, "Early answers that may have gone with three servers: {}\n", self.undone)?;
         writeln!(out, "{:<14}{:>12}{:>8}", "promise", "checked", "broken")?;
         for promise in Promise::ALL {
             let [checked, broken] =
@@ -85,9 +94,11 @@ impl Display for Figures {
         }
         writeln!(out, "\nThe calls that came closest to their bound, and kept it:")?;
         self.close_calls.iter().try_for_each(|(_, call)| writeln!(out, "  {call}"))?;
+        writeln!(out, "\nThe longest waits with no fault, of those over a second:")?;
+        self.calm_calls.iter().try_for_each(|(_, call)| writeln!(out, "  {call}"))?;
         writeln!(
             out,
-            "\nLongest calls, in seconds, that met no other fault and no silent writer:"
+            "\nLongest calls, or steps of one, in seconds, that met no other fault and no silent writer:"
         )?;
         writeln!(out, "{:<24} times alone   fsync  change  cached    read", "fault")?;
         for (kind, cost) in &self.costs {
@@ -109,12 +120,26 @@ impl Verdict<'_> {
         }
         let mut close_calls = self.close_calls.clone();
         close_calls.sort_by_key(|&(spare, ..)| spare);
-        let close_calls = close_calls.iter().take(CLOSE_CALLS).map(|&(spare, wait, op)| {
+        let placed = |op: &Op| {
             let faults = faults_near(history, op.begin, op.end).map(|fault| fault.kind.as_str());
             let (faults, at) = (faults.collect::<Vec<_>>(), op.begin - history.first_moment());
-            (spare, format!("{wait}: {} at {:.2} s {faults:?}", describe(history, op), seconds(at)))
-        });
+            format!("{} at {:.2} s {faults:?}", describe(history, op), seconds(at))
+        };
+        let close_calls = close_calls.iter().take(CLOSE_CALLS);
+        let close_calls =
+            close_calls.map(|&(spare, wait, op)| (spare, format!("{wait}: {}", placed(op))));
+        let mut calm_calls = self.calm_calls.clone();
+        calm_calls.sort_by_key(|&(took, _)| std::cmp::Reverse(took));
+        let calm_calls = calm_calls.iter().take(CLOSE_CALLS);
+        let calm_calls =
+            calm_calls.map(|&(took, op)| (took, format!("{:.2} s: {}", seconds(took), placed(op))));
         Figures {
+            calm_calls: calm_calls.collect(),
+            undone: history
+                .ops
+                .iter()
+                .filter(|op| matches!(op.reply, Some(Reply::Undone(_))))
+                .count(),
             close_calls: close_calls.collect(),
             calls: history.ops.len() - history.durable.len(),
             clients: history.clients.len(),

@@ -29,7 +29,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             (&Call::SyncDir(batch), _) => {
                 dir_syncs.entry((op.client(), batch)).or_default().push(op)
             }
-            (_, None | Some(Reply::Failed(_))) => {}
+            _ if op.in_doubt() => {}
             (&Call::Look(spot), Some(seen)) => {
                 spots.entry(spot).or_default().1.push((op, seen.clone()))
             }
@@ -79,8 +79,7 @@ fn settle<'h>(
     let sync_dir = sync_dir.filter(vouches);
     let sync = [sync_all, sync_dir].into_iter().flatten().min_by_key(|sync| sync.end);
     let due_by = |sync: Option<&Op>| sync.map_or(NEVER, |sync| sync.end);
-    let lossy = trouble.may_have_expired(client, plant.begin, until)
-        || trouble.store_was_full(plant.begin, until);
+    let lossy = trouble.may_have_expired(client, plant.begin, until);
     Planted {
         plant,
         sync,

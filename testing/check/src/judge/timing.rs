@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::footprint::Footprint;
 use super::queues::Queues;
 use super::{Case, Verdict};
 use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
@@ -41,8 +42,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         case.history.clients.keys().map(|&c| (c, trouble.killed_at(c))).collect();
     let (last_moment, queues) = (case.history.last_moment(), Queues::new(case.history));
 
-    // A wait for a lock has its bound only while the lock is free.
-    for op in case.history.ops.iter().filter(|op| !matches!(op.call, Call::AwaitLock(_))) {
+    // A wait for a lock has its bound only while the lock is free, and a program's calls are not seen.
+    let is_timed = |op: &&Op| !matches!(op.call, Call::AwaitLock(_)) && !op.call.is_program();
+    for op in case.history.ops.iter().filter(is_timed) {
         let promise = if op.call.is_sync() { Promise::Bounded } else { Promise::NoHang };
         verdict.count(promise);
         if op.call.changes_names() {
@@ -65,11 +67,16 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 _ => Vec::new(),
             };
             let mut rivals = rivals.iter().filter(|&&rival| rival != op.client());
-            rivals.any(|&rival| may_hold_out(case, rival, begin, end))
+            rivals.any(|&rival| hold_outs(case, rival, begin, end).next().is_some())
+                || meets_silent_buffer(case, op, begin, end)
         };
+        let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
         if op.end != NEVER && !silent {
-            charge(case, op, took, verdict);
+            let moments = || [&begin].into_iter().chain(steps.clone()).chain([&end]);
+            let longest =
+                moments().zip(moments().skip(1)).map(|(&from, to)| to.saturating_sub(from));
+            charge(case, op, longest.fold(0, Time::max).min(took), verdict);
         }
         // Half of it, so that the report can say which calls came close.
         if took <= trouble.allowance / 2 {
@@ -77,7 +84,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         }
         // Those ahead are judged themselves, so only the time between and after them is this call's.
         let ahead = queues.ahead_of(op).filter(|&(_, to)| begin < to && to < end);
-        let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
         let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
         breaks.sort();
         let mut from = begin;
@@ -112,9 +118,14 @@ impl Wait {
     pub(super) fn new(case: &Case, op: &Op, from: Time, to: Time, silent_rival: bool) -> Wait {
         let (trouble, client) = (&case.trouble, op.client());
         let took = to.saturating_sub(from + 2 * case.history.clock_error);
+        let loses_server =
+            |fault: &Fault| matches!(fault.effect, Effect::Takeover | Effect::Outage);
         let stops = |fault: &Fault| match fault.effect {
-            Effect::ReserveOnly => case.history.needs_room(op),
-            _ => fault.is_outage() || trouble.silences(fault, client),
+            // A store that says no must fail a call in time. But no shard can start without its log.
+            Effect::StoreFull | Effect::StoreRefuses => {
+                trouble.during(fault.begin, fault.end.min(to)).any(loses_server)
+            }
+            effect => effect == Effect::Outage || trouble.silences(fault, client),
         };
         let unreachable = trouble.time_under(from, to, stops);
         let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
@@ -135,11 +146,31 @@ impl fmt::Display for Wait {
     }
 }
 
-/// Whether the client may be silent and still have its write lease at some time in this span.
-fn may_hold_out(case: &Case, client: u32, from: Time, to: Time) -> bool {
+/// Whether the call changes a directory in which a client that is now silent may be buffering names.
+/// A client stops doing so two read leases after its last create there.
+fn meets_silent_buffer(case: &Case, op: &Op, from: Time, to: Time) -> bool {
+    if !op.call.changes_names() && !matches!(op.call, Call::Try(_)) {
+        return false;
+    }
+    let (footprint, lingers) = (Footprint::of(op, case.history), 2 * case.trouble.read_lease);
+    case.history.clients.keys().filter(|&&rival| rival != op.client()).any(|&rival| {
+        hold_outs(case, rival, from, to).any(|silence| {
+            let since = silence.begin - lingers - case.trouble.allowance;
+            case.buffering.touches(rival, &footprint, since, silence.end)
+        })
+    })
+}
+
+/// The faults by which the client may be silent and still have its write lease in this span.
+fn hold_outs<'c>(
+    case: &'c Case,
+    client: u32,
+    from: Time,
+    to: Time,
+) -> impl Iterator<Item = &'c Fault> {
     let trouble = &case.trouble;
-    let mut silences = trouble.during(0, to).filter(|fault| trouble.silences(fault, client));
-    silences.any(|silence| {
+    let silences = trouble.during(0, to).filter(move |fault| trouble.silences(fault, client));
+    silences.filter(move |silence| {
         if trouble.kills(silence, client) {
             from <= trouble.lease_end(silence, to) && trouble.killed_at(client) == silence.begin
         } else {
@@ -148,7 +179,7 @@ fn may_hold_out(case: &Case, client: u32, from: Time, to: Time) -> bool {
     })
 }
 
-fn charge(case: &Case, op: &Op, took: Time, verdict: &mut Verdict) {
+fn charge<'h>(case: &Case, op: &'h Op, took: Time, verdict: &mut Verdict<'h>) {
     let mut faults = case.trouble.during(op.begin, op.end);
     let first = faults.next();
     let kind = first.map_or("none", |fault| &fault.kind);
@@ -156,6 +187,9 @@ fn charge(case: &Case, op: &Op, took: Time, verdict: &mut Verdict) {
         || first.is_some_and(|fault| case.trouble.silences(fault, op.client()))
     {
         return;
+    }
+    if first.is_none() && took > SECOND {
+        verdict.calm_calls.push((took, op));
     }
     if !verdict.costs.contains_key(kind) {
         verdict.costs.insert(kind.to_owned(), Cost::default());

@@ -21,7 +21,7 @@ impl<'h> Trouble<'h> {
     pub fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Fault> {
         let begun = self.history.faults.iter().take_while(move |fault| fault.begin <= to);
         begun.filter(move |fault| {
-            !matches!(fault.effect, Effect::Harmless | Effect::RelicLost)
+            !matches!(fault.effect, Effect::Harmless | Effect::RelicLost | Effect::WitnessesLost)
                 && from <= fault.end.saturating_add(self.allowance)
         })
     }
@@ -87,17 +87,32 @@ impl<'h> Trouble<'h> {
         lost.any(|f| f.begin <= to && from <= f.end.saturating_add(self.allowance))
     }
 
-    pub fn store_was_full(&self, from: Time, to: Time) -> bool {
-        self.during(from, to).any(Fault::is_full_store)
+    /// The faults by which the store said no.
+    pub fn refusals(&self, from: Time, to: Time) -> impl Iterator<Item = &'h Fault> {
+        self.during(from, to).filter(|fault| fault.refusal().is_some())
+    }
+
+    /// Whether the client may have lost an early answer and not yet have acted on that. It finds out
+    /// once the faults that came with the loss are over.
+    pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {
+        let (faults, client) = (&self.history.faults, &self.history.clients[&client]);
+        let losses = faults.iter().filter(|fault| fault.effect == Effect::WitnessesLost);
+        losses.filter(|loss| client.started < loss.begin && loss.begin <= to).any(|loss| {
+            let extend = |end: Time, fault: &Fault| {
+                if fault.begin <= end { end.max(fault.end) } else { end }
+            };
+            let over = self.during(loss.begin, NEVER).fold(loss.end, extend);
+            !client.no_loop && from <= over.saturating_add(self.allowance)
+        })
     }
 
     /// Whether the client may have been unable to hand its buffered writes to a reader.
     pub fn hindered(&self, client: u32, from: Time, to: Time) -> bool {
         let seat = self.history.clients[&client].seat;
-        let hindrances =
-            [Effect::Hindered(seat), Effect::Evicted(seat), Effect::StoreFull, Effect::ReserveOnly];
+        let hindrances = [Effect::Hindered(seat), Effect::Evicted(seat)];
         self.during(from, to)
             .any(|fault| self.silences(fault, client) || hindrances.contains(&fault.effect))
+            || self.may_have_lost_answers(client, from, to)
     }
 
     /// Whether the client may rightly have lost its write lease. A lease runs from the last
@@ -105,6 +120,8 @@ impl<'h> Trouble<'h> {
     pub fn may_have_expired(&self, client: u32, from: Time, to: Time) -> bool {
         let evicted = Effect::Evicted(self.history.clients[&client].seat);
         self.killed_at(client) <= to
+            // That expires a client which was writing a file whose creation or opening it has lost.
+            || self.may_have_lost_answers(client, from, to)
             || self
                 .during(from, to)
                 .any(|fault| fault.effect == evicted || self.revokes(fault, client))

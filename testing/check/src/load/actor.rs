@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::process_lock::ProcessLock;
+use super::programs::Processes;
 use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
 use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, names, trials};
 use crate::history::{
@@ -34,6 +35,7 @@ pub struct Actor<'a> {
     /// Kept open and unused between misfires, so that the kernel's idea of the size grows old.
     misfiring: HashMap<File, Box<dyn Handle>>,
     chain: Option<trials::Chain>,
+    pub processes: Processes,
     /// The last draft that it made. The `Put` that publishes a draft has that draft's stamp.
     draft: Stamp,
 }
@@ -59,6 +61,7 @@ impl<'a> Actor<'a> {
             process_lock,
             misfiring,
             chain,
+            processes: Processes::default(),
             draft: Stamp::GARBAGE,
         }
     }
@@ -105,7 +108,7 @@ impl<'a> Actor<'a> {
     }
 
     pub fn buffers_names(&self) -> bool {
-        self.recorder.options.flavour == Flavour::BufferNames
+        self.recorder.options.buffer_names
     }
 
     /// The names in a directory, unrecorded.
@@ -244,6 +247,11 @@ impl<'a> Actor<'a> {
             }
             Call::Discard(name) => fs.unlink(&tree::spare_path(name)).map(done),
             Call::Try(trial) => trials::attempt(fs, trial, stamp, &mut self.chain, &step),
+            Call::Start(_)
+            | Call::Commit(_)
+            | Call::KilledCommit(_)
+            | Call::Verify(_)
+            | Call::Run(_) => self.processes.perform(self.recorder.options, stamp, call),
             Call::ReadRelic => trials::read_relic(fs),
             Call::Put(Key::Saved(how)) => names::publish(fs, how, stamp, &step),
             Call::Lock(PROCESS_LOCK) | Call::Share(PROCESS_LOCK) => {

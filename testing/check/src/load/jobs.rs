@@ -5,7 +5,7 @@
 //! watched. Drafts are published without a sync, as `cat new > draft && mv draft file` does it.
 
 use super::actor::Actor;
-use super::roles::{any, makes_names};
+use super::roles::any;
 use super::tree::{JOBS, PUBLICATIONS};
 use crate::history::{Call, File, Job, Key, Publication, Reply, SECOND, Seat, job_lock, now};
 
@@ -136,7 +136,7 @@ fn watch(actor: &mut Actor) {
 
 /// It dawdles with its data unsent, so that a fault finds it so, and it ignores an error of `close`.
 fn save(actor: &mut Actor, how: Publication) {
-    while makes_names(actor) && actor.pause(100) {
+    while actor.pause(100) {
         let draft = File::Draft(actor.new_stamp());
         if !actor.did(Call::Open(draft)) {
             continue;
@@ -152,7 +152,7 @@ fn save(actor: &mut Actor, how: Publication) {
 
 /// It makes files only while it has few, so that it has some to remove when the store is full.
 fn keep_spares(actor: &mut Actor) {
-    while makes_names(actor) && actor.pause(1000) {
+    while actor.pause(1000) {
         let mut spares = Vec::new();
         while spares.len() < 60 && actor.pause(20) {
             let name = actor.new_stamp();

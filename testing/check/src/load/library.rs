@@ -43,7 +43,7 @@ impl Library {
         };
         let world =
             if options.cheat { Arc::new(Replaying::new(host.clone())) } else { host.clone() };
-        let buffer_names = options.flavour == Flavour::BufferNames;
+        let buffer_names = options.buffer_names;
         let write_through = options.flavour == Flavour::NoLoop;
         let options = Options { name, buffer_names, write_through, ..Options::default() };
         let client = runtime.block_on(async { Client::new(world, options) });

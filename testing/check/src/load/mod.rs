@@ -2,6 +2,7 @@
 
 mod actor;
 mod cheat;
+mod counter;
 mod extremes;
 mod jobs;
 mod library;
@@ -9,6 +10,7 @@ mod means;
 mod mounted;
 mod names;
 mod process_lock;
+mod programs;
 mod roles;
 pub mod tree;
 mod trials;
@@ -23,8 +25,10 @@ use anyhow::{Context, Result};
 
 use crate::history::{Client, Line, Means, Reply, Seat, Through, Writer, now};
 use actor::Actor;
+pub use counter::count;
 pub use extremes::Extreme;
 pub use process_lock::hold_lock;
+pub use programs::PROGRAM_NAMES;
 pub use tree::CROWD;
 
 const XATTR: &str = "user.stamp";
@@ -56,11 +60,10 @@ pub enum LockKind {
     Range,
 }
 
-/// The options of a mount that change what it promises.
+/// The options of a mount that change when its writes are durable.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Flavour {
     Plain,
-    BufferNames,
     SyncClose,
     NoLoop,
 }
@@ -181,6 +184,9 @@ pub struct Options {
     /// The option that the mount was given, or that the library is to take
     #[arg(long, value_enum, default_value = "plain")]
     flavour: Flavour,
+    /// The mount was given this option, or the library is to take it
+    #[arg(long)]
+    buffer_names: bool,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -220,17 +226,17 @@ pub fn record(options: &Options) -> Result<()> {
         None => (Box::new(library::Library::connect(options, name.clone())?), Through::Library),
     };
     if options.part == Part::Prepare {
+        programs::prepare(&*fs, options).context("cannot make the programs' files")?;
         return tree::prepare(&*fs, options.seats).context("cannot make the tree");
     }
     let writer = Writer::open(&options.history, &name, options.durable)?;
     let (number, seat) = (options.client, options.seat);
-    let buffers_names = options.flavour == Flavour::BufferNames;
     writer.write_through(&Line::Client(Client {
         number,
         seat,
         through,
         started: now(),
-        buffers_names,
+        buffers_names: options.buffer_names,
         no_loop: through == Through::Mount && options.flavour == Flavour::NoLoop,
     }));
     let recorder = &Recorder {
@@ -242,21 +248,25 @@ pub fn record(options: &Options) -> Result<()> {
         alarms: 0.into(),
     };
     if options.part == Part::Audit {
-        for audit in [roles::audit, jobs::audit, varied::audit, extremes::audit] {
+        for audit in [roles::audit, jobs::audit, varied::audit, extremes::audit, programs::audit] {
             audit(&mut Actor::new(recorder, 0));
         }
         return Ok(());
     }
     let deadline = Instant::now() + Duration::from_secs(options.seconds);
     std::thread::scope(|threads| {
-        // First of all, while no file of the load is open.
+        // The threads that start processes come first, while no file of the load is open.
         let (ready, is_ready) = std::sync::mpsc::channel();
-        threads.spawn(move || {
-            process_lock::keep_files_apart();
-            ready.send(()).expect("the main thread waits");
-            Actor::new(recorder, u8::MAX).play(process_lock::lock_and_die);
-        });
-        is_ready.recv().expect("a thread can have files of its own");
+        let parents = [&[process_lock::lock_and_die as fn(&mut Actor)][..], &programs::ROLES];
+        for (number, role) in (0..=u8::MAX).rev().zip(parents.concat()) {
+            let ready = ready.clone();
+            threads.spawn(move || {
+                process_lock::keep_files_apart();
+                ready.send(()).expect("the main thread waits");
+                Actor::new(recorder, number).play(role);
+            });
+            is_ready.recv().expect("a thread can have files of its own");
+        }
         let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &[extremes::obey]].concat();
         for (number, role) in (0..).zip(roles) {
             threads.spawn(move || Actor::new(recorder, number).play(role));

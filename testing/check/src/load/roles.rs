@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use super::actor::Actor;
 use super::tree::{self, RECORD, SHOTS, SLOTS, WATCHED_SLOTS};
 use crate::history::{
-    Call, File, FrameName, Key, LIFE, NAMES_PER_FRAME, Reply, SECOND, SPOTS_PER_BATCH, Shot, Spot,
+    Call, File, FrameName, LIFE, NAMES_PER_FRAME, Reply, SECOND, SPOTS_PER_BATCH, Shot, Spot,
     Stamp, Time, now,
 };
 
@@ -60,12 +60,6 @@ pub fn await_period(actor: &mut Actor, period: Time) -> Option<u64> {
         actor.pause(0).then_some(())?;
     }
     Some(next)
-}
-
-/// Whether this client makes names that the judge takes to be durable at once. One that buffers
-/// them makes only those of [`unpack`], so that it excuses nothing elsewhere.
-pub fn makes_names(actor: &Actor) -> bool {
-    !actor.buffers_names()
 }
 
 /// One write, then a sync and a close, each once in so many times.
@@ -136,7 +130,7 @@ fn read_files(actor: &mut Actor) {
 
 fn make_frames(actor: &mut Actor) {
     let mut living: Vec<(Stamp, u8)> = Vec::new();
-    while makes_names(actor) && actor.pause(20) {
+    while actor.pause(20) {
         if living.len() < 6 {
             let frame = actor.new_stamp();
             let file = File::Frame(frame);
@@ -178,9 +172,7 @@ fn publish(actor: &mut Actor) {
     while actor.pause(100) {
         let shot = busy_shot(actor);
         let key = any(actor, tree::keys(shot));
-        if makes_names(actor) || matches!(key, Key::Owner(_) | Key::Xattr(_)) {
-            actor.call(Call::Put(key));
-        }
+        actor.call(Call::Put(key));
     }
 }
 
@@ -199,9 +191,7 @@ fn compete(actor: &mut Actor) {
             actor.pause(60);
             actor.call(Call::Unlock(shot));
         }
-        if makes_names(actor) {
-            actor.call(Call::Claim(now() / (SECOND / 10)));
-        }
+        actor.call(Call::Claim(now() / (SECOND / 10)));
         actor.call(Call::Tangle);
     }
 }
@@ -250,7 +240,7 @@ fn visit_batches(actor: &mut Actor) {
 /// One client makes a directory. In the next period some fill it while the others remove it.
 fn contest_nests(actor: &mut Actor) {
     while let Some(nest) = await_period(actor, SECOND / 4) {
-        let settles = makes_names(actor) && actor.one_in(u32::from(actor.seats()));
+        let settles = actor.one_in(u32::from(actor.seats()));
         if !settles {
             actor.pause(3);
         }
@@ -269,7 +259,7 @@ fn crowd(actor: &mut Actor) {
             actor.call(Call::Roll);
         } else if mine.len() > 400 {
             actor.call(Call::Jostle(mine.pop_front().expect("it is not empty"), false));
-        } else if makes_names(actor) {
+        } else {
             let name = actor.new_stamp();
             mine.extend(actor.did(Call::Jostle(name, true)).then_some(name));
         }
@@ -370,7 +360,7 @@ fn share_locks(actor: &mut Actor) {
 
 /// As a program uses a temporary file: each for some 20 s, or until a call on it fails.
 fn use_orphans(actor: &mut Actor) {
-    while makes_names(actor) && actor.pause(1000) {
+    while actor.pause(1000) {
         let file = File::Orphan(actor.new_stamp());
         write(actor, file, 3, 40);
         while actor.has_open(file) && actor.pause(1000) {

@@ -39,6 +39,8 @@ pub const PUBLICATIONS: [Publication; 3] =
     [Publication::Rename, Publication::Exchange, Publication::Link];
 /// The jobs' files are outside the shots, where no change of names keeps a path waiting.
 pub const JOBS_PATH: &str = "jobs";
+/// So are those of the real programs.
+pub const PROGRAMS_PATH: &str = "programs";
 pub const SCRATCH_PATH: &str = "scratch";
 /// The one file of a directory that never changes, and whose object the store may lose.
 pub const RELIC: &str = "relics/a-name-found-nowhere-else";

@@ -133,3 +133,28 @@ fn syncfs_vouches_for_a_dirty_page_unless_the_mount_has_no_loop_device() {
     unseen(BOB, SyncAll).is_lawful();
     unseen(BOB, Sync(JOB)).breaks(Promise::Fresh);
 }
+
+#[test]
+fn an_expiry_makes_stale_only_an_open_file_that_can_be_removed() {
+    let fails = |call| {
+        let story = Story::new().and(ANN, 31_000, call, Failed(libc::ESTALE));
+        story.under(Effect::Silent(ANN), 1000, 31_000)
+    };
+    fails(Fetch(FrameName(FRAME, 0))).is_lawful();
+    for call in [Probe(FrameName(FRAME, 0)), Open(JOB), Read(JOB, 0), Tangle, Claim(1)] {
+        fails(call).breaks(Promise::NoFailure);
+    }
+}
+
+#[test]
+fn only_a_path_on_a_mount_that_waited_through_an_expiry_fails_with_enomem() {
+    let fails = |who, when, call| {
+        let story =
+            Story::new().and(who, 0, Open(JOB), Done).and(who, when, call, Failed(libc::ENOMEM));
+        story.under(Effect::Silent(who), 1000, 30_000)
+    };
+    fails(ANN, 30_000, TruncatePath(JOB)).is_lawful();
+    fails(ANN, 35_000, TruncatePath(JOB)).breaks(Promise::NoFailure);
+    fails(ANN, 30_000, Truncate(JOB)).breaks(Promise::NoFailure);
+    fails(CAT, 30_000, TruncatePath(JOB)).breaks(Promise::NoFailure);
+}

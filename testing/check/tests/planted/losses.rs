@@ -79,7 +79,7 @@ fn a_full_store_says_so_and_holds_up_no_read_or_removal() {
     };
     full(Stock(FRAME), 200, Failed(ENOSPC)).is_lawful();
     full(Stock(FRAME), 200, Failed(EIO)).breaks(Promise::FullStore);
-    full(Stock(FRAME), 20_000, Done).is_lawful();
+    full(Stock(FRAME), 20_000, Done).breaks(Promise::NoHang);
     for call in [Discard(FRAME), ReadAsset(0)] {
         full(call.clone(), 4000, Done).is_lawful();
         full(call.clone(), 200, Failed(ENOSPC)).breaks(Promise::FullStore);

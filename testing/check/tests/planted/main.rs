@@ -2,7 +2,10 @@
 //! nearest lawful neighbour is not. Times are in milliseconds.
 
 mod expiry;
+mod fast_names;
 mod losses;
+mod programs;
+mod refusals;
 mod story;
 
 use baton_check::history::Call::*;

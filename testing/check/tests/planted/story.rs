@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Done, Value};
 use baton_check::history::*;
-use baton_check::judge::{Leases, judge};
+use baton_check::judge::{Leases, judge, undo_lost_answers};
 use baton_check::promise::Promise;
 
 pub const CELLS: File = File::Cells(0, None);
@@ -89,7 +89,8 @@ impl Story {
     }
 
     pub fn verdict(&self) -> (BTreeSet<Promise>, String) {
-        let history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
+        let mut history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
+        undo_lost_answers(&mut history, LEASES);
         let (verdict, mut text) = (judge(&history, LEASES), String::new());
         verdict.witnesses(&history, &mut text).unwrap();
         (verdict.violations.iter().map(|found| found.promise).collect(), text)

@@ -1,0 +1,155 @@
+//! The seats of a cluster: their mounts, and the recorders that use them.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+
+use super::cluster::Cluster;
+use super::lab::{PATIENCE, shell, wait_for};
+use crate::history::{Call, Line, Reply, Seat, Stamp, now};
+
+/// Who is in a seat now.
+pub struct Occupant {
+    /// In the history.
+    number: u32,
+    /// In `baton clients`.
+    name: String,
+}
+
+impl Cluster<'_> {
+    /// The option that changes when a seat's writes are durable.
+    fn flavour(&self, seat: Seat) -> &'static str {
+        match seat % 4 {
+            2 if self.is_mount(seat) => "sync-close",
+            3 if self.is_mount(seat) => "no-loop",
+            _ => "plain",
+        }
+    }
+
+    /// The seed says which mount in four has neither buffered names nor long ones, and which library
+    /// buffers names.
+    fn has_fast_names(&self, seat: Seat) -> bool {
+        match seat.checked_sub(self.options.mounts) {
+            None => u64::from(seat % 4) != 3 - self.seed % 4,
+            Some(library) => seat > 0 && u64::from(library) == self.seed % 3,
+        }
+    }
+
+    pub fn client_name(&self, seat: Seat) -> String {
+        self.occupants.lock().expect("no panics")[&seat].name.clone()
+    }
+
+    fn mountpoint(&self, seat: Seat) -> PathBuf {
+        self.dir.join(format!("mnt/{seat}"))
+    }
+
+    pub fn is_mount(&self, seat: Seat) -> bool {
+        seat < self.options.mounts
+    }
+
+    /// The process that holds a seat's caches and leases.
+    pub fn client_process(&self, seat: Seat) -> String {
+        format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
+    }
+
+    fn mount(&self, seat: Seat, client: &str) -> Result<()> {
+        let mountpoint = self.mountpoint(seat);
+        fs::create_dir_all(&mountpoint)?;
+        // As in a container: it can see none of its callers, and its mount reaches us by propagation.
+        let contained = ["--pid", "--mount-proc", "--propagation=unchanged"];
+        let namespaces = if seat % 4 == 1 { &contained[..] } else { &[] };
+        let mut command = self.on_within(&self.seats[usize::from(seat)], namespaces);
+        command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
+        // A small memory, so that the cache on disk is used.
+        command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
+        let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
+        command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
+        command.args((seat % 4 == 2).then_some("--direct"));
+        if self.has_fast_names(seat) {
+            command.args(["--buffer-names", "--long-names"]);
+        }
+        let name = self.client_process(seat);
+        self.spawn(&name, &mut command)?;
+        let entry = format!(" {} ", mountpoint.display());
+        wait_for("a mount", || {
+            // It refuses to start while no server answers, which another fault may be seeing to.
+            if self.exit_status(&name).is_some_and(|status| status.code() == Some(1)) {
+                let _ = self.spawn(&name, &mut command);
+            }
+            fs::read_to_string("/proc/mounts").is_ok_and(|all| all.contains(&entry))
+        })
+    }
+
+    /// Starts `baton-check record PART` in a seat, after its mount if that is not running.
+    pub fn record(&self, part: &str, seat: Seat) -> Result<()> {
+        let this = std::env::current_exe()?;
+        let number = self.clients.fetch_add(1, Ordering::Relaxed);
+        let mounted = self.was_started(&self.client_process(seat));
+        let mut occupants = self.occupants.lock().expect("no panics");
+        let name = occupants.remove(&seat).filter(|_| mounted).map(|occupant| occupant.name);
+        let name = name.unwrap_or(format!("client-{number}"));
+        occupants.insert(seat, Occupant { number, name: name.clone() });
+        drop(occupants);
+        let mut command;
+        if self.is_mount(seat) {
+            if !mounted {
+                self.mount(seat, &name)?;
+            }
+            command = Command::new(this);
+            command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
+        } else {
+            command = self.on(&self.seats[usize::from(seat)]);
+            command.arg(this).args(["record", part, "--servers", &self.addresses()]);
+            command.args((usize::from(seat) + 1 == self.seats.len()).then_some("--cheat"));
+        }
+        command.args(self.has_fast_names(seat).then_some("--buffer-names"));
+        command.arg("--history").arg(self.history()).args([
+            format!("--client={number}"),
+            format!("--flavour={}", self.flavour(seat)),
+            format!("--seat={seat}"),
+            format!("--seats={}", self.seats.len()),
+            format!("--seed={}", self.seed),
+            format!("--seconds={}", u32::MAX),
+        ]);
+        self.spawn(&format!("load-{seat}"), &mut command)
+    }
+
+    pub fn await_record(&self, seat: Seat) -> Result<()> {
+        let name = format!("load-{seat}");
+        wait_for(&format!("{name} to finish"), || self.exit_status(&name).is_some())?;
+        let status = self.exit_status(&name);
+        self.kill(&name);
+        ensure!(status.is_some_and(|status| status.success()), "{name} failed; see its log");
+        Ok(())
+    }
+
+    pub fn kill_client(&self, seat: Seat) {
+        self.signal(&self.client_process(seat), Signal::KILL);
+        self.signal(&format!("load-{seat}"), Signal::KILL);
+        if self.is_mount(seat) {
+            // Forcing aborts the connection, which frees whatever still waits on it.
+            let _ = shell(&format!("umount -cifl '{}'", self.mountpoint(seat).display()));
+        }
+        self.kill(&self.client_process(seat));
+        self.kill(&format!("load-{seat}"));
+    }
+
+    /// Ends the load, and then records `umount` as its client's last sync.
+    pub fn unmount(&self, seat: Seat) -> Result<()> {
+        self.kill(&format!("load-{seat}"));
+        let stamp = Stamp::new(self.occupants.lock().expect("no panics")[&seat].number, u32::MAX);
+        self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
+        shell(&format!(
+            "timeout {} umount -ci '{}'",
+            PATIENCE.as_secs(),
+            self.mountpoint(seat).display()
+        ))?;
+        self.notes.write(&Line::End(stamp, now(), Reply::Done));
+        self.kill(&self.client_process(seat));
+        Ok(())
+    }
+}

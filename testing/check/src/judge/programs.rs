@@ -1,0 +1,79 @@
+//! Real programs: every commit that was acknowledged is there, and a program fails only for a cause.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Case, Verdict};
+use crate::history::{Call, Op, Program, Reply, Stamp, Time};
+use crate::promise::Promise;
+
+pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let programs = case.group(|call| match *call {
+        Call::Commit(program) | Call::KilledCommit(program) | Call::Verify(program) => {
+            Some(program)
+        }
+        _ => None,
+    });
+    programs.values().for_each(|ops| check_records(ops, verdict));
+    check_complaints(case, verdict);
+}
+
+fn check_records<'h>(ops: &[&'h Op], verdict: &mut Verdict<'h>) {
+    let (checks, commits): (Vec<&Op>, Vec<&Op>) =
+        ops.iter().partition(|op| matches!(op.call, Call::Verify(_)));
+    let begun: HashMap<Stamp, Time> = commits.iter().map(|op| (op.stamp, op.begin)).collect();
+    for check in checks {
+        let Some(Reply::Records(records)) = &check.reply else { continue };
+        let present: HashSet<_> = records.iter().collect();
+        let is_gone = |op: &&&Op| op.done_by() < check.begin && !present.contains(&op.stamp);
+        let is_invented = |record| begun.get(record).is_none_or(|&begin| check.end < begin);
+        if let Some(commit) = commits.iter().find(is_gone) {
+            let why = "a commit that was acknowledged is gone";
+            verdict.broken(Promise::Programs, why, &[commit, check]);
+        } else if records.iter().any(is_invented) {
+            verdict.broken(Promise::Programs, "nobody had committed a record", &[check]);
+        }
+    }
+}
+
+/// SQLite calls a database malformed when a read of it fails, so even that complaint can have a cause.
+/// If it is true, a later process says it again without one.
+fn check_complaints<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+    let trouble = &case.trouble;
+    let mut starts = HashMap::<(u32, u8), Time>::new();
+    // When each client began the last process that synced its counter.
+    let mut whole = HashMap::<u32, Time>::new();
+    for op in case.history.ops.iter().filter(|op| op.call.is_program()) {
+        verdict.count(Promise::Programs);
+        let (client, thread) = (op.client(), (op.client(), op.actor));
+        let (started, program) = match op.call {
+            Call::Commit(program) | Call::KilledCommit(program) => {
+                (starts.get(&thread).copied().unwrap_or(op.begin), Some(program))
+            }
+            _ => (op.begin, None),
+        };
+        starts.insert(thread, started);
+        let counts = matches!(program, Some(Program::Counter(_)));
+        if counts && op.done() {
+            whole.insert(client, started);
+        }
+        let words = match &op.reply {
+            Some(Reply::Complaint(words)) => words.clone(),
+            Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
+            _ => continue,
+        };
+        // `msync` goes on reporting a loss, whereas SQLite must recover from one.
+        let reports_loss = counts && words.contains(&format!("(os error {})", libc::EIO));
+        let since = if reports_loss {
+            whole.get(&client).map_or(0, |&at| at.min(started))
+        } else {
+            started
+        };
+        // A counter runs between its commits too.
+        let running = if counts { started } else { op.begin };
+        if !trouble.may_have_expired(client, since, op.end)
+            && trouble.refusals(running, op.end).next().is_none()
+        {
+            verdict.broken(Promise::Programs, format!("a program failed: {words}"), &[op]);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A store that is full or refuses: it fails calls in time, and drops nothing.
+
+use baton_check::history::Call::*;
+use baton_check::history::Reply::{Done, Failed, Records};
+use baton_check::history::*;
+use baton_check::promise::Promise;
+use libc::{EIO, ENOSPC};
+
+use crate::story::*;
+
+const REFUSALS: [(Effect, i32); 3] =
+    [(Effect::StoreFull, ENOSPC), (Effect::ReserveOnly, ENOSPC), (Effect::StoreRefuses, EIO)];
+
+#[test]
+fn a_write_that_was_accepted_is_never_dropped_or_read_past() {
+    for (effect, errno) in REFUSALS {
+        let (story, old, new) = overwritten();
+        let story = story.under(effect, 50, 9000).and(ANN, 200, Sync(CELLS), Failed(errno));
+        for when in [1000, 20_000] {
+            for who in [ANN, BOB] {
+                story.and_reads(who, when, new).is_lawful();
+                story.and_reads(who, when, old).breaks(Promise::Coherent);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_kept_write_is_still_lost_with_its_lease() {
+    let (story, old, _) = overwritten();
+    let story = story.under(Effect::StoreFull, 50, 9000).and(ANN, 200, Sync(CELLS), Failed(ENOSPC));
+    let story = story.under(Effect::Killed(ANN), 5000, 5000).and_reads(BOB, 40_000, old);
+    story.is_lawful();
+}
+
+#[test]
+fn a_read_fails_only_if_it_needs_writes_that_are_being_kept() {
+    for (effect, errno) in REFUSALS {
+        let story = overwritten().0.under(effect, 5000, 9000);
+        let fails = |story: &Story, call| story.and(BOB, 6000, call, Failed(errno));
+        fails(&story, Read(CELLS, 0)).is_lawful();
+        fails(&story, Tail(LOG, 0)).breaks(Promise::FullStore);
+        fails(&story, ReadAsset(0)).breaks(Promise::FullStore);
+        fails(&story.and(ANN, 200, Sync(CELLS), Done), Read(CELLS, 0)).breaks(Promise::FullStore);
+    }
+}
+
+#[test]
+fn only_a_stat_may_miss_writes_that_are_being_kept() {
+    let mut story = Story::new();
+    let record = story.does(ANN, 100, Append(LOG));
+    let story = story.and(CAT, 30_000, Tail(LOG, 0), Records(vec![record]));
+    let story = story.under(Effect::StoreFull, 50, 9000);
+    story.and(BOB, 1000, Stat(LOG), stat(0, 0)).is_lawful();
+    story.and(BOB, 1000, Tail(LOG, 0), Records(vec![])).breaks(Promise::Coherent);
+    story.and(BOB, 14_000, Stat(LOG), stat(0, 0)).breaks(Promise::Coherent);
+}
+
+#[test]
+fn a_refusal_is_reported_while_it_lasts_and_no_longer() {
+    for (effect, errno) in REFUSALS {
+        let story = overwritten().0.under(effect, 50, 9000);
+        for sync in [Sync(CELLS), SyncAll] {
+            story.and(ANN, 12_000, sync.clone(), Failed(errno)).is_lawful();
+            story.and(ANN, 14_000, sync, Failed(errno)).breaks(Promise::FullStore);
+        }
+    }
+}
+
+#[test]
+fn a_store_that_says_no_holds_up_no_call_unless_a_server_is_lost_meanwhile() {
+    for effect in [Effect::StoreFull, Effect::StoreRefuses] {
+        let takes = |call, end| {
+            let mut story = Story::new().under(effect, 0, 20_000);
+            story.long(ANN, 100, end, call, Done);
+            story
+        };
+        takes(Sync(CELLS), 4000).is_lawful();
+        takes(Sync(CELLS), 4200).breaks(Promise::Bounded);
+        takes(Discard(FRAME), 20_000).breaks(Promise::NoHang);
+        takes(Sync(CELLS), 20_000).under(Effect::Takeover, 50, 5000).is_lawful();
+    }
+}
+
+#[test]
+fn a_removal_or_a_lock_fails_only_once_the_reserve_is_gone() {
+    for call in [Discard(FRAME), Lock(0)] {
+        let fails = Story::new().and(ANN, 100, call, Failed(ENOSPC));
+        fails.under(Effect::StoreFull, 0, 9000).is_lawful();
+        fails.under(Effect::ReserveOnly, 0, 9000).breaks(Promise::FullStore);
+    }
+}
+
+#[test]
+fn a_buffered_name_is_kept_too() {
+    let story =
+        Story::new().and(BOB, 100, Plant(Spot(7, 1)), Done).under(Effect::ReserveOnly, 0, 9000);
+    story.and(CAT, 500, Survey(7), Failed(ENOSPC)).is_lawful();
+    story.and(CAT, 500, Survey(8), Failed(ENOSPC)).breaks(Promise::FullStore);
+    story.and(CAT, 20_000, Survey(7), Records(vec![])).breaks(Promise::Buffered);
+}
