@@ -5,9 +5,10 @@
 
 use std::collections::HashMap;
 
+use super::footprint::Footprint;
 use super::trouble::Trouble;
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, History, NEVER, Op, Through, Time};
+use crate::history::{Call, Effect, History, NEVER, Op, SECOND, Through, Time};
 use crate::promise::Promise;
 
 #[derive(Clone, Copy)]
@@ -65,8 +66,25 @@ impl<'h> Expiries<'h> {
             _ => open?.end,
         };
         let later = self.0.get(&change.client())?.iter().filter(|expiry| since < expiry.earliest);
-        later.min_by_key(|expiry| expiry.latest).copied()
+        let expiry = later.min_by_key(|expiry| expiry.latest).copied()?;
+        (!counts_as_new(change, expiry, history)).then_some(expiry)
     }
+}
+
+/// Whether a lock in the kernel may have kept this call by path from its mount until after the expiry.
+/// Its mount then cannot tell it from a new one. That takes another call of that mount which was
+/// ahead of it at the same file or directory, and which itself waited through the expiry.
+fn counts_as_new(change: &Op, expiry: Expiry, history: &History) -> bool {
+    let Call::TruncatePath(file) = change.call else { return false };
+    let (waited, path) = (|op: &Op| expiry.latest < op.end, file.path());
+    // The machine can stand still for half a second without the history knowing.
+    let ahead = history.ops.iter().take_while(|op| op.begin < change.begin + SECOND / 2);
+    let mut ahead = ahead.filter(|op| op.client() == change.client() && op.stamp != change.stamp);
+    let locks_it = |op: &Op| {
+        op.call.writes() == Some(file)
+            || Footprint::of(op, history).directories().any(|dir| path.starts_with(dir))
+    };
+    change.done() && waited(change) && ahead.any(|op| waited(op) && locks_it(op))
 }
 
 /// Each call that took a lock, with the first by which another client got it while it was held.

@@ -158,3 +158,21 @@ fn only_a_path_on_a_mount_that_waited_through_an_expiry_fails_with_enomem() {
     fails(ANN, 30_000, Truncate(JOB)).breaks(Promise::NoFailure);
     fails(CAT, 30_000, TruncatePath(JOB)).breaks(Promise::NoFailure);
 }
+
+#[test]
+fn a_truncate_by_path_counts_as_new_only_behind_a_call_that_held_its_path_through_the_expiry() {
+    let lands_behind = |truncate, who, begin, end, call| {
+        let (mut story, ..) = succeeded();
+        story.long(who, begin, end, call, Failed(EIO));
+        story.long(ANN, 1500, 30_100, truncate, Done);
+        story.and(CAT, 31_000, Read(JOB, 0), Absent).verdict().0.contains(&Promise::Leased)
+    };
+    let (by_path, neighbour) = (|| TruncatePath(JOB), || Read(File::Job(BOB, Job::Idle), 0));
+    assert!(!lands_behind(by_path(), ANN, 1400, 30_050, neighbour()));
+    assert!(!lands_behind(by_path(), ANN, 1400, 30_050, Chmod(JOB)));
+    assert!(lands_behind(Truncate(JOB), ANN, 1400, 30_050, neighbour()));
+    assert!(lands_behind(by_path(), BOB, 1400, 30_050, neighbour()));
+    assert!(lands_behind(by_path(), ANN, 2100, 30_050, neighbour()));
+    assert!(lands_behind(by_path(), ANN, 1400, 9000, neighbour()));
+    assert!(lands_behind(by_path(), ANN, 1400, 30_050, ReadAsset(0)));
+}
