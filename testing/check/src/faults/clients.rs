@@ -10,14 +10,17 @@ use rustix::process::Signal;
 
 use super::cluster::Cluster;
 use super::lab::{PATIENCE, shell, wait_for};
-use crate::history::{Call, Line, Reply, Seat, Stamp, now};
+use crate::history::{Call, Effect, Line, Reply, Seat, Stamp, now};
 
 /// Who is in a seat now.
+#[derive(Clone)]
 pub struct Occupant {
     /// In the history.
     number: u32,
     /// In `baton clients`.
     name: String,
+    /// Whether a fault may have made it lose a write.
+    endangered: bool,
 }
 
 impl Cluster<'_> {
@@ -92,7 +95,7 @@ impl Cluster<'_> {
         let mut occupants = self.occupants.lock().expect("no panics");
         let name = occupants.remove(&seat).filter(|_| mounted).map(|occupant| occupant.name);
         let name = name.unwrap_or(format!("client-{number}"));
-        occupants.insert(seat, Occupant { number, name: name.clone() });
+        occupants.insert(seat, Occupant { number, name: name.clone(), endangered: false });
         drop(occupants);
         let mut command;
         if self.is_mount(seat) {
@@ -138,18 +141,47 @@ impl Cluster<'_> {
         self.kill(&format!("load-{seat}"));
     }
 
-    /// Ends the load, and then records `umount` as its client's last sync.
+    /// Notes which mounts this effect can make lose a write.
+    pub fn endanger(&self, effect: Effect) {
+        for (&seat, occupant) in self.occupants.lock().expect("no panics").iter_mut() {
+            let struck = [Effect::Silent(seat), Effect::CutOff(seat), Effect::Evicted(seat)];
+            occupant.endangered |= struck.contains(&effect) || effect == Effect::WitnessesLost;
+        }
+    }
+
+    /// Ends the load, and then records `umount` as its client's last sync. `umount` has no way to fail,
+    /// so a mount that may have lost a write is heard out, and its report is the answer. Any other
+    /// is killed at once, since all must be durable by now.
     pub fn unmount(&self, seat: Seat) -> Result<()> {
         self.kill(&format!("load-{seat}"));
-        let stamp = Stamp::new(self.occupants.lock().expect("no panics")[&seat].number, u32::MAX);
+        let occupant = self.occupants.lock().expect("no panics")[&seat].clone();
+        let (stamp, name) =
+            (Stamp::new(occupant.number, Stamp::UNMOUNT), self.client_process(seat));
         self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
         shell(&format!(
             "timeout {} umount -ci '{}'",
             PATIENCE.as_secs(),
             self.mountpoint(seat).display()
         ))?;
-        self.notes.write(&Line::End(stamp, now(), Reply::Done));
-        self.kill(&self.client_process(seat));
+        let end = now();
+        let reported = occupant.endangered && self.ends_with_a_report(&name)?;
+        let reply = if reported { Reply::Failed(libc::EIO) } else { Reply::Done };
+        self.notes.write(&Line::End(stamp, end, reply));
+        self.kill(&name);
         Ok(())
+    }
+
+    /// A report is an exit status of 1, together with last words that speak of a loss.
+    fn ends_with_a_report(&self, name: &str) -> Result<bool> {
+        wait_for(&format!("{name} to end"), || self.exit_status(name).is_some())?;
+        let status = self.exit_status(name).expect("it has ended");
+        let log = fs::read_to_string(self.dir.join(format!("log/{name}.log")))?;
+        let speaks_of_loss = |line: &str| line.contains("lost") || line.contains("not stored");
+        let reported = status.code() == Some(1) && log.lines().rev().take(3).any(speaks_of_loss);
+        ensure!(
+            status.success() || reported,
+            "{name} ended ({status}) and named no loss; see its log"
+        );
+        Ok(reported)
     }
 }

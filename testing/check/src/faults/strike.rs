@@ -118,6 +118,7 @@ impl<'a> Strike<'a> {
     ) -> Result<()> {
         let (notes, kind) = (&self.cluster.notes, self.kind.into());
         notes.write(&Line::Fault { label: label.clone(), kind, effect, at: now() });
+        self.cluster.endanger(effect);
         story()?;
         notes.write(&Line::Mended { label, at: now() });
         Ok(())

@@ -15,6 +15,9 @@ impl Stamp {
     /// Stands for bytes that nobody wrote.
     pub const GARBAGE: Stamp = Stamp(0);
 
+    /// The serial number of the `SyncAll` that stands for a client's `umount`.
+    pub const UNMOUNT: u32 = u32::MAX;
+
     pub fn new(client: u32, serial: u32) -> Stamp {
         Stamp(u64::from(client) << 32 | u64::from(serial))
     }

@@ -132,6 +132,18 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         }
         let Some(Reply::Failed(errno)) = op.reply else { continue };
         let expired_since = |since| trouble.may_have_expired(client, since, op.end);
+        if op.stamp.serial() == Stamp::UNMOUNT {
+            // Its own end, which is noted as a kill, is no cause for a loss.
+            let alive_until = op.end.min(trouble.killed_at(client) - 1);
+            if !trouble.may_have_expired(client, since, alive_until) {
+                verdict.broken(
+                    Promise::NoFailure,
+                    "an unmount reported a loss with no cause",
+                    &[op],
+                );
+            }
+            continue;
+        }
         let excused = trouble.killed_at(client) <= op.end
             || trouble
                 .refusals(op.begin, op.end)

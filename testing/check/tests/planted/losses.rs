@@ -120,3 +120,17 @@ fn an_extreme_load_excuses_no_bystander() {
     bystander(Sync(CELLS), 4200).breaks(Promise::Bounded);
     bystander(ReadAsset(0), 6100).breaks(Promise::NoHang);
 }
+
+#[test]
+fn an_unmount_vouches_for_everything_unless_its_mount_reports_a_loss_that_had_a_cause() {
+    let unmounts = |story: &Story, reply| {
+        let (mut story, stamp) = (story.clone(), Stamp::new(ANN.into(), Stamp::UNMOUNT));
+        story.lines.push(Line::Begin(stamp, 0, at(35_100), SyncAll));
+        story.lines.push(Line::End(stamp, at(35_200), reply));
+        story.under(Effect::Killed(ANN), 35_000, 35_300)
+    };
+    let told = lost().and(ANN, 30_100, SyncAll, Failed(EIO));
+    unmounts(&told, Failed(EIO)).is_lawful();
+    unmounts(&told, Done).breaks(Promise::Reported);
+    unmounts(&overwritten().0, Failed(EIO)).breaks(Promise::NoFailure);
+}
