@@ -48,6 +48,12 @@ impl<'h> Queues<'h> {
             _ => None,
         };
         let ahead = changes.map(|(other, _)| other).chain(writes.into_iter().flatten());
-        ahead.filter(|other| other.begin < op.end).map(|other| (other.begin, other.end))
+        // A later change can get ahead of a read that is held up further up its path. It must be very
+        // slow to count, or a stream of busy changes would excuse a read that is simply stuck.
+        let is_ahead = |other: &Op| {
+            let overtakes = op.call.only_reads() && op.begin + SECOND / 2 < other.begin;
+            other.begin < op.end && (!overtakes || other.end - other.begin > 2 * SECOND)
+        };
+        ahead.filter(move |other| is_ahead(other)).map(|other| (other.begin, other.end))
     }
 }

@@ -194,10 +194,12 @@ impl Process {
             }
         }
         words.truncate(4);
+        // SQLite has two ways to say that it has waited long enough for another process's lock.
+        let gave_up = |line: &str| line.contains("is locked") || line.contains("locking protocol");
         match words.join("; ") {
             text if text.is_empty() => Ok(numbers),
             text if text.contains(counter::WENT_BACK) => Err(Reply::Wrong(text)),
-            _ if words.iter().all(|line| line.contains("database is locked")) => Err(Reply::Taken),
+            _ if words.iter().all(|line| gave_up(line)) => Err(Reply::Taken),
             text => Err(Reply::Complaint(text)),
         }
     }

@@ -222,6 +222,20 @@ fn a_path_waits_only_for_a_directory_that_it_passes_or_a_rename_for_a_rename() {
 }
 
 #[test]
+fn a_stream_of_changes_that_overtake_a_read_does_not_excuse_it() {
+    let behind_changes_of = |millis| {
+        let mut story = Story::new();
+        story.long(ANN, 0, 7800, ReadAsset(0), Done);
+        for begin in [1000, 4000] {
+            story.long(ANN, begin, begin + millis, Tangle, Done);
+        }
+        story
+    };
+    behind_changes_of(600).breaks(Promise::NoHang);
+    behind_changes_of(2500).is_lawful();
+}
+
+#[test]
 fn a_client_without_the_store_works_on_and_holds_nobody_up() {
     let detour = |story: &Story| story.under(Effect::Detour, 50, 30_000);
     let takes = |who, call, millis: u64| {
