@@ -136,7 +136,146 @@ Linux leaves no way to mend; the judge concedes that now.
 **A killed server kept its port** because the harness waited for the wrapper that sets the server's clocks. It now reaps the whole process group.
 
 ## The first full run of the extended check
-On 617e31f, sixteen of eighteen rounds kept every promise; [testing.md](../docs/testing.md#what-is-still-wrong) has the other two. Single rounds before it
+
+This section was written for 617e31f, and "not fixed" and the like speak of that commit and of its judge.
+
+The figures are from the one run of `scripts/check-promises` on 617e31f, with default options: 18,499,520 calls in 18 rounds, with 4,624 moves of
+whole trees and 201 faults. Five clusters shared 32 cores, at a load of about 200. **It failed: sixteen rounds kept every promise, and two on RADOS
+[broke three](#what-it-broke). No read was stale, and no write that a sync call had acknowledged was lost.** The bugs in the last column were found earlier, by this check or by other tests.
+
+| Promise | How it was attacked | Answers checked | Faults survived, above all | Bugs, and their fixes |
+|---|---|---:|---|---|
+| **1 durable.** What a sync acknowledged survives crashes, and everyone sees it | `fsync`, `fdatasync`, `syncfs`, `O_SYNC`, `O_DSYNC`, `msync`, `umount`, `-o sync_close` and `--no-loop`, each read back after later crashes. Every round ends with a power cut and a reading of everything | 988,370 | Kills, power cuts, old and empty disks, `gc` | Buffered writes were dropped in a long outage (57a94a8) |
+| **2 fresh.** A read after an `fsync` sees it, across moves; nothing once read is unread | Unique values in cells and logs, read through long-lived descriptors while the directory moves | 2,714,763 | Frozen and cut-off readers, a deposed server that wakes | The kernel kept an old end of file (6f59fee, a316372) |
+| **3 monotonic.** Size and mtime never go backward | `stat` and `fstat` from every client during writes | 1,097,426 | Clocks wrong by minutes, jumping by an hour | The kernel kept the old size after a killed caller's write (65f2f97), and during our own (90e238f) |
+| **3 granted.** No write passes its grant | A client speaks the protocol by hand, and flushes past its grant in three ways | 1,475 | A move or takeover between grant and flush | |
+| **4 leased.** A silent client's late writes never land on its successor's | Clients fall silent with dirty buffers while others write the same bytes | 2,289,089 | Frozen, cut off or killed past the write lease; evicted; revoked | A client waited at a frozen server until it had expired (0662ef1) |
+| **5 bounded.** Every sync keeps [the bound](../docs/semantics.md#how-long-a-call-can-take) | Each is timed against the formula. Faults outlast the bound, so waiting for their end fails | 861,328 | All | A client cut from its owner was slow to try another way (8ce8a68) |
+| **exactly once.** Changes apply once and in order; appends are atomic; nothing undoes `truncate` or `utimensat` | Shared logs with records of 64 bytes and 512 KiB; a client that replays old messages | 654,968 | Reset connections, lost packets, takeovers | A read returned bytes that another client had truncated (a13c6d2) |
+| **coherent.** Without a sync, a read sees every write that has returned | Buffered cells and logs, two cells in one page; punched holes; replaced and exchanged files, links, owners, extended attributes | 4,100,934 | All but those that strike the writer | The kernel kept a name during our own change (5de0141). A reader missed a writer that was slow to find its server (d91684a, b17ae64, 8d1ad19) |
+| **intact.** Every byte read was written there | Contents depend on writer and place; files of up to 1.5 MB | 9,111,554 | Old, empty and damaged disk caches; `gc` | |
+| **names.** Changes of names are atomic and have one winner; listings are exact; no cycles; stable inode numbers | Files are renamed and linked across shards while others chase them. Five ways to race for a name; `rmdir` against a create; two directories renamed into each other; listing a directory as it splits | 16,689,589 | All | |
+| **buffer_names.** Buffered creates are seen at once, have one winner, and are durable after a sync | Archives are unpacked while others look, list and race for the same names | 303,936 | The unpacker killed, frozen, cut off or evicted | |
+| **unlinked.** An open file outlives its names | Opened, unlinked elsewhere, and first read some 20 s later; or written to | 58,054 | Takeovers, lapses, `gc` | |
+| **mapped.** A mapping lags by a moment at most | Long-lived mappings of files that others store into, and `sendfile`. Allowed: 0.6 s | 438,819 | Mounts cut off | |
+| **locks.** One holder, unless shared; free once released or expired | `flock` and range locks, tried and waited for. Every refusal needs a holder | 199,298 | Holders and waiters killed or frozen, moves, takeovers | A handle that had lost its lease could not unlock (38ef4e9) |
+| **revoked.** A revoked mount's calls fail within seconds | Its credential is revoked under load | 9,739 | | |
+| **reported.** No sync, rename or link hides a lost write | Clients lose writes to expiry and to a full store, and then sync and publish again | 139,492, **2 broken** | Expiry, eviction, a full store | |
+| **full store.** Reads and removals go on | A client fills the store | 462,423 | A full store | |
+| **contained.** Damage is an error for what it held, and nothing else | A directory's object is removed or corrupted | 492 | Lost and damaged directories | |
+| **no failure.** Only expiry or a full store fails a call | Every error needs such a cause | 18,499,520, **1 broken** | Outages longer than the write lease; one-way cuts from the owner; a full store | Small files took the log's last room (ff60a42). `ESTALE` in a directory that had moved (a62a4dc). `syncfs` reported one eviction twice (23771c2) |
+| **no hang.** All other calls keep the bound | Each is timed | 18,018,080 | All | A reader's lease grew with each move (596716a). Readers waited for a writer that had no store (86beb1a), and twice for a dead one (abd96d3) |
+| **prompt names.** So does a change of names | Each is timed | 605,601, **1 broken** | All | Renames starved (d950535, c83dcb7, 1724da4). Mounts waited for each other's kernels (1a555db, b1f2ad0, 27e6daa, 1e13d2e). A minority deposed a healthy server (e854f03) |
+| **sound.** Nothing crashes, and `fsck` finds nothing | `fsck` during the load, and `--deep` after it. The count is of faults | 201 | All | A server crashed when it took a shard for the second time (3a139b2) |
+
+### What it broke
+
+| Broken | Run and round | What happened |
+|---|---|---|
+| reported, twice | This run, `rados-combined-1` | A mount expired and lost two appends. All of its 194 later `syncfs` calls failed, as they should. Then it was unmounted. `umount` cannot return such an error, so it succeeded, and the mount's process logged the loss as it ended. The check takes a successful `umount` for a sync. Either it must look at how the process ended, or the promise must be kept in another way; we have changed neither |
+| no failure | The same round | A change of owner failed with `EIO` on a mount that had learned of its expiry 6.4 s before. The likely cause is that one old descriptor made the mount refuse `fchown` on all descriptors of its file. It [no longer does](old-nodes.md) |
+| prompt names | This run, `rados-extremes-0` | A rename of a directory took **4.14 s** against a bound of 4, with no fault but a file of a million extents being rewritten. The likely cause is that [such a rename flushes all of its mount's files](../docs/limits.md#calls-that-can-be-slow-or-late). **Not reproduced** |
+| locks | A single round on 37948a2 | A process that held an `fcntl` lock was killed just after its mount was cut off. The mount let a dying process go after 2 s, while its lock was still held. It now [waits until the lease is over](old-nodes.md#callers-that-are-killed) |
+| no hang | e854f03, `directory-combined-2` | A mount's append was waiting, as it may, for a killed writer's lease. One read of that file on the same mount waited with it, for **20.15 s**, behind [a lock in Linux's FUSE](time-bound.md#one-that-we-could-not-fix). **This is not fixed**, and the judge still counts it as late. It was one call in 18 million, so a run that does not meet it, like this one, does not show that it is gone |
+
+### What a fault costs
+
+This section is from the run before, on 23771c2. On 617e31f the longest `fsync` with a server killed, paused or cut off was 2.39, 2.67 and 3.08 s, and 7.57 s with a frozen RADOS daemon.
+That run's report also shows changes of up to 84 s and a read of 7.8 s with no fault, all of which the judge accepted. [The fifth reading](#the-calls-of-84-s-and-78-s) looked for those calls.
+
+The longest calls, in seconds, that met no other fault, with default leases. The bound for one fault is 4 s. A recorded change may be up to three calls.
+
+| Fault | Store | Times | `fsync` | Any other change | Opening and reading a cached file |
+|---|---|---:|---:|---:|---:|
+| Server killed | directory, RADOS | 5, 3 | 2.12, 2.12 | 2.35, 2.30 | 0.28, 0.22 |
+| Server paused | directory, RADOS | 5, 3 | 2.19, 2.22 | 2.86, 2.63 | 0.77, 0.92 |
+| Server cut off | directory, RADOS | 4, 3 | 2.42, 2.16 | 2.69, 2.29 | 1.02, 0.94 |
+| Two of five servers cut off | directory | 2 | 2.38 | 2.55 | 1.32 |
+| Server deaf to the store | RADOS | 1 | 2.51 | 2.74 | 0.14 |
+| Client cut from its owner | directory | 2 | 1.29 | 1.33 | 0.45 |
+| Client cut from the store | RADOS | 1 | 0.43 | 1.50 | 0.07 |
+| RADOS daemon killed | RADOS | 3 | 0.45 | 0.87 | 0.33 |
+| RADOS daemon frozen | RADOS | 3 | 8.53 | 8.54 | 6.42 |
+| None | directory, RADOS |  | 0.70, 0.46 | 1.78, 1.50 | 0.14, 0.24 |
+
+With three RADOS daemons, each holds a copy of everything, so a frozen one stalls every writer until Ceph gives it up, and readers of cached files
+once their leases have run out. A killed one costs under a second. While all servers or the store are away, calls wait for as long as that lasts: here up to 33 s.
+
+The call that came closest to its bound was a change of names while a server restarted: 3.18 s of 4. On RADOS it was a read while a server was cut off: 3.15 s.
+
+### Earlier runs
+
+Six full runs came before this one, and all failed. None had a wrong read or lost anything synced. [The journal](time-bound.md) says what the calls waited for.
+
+| Commit | Calls | Load | What broke | Fixed in |
+|---|---:|---|---|---|
+| 1eb9faf | 12,986,944 | about 150 | 13 late calls, three of them syncs; up to 16.3 s | 8ce8a68, and the next row's |
+| 7caf007 | 14,699,382 | 110 to 170 | 10 late calls, up to 11.7 s | 7ace692, 86beb1a, 93ff35d, 6300060, 1e13d2e |
+| fa53179 | 9,176,839 | up to 420 | 2 late calls, up to 4.62 s, and a server crashed | c1fc84a, 1724da4, abd96d3, 3a139b2 |
+| f45390b | 17,785,311 | 130 to 229 | 4 late changes of names, up to 4.15 s, with two servers cut off | e854f03 |
+| e854f03 | 18,153,469 | up to 179 | A read took 20.15 s. An evicted mount's `syncfs` failed a second time | The read: **not fixed**. The `syncfs`: 23771c2 |
+| 23771c2 | 15,729,905 | up to 179 | A restarted server found its port taken, which cut one round short | 2d26a42, 1252248 |
+
+On 7caf007 a killed RADOS daemon also held an `fsync` for 22 s: [another had not yet recovered](frozen-store-daemon.md#a-killed-daemon-that-cost-22-s) (4753bc2).
+[On separate machines](../docs/scale.md#faults-under-that-load), with older code and real power cuts, the check also found late calls and no wrong answer. That was not repeated.
+
+**The bound on changes of names was once widened after this check broke it, and [then put back](fuse.md#the-bound-was-widened-and-put-back).**
+
+Single rounds before that run
 had found five real defects that the simulator and the tests had not: a stopped client that showed a write which it had refused, a file that was reopened while its hold
 was being released, `fsck` hanging on flow control, a dial that hung after a resignation, and a directory's rename that waited for unrelated mappings. Three of the
 five came in with fixes for other defects. We had guessed that a 24 s move was waiting for a dead client, and that was wrong: it was `fsck` that stood still.
+
+## A fifth reading
+
+An expiry or a briefly full store corrupted SQLite databases, and the check had passed both faults. It had run no real program, it ran with the fast paths off, and it
+excused whatever a full store did to unsynced writes.
+
+| Was excused | Now |
+|---|---|
+| While the store was full, any client's unsynced writes could be missed or lost | They are due when they return. A read may fail instead, and only `stat` may miss them, because `rm` must get past its lookup |
+| A full store could hold a call for as long as it lasted | Every call keeps the bound, unless a server is lost meanwhile. So a removal or a lock may now fail where it used to wait, once the reserve is gone |
+| A sync could give `ENOSPC` for ever after the store had once been full | Only while it is full |
+| A failed sync ended the time in which a write was at risk | Not if the store refused it, since the write is still on its mount and can go with the lease |
+| `ESTALE` from any call of a client that may have expired | Only through a descriptor of a file that can lose its last name |
+| Buffered names could be lost to a full store | Only with the lease |
+
+**Real programs keep records that are stamps.** A commit inserts its own stamp, and a new process lists them all after `integrity_check`, so one rule covers SQLite in
+both modes and the mapped counter. I drive the `sqlite3` shell over a pipe rather than link the library, because the process must be one that can be killed and starved, and
+whose descriptors can outlive an expiry. Three things that I had to learn about SQLite shaped the rules.
+
+- It reports a read that fails with `EIO` as "database disk image is malformed". So no complaint is proof by itself, and one is excused if the process overlapped an expiry or a full store.
+  Real damage stays, and the next process reports it with no such cause. Only "the mapping went back" is never excused.
+- A killed mount keeps its lock on the index of a write-ahead log until its lease ends, and SQLite takes that lock to mean that the index is current. "One mount at a time" therefore
+  includes a dead one, and the next mount in a seat first waits for those locks.
+- With witnesses, only `synchronous = extra` makes the removal of a rollback journal durable, and that removal is the commit.
+
+One hazard is left in on purpose. A process that has lost its locks may still remove its journal by path, and so remove its successor's. That harms the database only if the successor is killed in
+the same transaction. `journal_mode = truncate` would avoid it, but the default mode is the one that people run.
+
+`git` gets a new repository each time. It syncs no directory, so losing three servers may rightly leave it broken, and a lasting repository would have been excused for the rest of the round.
+
+**Every client that buffers names now runs the whole load.** The second reading had avoided that, but with the option on nearly everywhere, nobody would have been left to make names. The
+excuses are in one place, `judge/creates.rs`: a create is unseen only while its own client is in trouble, and lost only with the lease. A change may wait out a write lease only in a directory where the silent client had just
+created. One mount in four keeps both options off, and for it and for the other library nothing is excused.
+
+**Losing three servers is judged by undoing answers.** I first meant to teach each checker about lost changes. Instead, one pass turns an answer into "no answer" if it was given in the last second, its client had
+not synced since, and its client reported a loss or died. Reads count too, so a mount that only saw a lost change and keeps quiet breaks a promise. The checkers are unchanged. On 3dd44ad, a round with a power
+cut and with four of five servers killed had 212 such answers among 1,400,989 calls; judged without that pass, it had reads of overwritten values, so answers really were lost, and reported. The price is that
+any mount may expire in such a loss. A round without witnesses still demands that losing every server expires nobody.
+
+**Two concessions, both forced by Linux.** A truncate by path counts as new if another call of its mount was ahead of it at the same file or directory, and waited through the expiry itself. And `umount` may succeed after
+a loss if the mount's process then exits with status 1 and says why. Waiting for that exit would let a healthy mount flush after `umount` had returned, so only a mount that a fault has struck is heard out. The others are killed at once, as before.
+
+### The calls of 84 s and 7.8 s
+The run on 617e31f reported a change of 84 s and a read of 7.8 s "with no fault". Its histories had not been kept, so I ran such rounds again on 3dd44ad.
+
+The change was the report's mistake. The story of a million extents is one recorded call of a million steps, each held to the bound, and the table gave the length of the whole. It read 12.91 s in my round,
+and 0.64 s once it counted steps.
+
+The read did not come again, in that round or in one of eight killed clients. A read has no steps, so the judge can have accepted it in only one way: behind slow calls of its own mount. That may have been lawful, since a
+change can wait 20 s for a killed client, and the table takes a kill to be over after 4 s. But there was a hole too. Any change of over half a second excused a read, even one that began long after it, so a stream of
+them could have excused a read that was stuck. A change that overtakes a read must now take over 2 s to count. The report also names the longest calls that met no fault, so that nobody has to guess again.
+
+### What it found
+FOUND
