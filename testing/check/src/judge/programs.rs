@@ -1,6 +1,6 @@
 //! Real programs: every commit that was acknowledged is there, and a program fails only for a cause.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::{Case, Verdict};
 use crate::history::{Call, Op, Program, Reply, Stamp, Time};
@@ -8,18 +8,17 @@ use crate::promise::Promise;
 
 pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let programs = case.group(|call| match *call {
-        Call::Commit(program) | Call::KilledCommit(program) | Call::Verify(program) => {
-            Some(program)
-        }
+        Call::Start(program) | Call::Verify(program) => Some(program),
+        Call::Commit(program) | Call::KilledCommit(program) => Some(program),
         _ => None,
     });
     programs.values().for_each(|ops| check_records(ops, verdict));
-    check_complaints(case, verdict);
+    check_complaints(case, &programs, verdict);
 }
 
 fn check_records<'h>(ops: &[&'h Op], verdict: &mut Verdict<'h>) {
-    let (checks, commits): (Vec<&Op>, Vec<&Op>) =
-        ops.iter().partition(|op| matches!(op.call, Call::Verify(_)));
+    let is_commit = |op: &&Op| matches!(op.call, Call::Commit(_) | Call::KilledCommit(_));
+    let (commits, checks): (Vec<&Op>, Vec<&Op>) = ops.iter().copied().partition(is_commit);
     let begun: HashMap<Stamp, Time> = commits.iter().map(|op| (op.stamp, op.begin)).collect();
     for check in checks {
         let Some(Reply::Records(records)) = &check.reply else { continue };
@@ -35,9 +34,30 @@ fn check_records<'h>(ops: &[&'h Op], verdict: &mut Verdict<'h>) {
     }
 }
 
+/// Whether these are the calls of this call's program, and another of them may have held its lock.
+fn is_contended(case: &Case, op: &Op, ops: &[&Op]) -> bool {
+    let trouble = &case.trouble;
+    let released_by = |other: &Op| match other.reply {
+        None => trouble.dead_by(other.client()),
+        // A lock whose release failed may stay taken for a write lease.
+        _ if trouble.refusals(other.begin, other.end).next().is_some() => {
+            other.end + trouble.write_lease
+        }
+        _ => other.end,
+    };
+    let holds = |other: &&Op| {
+        other.stamp != op.stamp && other.begin <= op.end && op.begin <= released_by(other)
+    };
+    ops.iter().any(|other| other.stamp == op.stamp) && ops.iter().any(holds)
+}
+
 /// SQLite calls a database malformed when a read of it fails, so even that complaint can have a cause.
 /// If it is true, a later process says it again without one.
-fn check_complaints<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
+fn check_complaints<'h>(
+    case: &Case<'h>,
+    programs: &BTreeMap<Program, Vec<&Op>>,
+    verdict: &mut Verdict<'h>,
+) {
     let trouble = &case.trouble;
     let mut starts = HashMap::<(u32, u8), Time>::new();
     // When each client began the last process that synced its counter.
@@ -57,6 +77,9 @@ fn check_complaints<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             whole.insert(client, started);
         }
         let words = match &op.reply {
+            Some(Reply::Taken) if !programs.values().any(|ops| is_contended(case, op, ops)) => {
+                "a database that nobody was using was locked".into()
+            }
             Some(Reply::Complaint(words)) => words.clone(),
             Some(Reply::Failed(errno)) => std::io::Error::from_raw_os_error(*errno).to_string(),
             _ => continue,

@@ -14,7 +14,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use super::actor::Actor;
 use super::roles::any;
 use super::tree::PROGRAMS_PATH;
-use super::{Access, FileSystem, Options, Part, counter};
+use super::{Access, FileSystem, Options, counter};
 use crate::history::{Call, Program, Reply, Stamp, Tool};
 
 /// What their processes are called.
@@ -32,6 +32,15 @@ pub const ROLES: [fn(&mut Actor); 6] = [
 const SCHEMA: &str = "create table records(stamp integer primary key, noise);
     create index by_noise on records(noise);
     create table total(records); insert into total values(0);";
+
+/// Only `extra` syncs the directory after the journal's removal, which is the commit.
+const SETTINGS: &str =
+    ".timeout 1000\npragma synchronous = extra;\npragma wal_autocheckpoint = 40;";
+
+const VERIFY: &str = "begin; \
+    select * from pragma_integrity_check where integrity_check != 'ok'; \
+    select 'a transaction is half there' from total where records != (select count(*) from records); \
+    select stamp from records not indexed; commit;\n.print";
 
 /// `$1` is a new directory, and `$2` an archive of the tree in `$3`.
 const GIT: &str = "export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1
@@ -158,16 +167,11 @@ impl Process {
         Ok(Process { child, answers: BufReader::new(answers) })
     }
 
-    fn sqlite(database: &Path, options: &Options) -> io::Result<Process> {
-        // Only `extra` syncs the directory after the journal's removal, which is the commit.
-        let patience = if options.part == Part::Audit { 60_000 } else { 1000 };
-        let settings = format!(
-            ".timeout {patience}\npragma synchronous = extra;\npragma wal_autocheckpoint = 40;"
-        );
+    fn sqlite(database: &Path) -> io::Result<Process> {
         let mut command = Command::new("sqlite3");
         command.args(["-batch", "-init", "/dev/null"]).arg(database);
         let mut process = Process::start(command)?;
-        process.send(&settings);
+        process.send(SETTINGS);
         Ok(process)
     }
 
@@ -216,7 +220,8 @@ impl Drop for Process {
 pub struct Processes {
     lane: usize,
     current: Option<Process>,
-    /// The last that failed a commit stays, idle, with its descriptors from before the fault.
+    /// The last that failed a commit to a write-ahead log stays, idle, with its mapping from before
+    /// the fault. A counter is never idle, and a rollback journal has no mapping.
     failed: Option<Process>,
 }
 
@@ -233,7 +238,7 @@ impl Processes {
                     command.arg("count").arg(file).arg(self.lane.to_string());
                     (Process::start(command)?, "")
                 } else {
-                    (Process::sqlite(&file, options)?, "select records from total;\n.print")
+                    (Process::sqlite(&file)?, "select records from total;\n.print")
                 };
                 let process = self.current.insert(process);
                 process.send(request);
@@ -243,8 +248,9 @@ impl Processes {
                 let process = self.current.as_mut().expect("it was started");
                 process.send(&commit(program, stamp));
                 let reply = done(process.answer());
-                // A counter is never idle, and must leave its lane to the next.
-                if matches!(reply, Reply::Complaint(_)) && matches!(program, Program::Wal(_)) {
+                if reply != Reply::Done && matches!(program, Program::Wal(_)) {
+                    process.send("rollback;\n.print");
+                    let _ = process.answer();
                     self.failed = self.current.take();
                 } else if reply != Reply::Done {
                     self.current = None;
@@ -265,7 +271,7 @@ impl Processes {
                 Ok(Reply::Records(counter::records(&fs::read(mount.join(path(program)))?)))
             }
             Call::Verify(program) => {
-                let mut process = Process::sqlite(&mount.join(path(program)), options)?;
+                let mut process = Process::sqlite(&mount.join(path(program)))?;
                 process.send(VERIFY);
                 // It ends in good order, and so checkpoints the log if it is the last to have it open.
                 drop(process.child.stdin.take());
@@ -274,9 +280,6 @@ impl Processes {
                 Ok(match answer {
                     // The first number is the answer to a setting.
                     Ok(numbers) => Reply::Records(numbers.into_iter().skip(1).map(Stamp).collect()),
-                    Err(Reply::Taken) if options.part == Part::Audit => {
-                        Reply::Complaint("a database that nobody uses is locked".into())
-                    }
                     Err(reply) => reply,
                 })
             }
@@ -287,11 +290,6 @@ impl Processes {
         }
     }
 }
-
-const VERIFY: &str = "begin; \
-    select * from pragma_integrity_check where integrity_check != 'ok'; \
-    select 'a transaction is half there' from total where records != (select count(*) from records); \
-    select stamp from records not indexed; commit;\n.print";
 
 /// SQLite stops at the first error in a line, so a transaction that fails is never committed.
 fn commit(program: Program, stamp: Stamp) -> String {

@@ -44,7 +44,21 @@ fn a_program_fails_only_while_the_store_says_no_or_if_it_began_before_an_expiry(
     let old =
         Story::new().and(ANN, 0, Start(DATABASE), Done).under(Effect::Silent(ANN), 10, 40_000);
     complains(&old, 51_000, Commit(DATABASE)).is_lawful();
-    Story::new().and(ANN, 0, Commit(Program::Rollback), Taken).is_lawful();
+}
+
+#[test]
+fn a_database_is_locked_only_while_another_process_uses_it() {
+    let locked = |when| Story::new().and(ANN, when, Commit(Program::Rollback), Taken);
+    locked(100).and(BOB, 100, Commit(Program::Rollback), Done).is_lawful();
+    locked(100).and(BOB, 50, Commit(Program::Rollback), Done).breaks(Promise::Programs);
+    locked(100).and(BOB, 100, Commit(Program::Wal(BOB)), Done).breaks(Promise::Programs);
+    let behind_the_dead = |when| {
+        let mut story = locked(when).under(Effect::Killed(BOB), 100, 100);
+        story.begin(BOB, 50, Commit(Program::Rollback));
+        story
+    };
+    behind_the_dead(24_000).is_lawful();
+    behind_the_dead(24_200).breaks(Promise::Programs);
 }
 
 #[test]
