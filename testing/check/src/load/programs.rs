@@ -20,10 +20,11 @@ use crate::history::{Call, Program, Reply, Stamp, Tool};
 /// What their processes are called.
 pub const PROGRAM_NAMES: [&str; 5] = ["sqlite3", "counter", "git", "tar", "rsync"];
 
-pub const ROLES: [fn(&mut Actor); 6] = [
+pub const ROLES: [fn(&mut Actor); 7] = [
     |actor| work(actor, Program::Rollback, 10),
     |actor| work(actor, Program::Wal(actor.seat()), 100),
     |actor| work(actor, Program::Wal(actor.seat()), 4),
+    come_and_go,
     |actor| count(actor, 0, 100),
     |actor| count(actor, 1, 4),
     use_tools,
@@ -98,9 +99,7 @@ pub fn prepare(fs: &dyn FileSystem, options: &Options) -> io::Result<()> {
 
 /// Each process makes about `life` commits, and is then killed during the last.
 fn work(actor: &mut Actor, program: Program, life: u32) {
-    let Some(mount) = &actor.options().mount else { return };
-    while await_last_user(mount, program).is_err() && actor.pause(500) {}
-    while actor.pause(1000) {
+    while may_begin(actor, program) && actor.pause(1000) {
         let mut alive = actor.did(Call::Start(program));
         while alive && actor.pause(1000) && !actor.one_in(life) {
             alive = actor.did(Call::Commit(program));
@@ -108,6 +107,14 @@ fn work(actor: &mut Actor, program: Program, life: u32) {
         if alive {
             actor.call(Call::KilledCommit(program));
         }
+        actor.call(Call::Verify(program));
+    }
+}
+
+/// Each process that ends has the kernel write back the mapping that it shares with the others.
+fn come_and_go(actor: &mut Actor) {
+    let program = Program::Wal(actor.seat());
+    while may_begin(actor, program) && actor.pause(500) {
         actor.call(Call::Verify(program));
     }
 }
@@ -130,6 +137,12 @@ pub fn audit(actor: &mut Actor) {
         await_last_user(mount, program).expect("a quiet file system can be locked");
         actor.call(Call::Verify(program));
     }
+}
+
+fn may_begin(actor: &mut Actor, program: Program) -> bool {
+    let Some(mount) = &actor.options().mount else { return false };
+    while await_last_user(mount, program).is_err() && actor.pause(500) {}
+    true
 }
 
 /// A write-ahead log is for one mount at a time. A mount that was killed still uses it, for all that
@@ -173,6 +186,26 @@ impl Process {
         let mut process = Process::start(command)?;
         process.send(SETTINGS);
         Ok(process)
+    }
+
+    /// Asks for a commit, and leaves its answer unread. SQLite lingers in its transaction first, so
+    /// that faults and other processes meet it there.
+    fn begin_commit(&mut self, program: Program, stamp: Stamp) -> Result<(), Reply> {
+        if let Program::Counter(_) = program {
+            self.send(&stamp.0.to_string());
+            return Ok(());
+        }
+        self.send(&format!(
+            "begin immediate; insert into records values({}, randomblob(300)); \
+             update records set noise = randomblob(300) where stamp % 97 = {}; \
+             update total set records = records + 1;\n.print",
+            stamp.0,
+            stamp.serial() % 97
+        ));
+        self.answer()?;
+        std::thread::sleep(Duration::from_millis(fastrand::u64(..200)));
+        self.send("commit;\n.print");
+        Ok(())
     }
 
     /// If the process has died, its answer says so.
@@ -246,8 +279,8 @@ impl Processes {
             }
             Call::Commit(program) => {
                 let process = self.current.as_mut().expect("it was started");
-                process.send(&commit(program, stamp));
-                let reply = done(process.answer());
+                let reply =
+                    done(process.begin_commit(program, stamp).and_then(|()| process.answer()));
                 if reply != Reply::Done && matches!(program, Program::Wal(_)) {
                     process.send("rollback;\n.print");
                     let _ = process.answer();
@@ -259,7 +292,9 @@ impl Processes {
             }
             Call::KilledCommit(program) => {
                 let mut process = self.current.take().expect("it was started");
-                process.send(&commit(program, stamp));
+                if let Err(reply) = process.begin_commit(program, stamp) {
+                    return Ok(reply);
+                }
                 std::thread::sleep(Duration::from_micros(1 << fastrand::u32(8..18)));
                 process.child.kill()?;
                 Ok(match done(process.answer()) {
@@ -288,20 +323,6 @@ impl Processes {
             }
             _ => unreachable!("{call:?} is not a program's"),
         }
-    }
-}
-
-/// SQLite stops at the first error in a line, so a transaction that fails is never committed.
-fn commit(program: Program, stamp: Stamp) -> String {
-    match program {
-        Program::Counter(_) => stamp.0.to_string(),
-        _ => format!(
-            "begin immediate; insert into records values({}, randomblob(300)); \
-             update records set noise = randomblob(300) where stamp % 97 = {}; \
-             update total set records = records + 1; commit;\n.print",
-            stamp.0,
-            stamp.serial() % 97
-        ),
     }
 }
 
