@@ -5,7 +5,8 @@ use std::process::Command;
 #[test]
 fn every_promise_is_kept_through_moves_and_a_handful_of_faults() {
     let dir = tempfile::Builder::new().prefix("baton-check-").tempdir().unwrap().keep();
-    let faults = "kill-server,isolate-server,kill-mount,expire-library,full-store,jump-clocks";
+    let faults = "kill-server,isolate-server,kill-mount,expire-library,full-store,jump-clocks,\
+                  kill-gateway,evict-client";
     let run = Command::new(env!("CARGO_BIN_EXE_baton-check"))
         .args(["run", "--each-once", "--faults", faults, "--write-lease=8s"])
         .args(["--servers=3", "--mounts=2", "--libraries=1", "--baton"])

@@ -71,13 +71,15 @@ impl Strike<'_> {
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let (core, mut busy) = (cores[self.below(cores.len())], CpuSet::new());
         busy.set(core);
-        let schedule = |policy: &str, cores: &[usize]| {
+        // The second field of `stat` is a process's name, and the 41st its policy, which children inherit.
+        let programs = format!("$2 ~ /^.({}).$/", PROGRAM_NAMES.join("|"));
+        let starved = format!("$41 == {}", libc::SCHED_IDLE);
+        let schedule = |whom: &str, policy: &str, cores: &[usize]| {
             let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
             shell(&format!(
-                "for pid in $(grep -lsxE '{}' /proc/[0-9]*/comm | cut -d / -f 3); do
+                "for pid in $(cat /proc/[0-9]*/stat | awk '{whom} {{ print $1 }}'); do
                    taskset -apc {} $pid && chrt --{policy} -ap 0 $pid || true
                  done",
-                PROGRAM_NAMES.join("|"),
                 cores.join(",")
             ))
         };
@@ -91,10 +93,10 @@ impl Strike<'_> {
                     });
                 }
                 while Instant::now() < deadline {
-                    schedule("idle", &[core])?;
+                    schedule(&programs, "idle", &[core])?;
                     std::thread::sleep(Duration::from_millis(500));
                 }
-                schedule("other", &cores).map(drop)
+                schedule(&starved, "other", &cores).map(drop)
             })
         })
     }
