@@ -210,7 +210,9 @@ impl Process {
 
     /// If the process has died, its answer says so.
     fn send(&mut self, request: &str) {
-        let _ = writeln!(self.child.stdin.as_ref().expect("it is piped"), "{request}");
+        if let Some(input) = &mut self.child.stdin {
+            let _ = writeln!(input, "{request}");
+        }
     }
 
     /// The lines of an answer that are numbers. Any other line is a complaint, as is the process's end.
