@@ -268,14 +268,30 @@ any mount may expire in such a loss. A round without witnesses still demands tha
 a loss if the mount's process then exits with status 1 and says why. Waiting for that exit would let a healthy mount flush after `umount` had returned, so only a mount that a fault has struck is heard out. The others are killed at once, as before.
 
 ### The calls of 84 s and 7.8 s
-The run on 617e31f reported a change of 84 s and a read of 7.8 s "with no fault". Its histories had not been kept, so I ran such rounds again on 3dd44ad.
+The run on 617e31f reported a change of 84 s and a read of 7.8 s "with no fault". Its histories had not been kept, so I ran such rounds again.
 
-The change was the report's mistake. The story of a million extents is one recorded call of a million steps, each held to the bound, and the table gave the length of the whole. It read 12.91 s in my round,
+The change was the report's mistake. The story of a million extents is one recorded call of a million steps, each held to the bound, and the table gave the length of the whole. It read 12.91 s in a round on 3dd44ad,
 and 0.64 s once it counted steps.
 
-The read did not come again, in that round or in one of eight killed clients. A read has no steps, so the judge can have accepted it in only one way: behind slow calls of its own mount. That may have been lawful, since a
-change can wait 20 s for a killed client, and the table takes a kill to be over after 4 s. But there was a hole too. Any change of over half a second excused a read, even one that began long after it, so a stream of
-them could have excused a read that was stuck. A change that overtakes a read must now take over 2 s to count. The report also names the longest calls that met no fault, so that nobody has to guess again.
+A read has no steps, so the judge can have accepted it in only one way: behind slow calls of its own mount. The report now names the longest calls that met no fault, and the third round that I ran
+for the purpose showed such reads, of 5.93 and 4.70 s. They were by `copy_file_range`, 14 s after a mount had been killed. Linux makes that call wait behind a write of the same file, a write may wait out a dead
+mount's lease, and the table takes a kill to be over after 4 s. That is lawful, and it is the likely cause, though I cannot prove it of a history that is gone.
+
+But there was a hole too. Any change of over half a second excused a read on its path, even one that began long after the read, so a stream of them could have excused a read that was stuck. A change that
+overtakes a read must now take over 2 s to count.
 
 ### What it found
-FOUND
+Single rounds on 3dd44ad, on a busy machine, showed the defects that the new parts were written for:
+
+| Fault | What the check said |
+|---|---|
+| A full store | A commit to a write-ahead log that had been acknowledged was gone. Reads missed writes that had returned, calls waited for as long as the store was full, and `ENOSPC` went on afterwards |
+| An expiry or an eviction | The mapped counter went back. `integrity_check` found a database with a write-ahead log corrupt. `fchown` failed through a new descriptor, which is probably the failure that 617e31f's run left unexplained |
+| None, with a mount in a pid namespace | A failed asynchronous write cut off other mounts' synced appends. A lock outlived its killed holder |
+| A killed mount | io_uring on other mounts still ended before the dead mount's committed appends 3.8 s later |
+
+My first load did not find the corrupt database in four rounds with twelve expiries and evictions. Its transactions were one line each, and it ended a process that was refused a lock, which is what an expired one is told.
+The defect needs an idle mapping from before the expiry, and a process that ends while another is inside a transaction. With those, one expiry was enough.
+
+It also found three defects in the fixes as they were being made, all with no fault: the rollback of a failed write could still cut off a synced append, one store into a mapping reached other mounts in pieces, and
+a mount in a pid namespace failed honest truncates with `EAGAIN`. And once in 1.7 million calls, a mount still found the target of its own rename missing after another mount had seen the rename.
