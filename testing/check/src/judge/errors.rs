@@ -144,10 +144,16 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             }
             continue;
         }
+        // A page fault has no way to say why it failed, and is recorded as `EIO`.
+        let faulted = errno == EIO
+            && matches!(
+                op.call,
+                Call::Store(_) | Call::Peek(..) | Call::Write(File::Mapped(..), _)
+            );
         let excused = trouble.killed_at(client) <= op.end
-            || trouble
-                .refusals(op.begin, op.end)
-                .any(|fault| fault.refusal() == Some(errno) && may_be_refused(case, op, fault))
+            || trouble.refusals(op.begin, op.end).any(|fault| {
+                (fault.refusal() == Some(errno) || faulted) && may_be_refused(case, op, fault)
+            })
             || match errno {
                 EIO if op.call == Call::ReadRelic => {
                     expired_since(since) || trouble.relic_was_lost(since, op.end)

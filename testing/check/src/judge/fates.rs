@@ -161,7 +161,12 @@ impl<'h> Fates<'h> {
         let (returned, succeeded) = self.syncs_after(write);
         let returned = implied.filter(|sync| sync.done()).or(returned);
         let buffered_until = returned.map_or(NEVER, |sync| sync.end);
-        let unsent_until = if unbuffered && write.done() { write.end } else { buffered_until };
+        let unsent_until = match trouble.refusals(write.begin, write.end).map(|f| f.end).max() {
+            // A change that failed may wait at its server until the store recovers, whatever syncs say.
+            Some(end) if !write.done() => buffered_until.max(end.saturating_add(trouble.allowance)),
+            _ if unbuffered && write.done() => write.end,
+            _ => buffered_until,
+        };
         if trouble.refusals(write.begin, unsent_until).next().is_some() {
             let kept = self.kept.entry(file).or_default();
             if kept.last().is_none_or(|&(by, _, to)| (by, to) != (client, unsent_until)) {

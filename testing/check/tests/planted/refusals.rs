@@ -99,3 +99,23 @@ fn a_buffered_name_is_kept_too() {
     story.and(CAT, 500, Survey(8), Failed(ENOSPC)).breaks(Promise::FullStore);
     story.and(CAT, 20_000, Survey(7), Records(vec![])).breaks(Promise::Buffered);
 }
+
+#[test]
+fn a_change_that_was_refused_may_wait_at_its_server_and_fail_the_reads_of_its_file() {
+    let read_fails_after = |truncated| {
+        let story = Story::new().and(ANN, 100, Truncate(CELLS), truncated);
+        let story = story.and(ANN, 200, Sync(CELLS), Done).under(Effect::StoreFull, 0, 9000);
+        story.and(BOB, 6000, Read(CELLS, 0), Failed(ENOSPC))
+    };
+    read_fails_after(Failed(ENOSPC)).is_lawful();
+    read_fails_after(Done).breaks(Promise::FullStore);
+}
+
+#[test]
+fn only_a_page_fault_fails_without_saying_that_the_store_is_full() {
+    let fails =
+        |call| Story::new().and(ANN, 100, call, Failed(EIO)).under(Effect::StoreFull, 0, 9000);
+    fails(Store(CELLS)).is_lawful();
+    fails(Write(CELLS, 0..1)).breaks(Promise::FullStore);
+    fails(Peek(CELLS, 0)).breaks(Promise::FullStore);
+}
