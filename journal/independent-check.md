@@ -295,3 +295,7 @@ The defect needs an idle mapping from before the expiry, and a process that ends
 
 It also found three defects in the fixes as they were being made, all with no fault: the rollback of a failed write could still cut off a synced append, one store into a mapping reached other mounts in pieces, and
 a mount in a pid namespace failed honest truncates with `EAGAIN`. And once in 1.7 million calls, a mount still found the target of its own rename missing after another mount had seen the rename.
+
+Once full stores kept their writes, nothing was lost or stale under one, but whole subtrees could not be read while the log was refused, and a few calls were late by less than a second. Two rules of my own were wrong,
+and I corrected them: a truncate that was refused may wait at its server, where it fails reads of its file, and a page fault cannot say `ENOSPC`. In one round, a store into a mapping and another mount's simultaneous write of the same
+bytes left a mixture of the two. semantics.md allows that, and the judge does not.
