@@ -51,6 +51,7 @@ That is not enough for SQLite, which syncs a hot journal before it rolls it back
 - The first run with the core's invariants found a file that was dropped during an expiry while it was still listed as kept. The mount would never have buffered again.
 - We discarded the times of the writes that a truncate had cut off, and mtime went backward under a slow clock. What is left of them is now committed as an empty flush.
 - Once the checker of progress no longer excused a full store, it found lookups that waited for as long as it lasted. They needed the head of a directory that had never been stored, and a shard explains a missing head only while it serves.
+  Others went to and fro between the two shards of a move that could not end.
 - A flush from before an expiry that was answered `PastGrant` was sent again as a new request. That was so before, and keeping would have made it common.
 
 ## How we know

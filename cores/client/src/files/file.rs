@@ -345,6 +345,15 @@ impl File {
             _ if expired => self.hold_ended(session),
             Change::Release(release) => self.released(session, release),
             Change::Reconcile => self.reconciled(session, answer),
+            // The log could not take this refusal when it was made, so it says nothing of the present.
+            Change::Flush { .. }
+                if matches!(answer, Err(Error::Refused(Refusal::NoSpace)))
+                    && self.is_kept()
+                    && !self.is_writing_through()
+                    && session.turn.now - asked > session.config.leases.read =>
+            {
+                self.taken(Step::Commit);
+            }
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
             Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => {

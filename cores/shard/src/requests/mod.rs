@@ -90,6 +90,9 @@ impl Handler<'_> {
         }
         let Request { seq, ref op, .. } = admitted.request;
         if !self.cx.owns(op.target()) {
+            if self.is_caught_in_a_move(admitted) {
+                return Err(Wait::Move);
+            }
             let (subtree, shard) = self.routing.direct(self.cx, admitted).ok_or(Wait::Move)?;
             let client = self.clients.sessions.get_mut(admitted.client).expect("it is linked");
             client.complete_request(seq);

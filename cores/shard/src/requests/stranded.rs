@@ -31,6 +31,15 @@ impl Handler<'_> {
         true
     }
 
+    /// A move that the store keeps from ending leaves its region with no shard to serve it, and the
+    /// two would send a request to and fro for as long.
+    pub(super) fn is_caught_in_a_move(&self, admitted: &Admitted) -> bool {
+        let (request, mut moves) = (&admitted.request, self.cx.state.outbox.values());
+        request.age > 0
+            && self.cx.log_refusal().is_some()
+            && moves.any(|(_, it)| it.region.contains(&request.op.target()))
+    }
+
     /// Guards against a network that repeats an old copy. The queue is bounded, and beyond that only
     /// the watermark that the client sends next does so.
     fn queue_refusal(&mut self, admitted: &Admitted) {

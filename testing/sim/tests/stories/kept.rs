@@ -195,6 +195,28 @@ fn a_lookup_in_a_directory_that_was_never_stored_does_not_wait_for_the_log() {
 }
 
 #[test]
+fn a_call_on_a_directory_whose_move_the_store_has_stopped_does_not_wait_for_it() {
+    tell(async |stage| {
+        let between = |it: Traffic| matches!(it, Traffic::Peer { from: A, to: B });
+        let (cluster, shot) = (stage.cluster.clone(), stage.shot);
+        let is_moving = || {
+            cluster.events.borrow().iter().any(|(_, shard, event)| {
+            matches!((*shard, event), (A, baton_shard::Event::Exported { dir, .. }) if *dir == shot)
+        })
+        };
+        stage.cluster.wish(shot, B);
+        while !is_moving() {
+            sleep(ms(1) / 50).await;
+        }
+        let full = stage.cluster.fill_store(Room::None);
+        let slow = stage.cluster.hold("fault: shards out of touch", Victim::Service, between);
+        slow.lasting(2 * READ_LEASE).await;
+        drop(in_time(stage.cluster.client().lookup(shot, &name("file"))).await);
+        full.heal();
+    });
+}
+
+#[test]
 fn a_truncate_that_overtook_kept_writes_outlives_a_takeover_and_a_move() {
     tell(async |stage| {
         let (writer, file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
