@@ -430,6 +430,7 @@ impl Shard {
             self.start_what_is_due();
             self.cache.recheck_damage(&mut self.cx.io);
             self.transactions.forget_old();
+            self.clients.announce_for_writers(&mut self.cx);
             self.clients.forget_old(&self.cx);
         }
         if self.ticks.is_multiple_of(4) {

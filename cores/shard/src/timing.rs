@@ -162,6 +162,12 @@ impl Timing {
         self.0.read
     }
 
+    /// How long after a flush the shard has the file's holders catch up, if the writer has not.
+    /// A writer does that after a quarter of a read lease.
+    pub fn announcement_patience(self) -> Duration {
+        self.0.read / 2
+    }
+
     /// How long a flush request or a recall stays unanswered before it is sent again.
     pub fn callback_resend(self) -> Duration {
         self.0.read / 8

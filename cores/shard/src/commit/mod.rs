@@ -158,6 +158,10 @@ impl Clients {
         }
     }
 
+    pub fn announce_for_writers(&mut self, cx: &mut Context) {
+        self.callbacks.announce_for_writers(cx, &mut self.sessions);
+    }
+
     /// Drops what has outlived its use, which keeps each component bounded.
     pub fn forget_old(&mut self, cx: &Context) {
         self.callbacks.forget_old(cx);

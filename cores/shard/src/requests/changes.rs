@@ -70,6 +70,9 @@ impl Handler<'_> {
         {
             self.clients.sessions.contents_changed(self.cx, id);
         }
+        if let Ok(Outcome::Flushed { watched: true, .. }) = outcome {
+            self.clients.callbacks.expect_announcement(self.cx, id);
+        }
         self.compaction.note(id, written, self.cx.served());
         if let Ok(outcome) = &outcome {
             self.note_new_inode(op, outcome, admitted.client);

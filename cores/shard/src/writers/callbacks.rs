@@ -38,6 +38,9 @@ pub struct Callbacks {
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
     /// Since when a session that has the file open has been about to take a hold.
     expected_holds: BTreeMap<(Id, SessionId), ServiceTime>,
+    /// The files that were flushed while another session held them, until their writer sends
+    /// `CatchUp`: since when, and the arrivals before the last such flush.
+    unannounced: BTreeMap<Id, (ServiceTime, u64)>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
 }
@@ -95,6 +98,24 @@ impl Callbacks {
         self.expected_holds.range(all).map(|((_, session), _)| *session)
     }
 
+    /// The file has been flushed while another session holds it.
+    pub fn expect_announcement(&mut self, cx: &Context, id: Id) {
+        self.unannounced.entry(id).or_insert((cx.served(), 0)).1 = self.arrivals;
+    }
+
+    /// Has the holders catch up with the flushes whose writers have not asked for that, as when
+    /// they have died. Nobody waits for the answers.
+    pub fn announce_for_writers(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let (served, patience) = (cx.served(), cx.timing().announcement_patience());
+        for (id, _) in self.unannounced.extract_if(.., |_, (at, _)| served.since(*at) >= patience) {
+            for (holder, _) in cx.state.own.holds_on(id) {
+                if let Some(client) = sessions.of_mut(holder).filter(|client| client.is_linked()) {
+                    client.send(ToClient::CatchUp { id, nonce: 0 }, &mut cx.io);
+                }
+            }
+        }
+    }
+
     /// `Ok` once each other holder has answered a `CatchUp` that was sent after this request
     /// arrived, or is silent. A holder that talks and never answers is given one read lease.
     pub fn catch_up(
@@ -104,6 +125,9 @@ impl Callbacks {
         id: Id,
         request: &Admitted,
     ) -> Result<(), Wait> {
+        if self.unannounced.get(&id).is_some_and(|(_, before)| *before < request.arrived) {
+            self.unannounced.remove(&id);
+        }
         let has_waited_enough = cx.now() - request.since >= cx.timing().read_lease();
         let holders = cx.state.own.holds_on(id).map(|(it, _)| it);
         let holders: BTreeSet<SessionId> = holders.chain(self.expected_holders(id)).collect();

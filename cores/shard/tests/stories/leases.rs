@@ -280,3 +280,26 @@ fn a_link_makes_no_change_until_it_has_carried_a_deadline() {
     stage.send(client, A, ToShard::Request(request.clone()));
     assert!(stage.reply(client, A, &request).unwrap().outcome.is_ok());
 }
+
+#[test]
+fn a_watcher_catches_up_with_a_flush_whose_writer_has_died_and_is_asked_only_once_otherwise() {
+    for dies in [true, false] {
+        let mut stage = Stage::new();
+        let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
+        let (token, id) = (Token(reply.seq.0), created(reply).id);
+        stage.call(READER, A, Op::Acquire { id, token: None, write_to: None });
+        stage.call(WRITER, A, Op::Flush(flush(id, token, vec![Extent::inline(0, "x".into())])));
+        stage.send(READER, A, ToShard::Renew { nonce: 0 });
+        let question = |message: &ToClient| match message {
+            ToClient::CatchUp { nonce, .. } => Some(*nonce),
+            _ => None,
+        };
+        if !dies {
+            stage.ask(WRITER, A, Op::CatchUp { id });
+            let nonce = stage.take(READER, A, question).unwrap();
+            stage.send(READER, A, ToShard::CaughtUp { id, nonce });
+        }
+        stage.pass(LEASES.read * 3 / 4);
+        assert_eq!(stage.take(READER, A, question).is_some(), dies);
+    }
+}
