@@ -86,6 +86,14 @@ Shards that had each stored half of their copies could have waited for each othe
 | Before | 8,124, 20 and 0 | 4 to 5 s |
 | After | 10,248 to 12,916, in six runs | 3 to 7 s, and 18 s in the two runs during which the machine's load rose to 140 |
 
+## A write that fits and leaves no room
+
+A script filled the store, removed its files, and rewrote one file of 5 MB until that succeeded, as its sign that there was room again. But removed files are freed only after both leases, and a truncated one at once.
+So from the second round the rewrite fitted exactly into its own old blocks, succeeded, and left the store full. The small database that came next got `ENOSPC`, in six runs of six. No byte was lost.
+
+To free removed files sooner would break the promise that a frozen mount can still read what it has open. So a directory store now lets a block take only half of the room that is left. Large writes stop before
+small ones, and one that succeeds has left as much room as it took. The script then passed three runs of three. RADOS and S3 know their room too roughly for such a rule.
+
 ## Are ballast and pacing needed?
 We switched each off, on real Ceph. Without ballast, the `rm` in `a_bucket_that_somebody_else_fills_to_the_last_byte_can_still_be_emptied` hung until the test was killed. Without pacing, one `dd` again
 made all three daemons abort, at the 39th file of 64 MiB. With it, the 35th file got `ENOSPC` and all three lived. So both stay. The second is now a test too, `a_fast_writer_that_fills_a_small_pool_is_told_so_and_kills_no_daemon`, which

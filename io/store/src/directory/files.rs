@@ -113,7 +113,9 @@ impl Files {
         body: &[u8],
         when: &Condition,
     ) -> io::Result<Option<File>> {
-        if !key::may_use_reserve(key) && self.usage()?.available < body.len() as u64 {
+        // A block may take half of the room that is left. So large writes stop before small ones,
+        // and one that succeeds has not left the store full.
+        if !key::may_use_reserve(key) && self.usage()?.available < 2 * body.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let (draft, mut file) = self.draft_beside(path)?;

@@ -152,6 +152,7 @@ async fn a_full_disk_refuses_blocks_first_and_recovers_when_they_are_deleted() {
         unreachable!()
     };
     let blocks = fill("data").await;
+    store.put("data/small", vec![7; 64 << 10], Absent).await.expect("small blocks stop later");
     assert!(fill("log/0").await > 4, "no room was left for the log");
     for n in 0..blocks {
         store.delete(&format!("data/{n}")).await;
