@@ -30,13 +30,18 @@ pub const SMALL_BYTES: usize = 8 << 10;
 impl Op {
     /// The memory that its lists and data take once decoded, or zero if that is small.
     pub fn bulk_bytes(&self) -> usize {
+        if_bulk(self.bytes())
+    }
+
+    /// The memory that its lists and data take once decoded.
+    pub fn bytes(&self) -> usize {
         let new_inode = |new: &NewInode| new.target.len() + weigh_xattrs(&new.xattrs);
         let xattr = |xattr: &Option<(Bytes, Option<Bytes>, _)>| {
             xattr
                 .as_ref()
                 .map_or(0, |(name, value, _)| name.len() + value.as_ref().map_or(0, Bytes::len))
         };
-        if_bulk(match self {
+        match self {
             Op::Create { new, .. } => new_inode(new),
             Op::Register(create) => new_inode(&create.new),
             Op::SetAttr { change, .. } => xattr(&change.xattr),
@@ -47,7 +52,7 @@ impl Op {
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
-        })
+        }
     }
 
     /// Whether other clients may be waiting for it, or a write lease depends on it. Both ends keep

@@ -39,6 +39,7 @@
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 //! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
 //!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
+//! 13. Answer [`ToClient::Overdue`] with [`ToShard::Flushing`], or be evicted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,15 +91,18 @@ pub struct Rights {
     pub confined_to: Option<Arc<Identities>>,
     /// May move directories and look for garbage.
     pub admin: bool,
+    /// The credential's serial, by which a server shares itself out. All who have none share zero.
+    pub credential: u64,
 }
 
 impl Rights {
-    pub const ALL: Rights = Rights { write: true, confined_to: None, admin: true };
-    pub const READ_ONLY: Rights = Rights { write: false, confined_to: None, admin: false };
+    pub const ALL: Rights = Rights { write: true, confined_to: None, admin: true, credential: 0 };
+    pub const READ_ONLY: Rights =
+        Rights { write: false, confined_to: None, admin: false, credential: 0 };
 
     /// May write, as these users.
     pub fn confined_to(who: Identities) -> Rights {
-        Rights { write: true, confined_to: Some(Arc::new(who)), admin: false }
+        Rights { write: true, confined_to: Some(Arc::new(who)), admin: false, credential: 0 }
     }
 }
 
@@ -150,6 +154,10 @@ pub enum ToShard {
     Settle(LogMark),
     /// First on a link, from a session that wants no early replies.
     WaitForStore,
+    /// The answer to `Overdue`, from a client that is doing what it can.
+    Flushing {
+        id: Id,
+    },
 }
 
 /// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
@@ -300,6 +308,10 @@ pub enum ToClient {
     /// The store refuses the edits that a [`ToShard::Settle`] waits for. `Settled` may still follow.
     CannotSettle {
         is_full: bool,
+    },
+    /// A `FlushRequest` or a `Recall` has gone unmet for a while. Repeated until it is met.
+    Overdue {
+        id: Id,
     },
 }
 

@@ -68,8 +68,13 @@ pub struct Limits {
     /// No log record is longer. A group commit that would be is spread over several records.
     pub record_bytes: usize,
     /// Holds and locks together. A checkpoint, a move and an eviction each pass over all of them in
-    /// one turn. One session may have a quarter.
+    /// one turn. One session may have a quarter, and each credential may have a sixteenth even when
+    /// others have taken the rest.
     pub holds: usize,
+    /// One credential's requests that are waiting. Its clients are told to send any more again later.
+    pub waiting_bytes: usize,
+    /// One credential's completion records. It may have an eighth as many sessions.
+    pub records: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,
 }
@@ -87,6 +92,8 @@ impl Default for Limits {
             keys_per_turn: 1 << 16,
             record_bytes: 4 << 20,
             holds: 1 << 19,
+            waiting_bytes: 256 << 20,
+            records: 1 << 21,
             leaves: 1 << 16,
         }
     }
@@ -139,6 +146,8 @@ pub enum Input {
         ordered: Timestamp,
         number: u64,
     },
+    /// Wanted about once in a read lease, for as long as [`Status::overdue_flushes`] is not zero.
+    Canary(Canary),
     /// Another server may be about to take the shard. For a moment the shard gives shorter leases,
     /// which a successor has less long to wait for.
     Warn,
@@ -147,6 +156,16 @@ pub enum Input {
     /// Another server has claimed the shard. It closes its links, stores what it has answered early,
     /// and stops with [`Stop::Deposed`].
     Deposed,
+}
+
+/// What has become of a block that the driver sent to the store by the way that clients' blocks take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Canary {
+    /// It was stored within a read lease.
+    Prompt,
+    Slow,
+    /// The store is full, or says no.
+    Refused,
 }
 
 #[derive(Clone, Debug)]
@@ -233,6 +252,11 @@ pub enum Event {
         number: u64,
         settled_for: Option<Duration>,
     },
+    /// The session has been evicted, because it did not flush this file although the store was well.
+    Defaulted {
+        session: SessionId,
+        file: Id,
+    },
     /// A revocation had to wait out this reader's lease.
     SlowReader {
         session: SessionId,
@@ -285,6 +309,8 @@ pub struct Status {
     pub capabilities: u64,
     pub holds: u64,
     pub waiting: u64,
+    /// Files whose writers were asked to flush more than a read lease ago, and have not.
+    pub overdue_flushes: u64,
     pub cache_bytes: u64,
     pub dirty_bytes: u64,
     /// Objects that were missing or corrupt when they were last read.

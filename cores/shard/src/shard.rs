@@ -151,6 +151,7 @@ impl Shard {
                     self.start_what_is_due();
                 }
             }
+            Input::Canary(canary) => clients.callbacks.debts().count_time(cx, canary),
             Input::Warn => self.cx.warn_of_takeover(),
             Input::Resign => self.resignation.ask(),
             Input::Witness(message) => self.witness_said(message),
@@ -219,7 +220,7 @@ impl Shard {
     fn client_said(&mut self, link: LinkId, message: ToShard) {
         let Shard { cx, clients, .. } = self;
         let Some((id, client)) = clients.sessions.hear(cx, link) else { return };
-        let session = client.session();
+        let (session, credential) = (client.session(), client.credential().unwrap_or_default());
         cx.io.counters.messages += 1;
         match message {
             ToShard::Request(request) => self.intake.admit(cx, clients, (link, id), request),
@@ -229,10 +230,13 @@ impl Shard {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
             ToShard::Keeping { id, is_full } => clients.callbacks.keeping(cx, id, session, is_full),
+            ToShard::Flushing { id } => clients.callbacks.debts().excuse(cx, id, session),
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark) if watermark.is_well_formed() => {
-                cx.advance_watermark(session, &watermark)
+                if clients.records.admits(cx, credential, session) {
+                    cx.advance_watermark(session, &watermark)
+                }
             }
             ToShard::Answered(_) => clients.sessions.close(cx, session),
             ToShard::Ack { bytes } => {
@@ -455,7 +459,7 @@ impl Shard {
                     .transactions
                     .send_messages(&mut self.cx, (&self.routing, &self.clients.sessions)))
         {
-            let Some(work) = self.cx.waiting.ready.pop_front() else { continue };
+            let Some(mut work) = self.cx.waiting.ready.pop_front() else { continue };
             let has_room = self.cx.budget.begin_work(matches!(work, Work::Maintenance(_)));
             let tried = match &work {
                 _ if !has_room => Err(Wait::Untried),
@@ -469,12 +473,21 @@ impl Shard {
                 Work::Maintenance(job) => self.do_job(*job),
             };
             self.cx.quarantine.end();
-            match tried {
-                Ok(()) => {}
+            let mut wait = match tried {
                 Err(Wait::Page(page)) if !self.cache.load(page, &mut self.cx.io) => {
-                    self.cx.waiting.park(Wait::AnyPage, work);
+                    Some(Wait::AnyPage)
                 }
-                Err(wait) => self.cx.waiting.park(wait, work),
+                _ => tried.err(),
+            };
+            if let Work::Request(request) = &mut work {
+                let Shard { cx, clients, intake, .. } = self;
+                wait = wait.filter(|wait| intake.keep(cx, clients, request, *wait));
+                if wait.is_none() {
+                    intake.release(request);
+                }
+            }
+            if let Some(wait) = wait {
+                self.cx.waiting.park(wait, work);
             }
         }
     }
@@ -601,6 +614,7 @@ impl Shard {
             capabilities: self.clients.caps.count() as u64,
             holds: self.cx.state.own.holds.len() as u64,
             waiting: self.cx.waiting.iter().count() as u64,
+            overdue_flushes: self.clients.callbacks.overdue_flushes() as u64,
             cache_bytes: self.cache.bytes() as u64,
             dirty_bytes: self.cx.state.own.dirty.bytes() as u64,
             damaged_objects: (self.cache.damaged().count() + claim_damage.iter().len()) as u64,
@@ -650,7 +664,7 @@ impl Shard {
         exporter.check_invariants(cx);
         importer.check_invariants(cx);
         compaction.check_invariants(cx);
-        intake.check_invariants();
+        intake.check_invariants(cx);
     }
 
     pub fn clients(&self, now: Now) -> Vec<ClientStatus> {

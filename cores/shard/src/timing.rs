@@ -173,6 +173,22 @@ impl Timing {
         self.0.read / 8
     }
 
+    /// How long a writer has before its flush is overdue, and how often it is reminded from then on.
+    pub fn reminder(self) -> Duration {
+        self.0.read
+    }
+
+    /// The most time that one prompt canary vouches for.
+    pub fn canary_reach(self) -> Duration {
+        self.0.read * 2
+    }
+
+    /// How long a writer that says it is flushing may take, while the store is well. With the default
+    /// lease, that is time for a mount's 64 MiB of buffers at 2 Mbit/s.
+    pub fn longest_flush(self) -> Duration {
+        self.0.write * 16
+    }
+
     /// The age at which the shard renews a hold by itself for a client whose link is too full to do
     /// so.
     pub fn crowded_renewal(self) -> Duration {

@@ -40,6 +40,8 @@ pub enum Wait {
     Turn,
     /// For the next turn, because others had spent this turn's budget before it was tried.
     Untried,
+    /// For the request's credential to be within its share again. Such a request is not kept.
+    Share,
 }
 
 /// Why a piece of work stopped short.
@@ -79,11 +81,18 @@ pub struct Admitted {
     pub since: Tick,
     /// The same moment as `since`.
     pub heard: ServiceTime,
+    /// The bytes that its credential is charged for it. Zero until it first has to wait.
+    pub charged: usize,
 }
 
 impl Admitted {
     pub fn call(&self) -> Call {
         Call { session: self.session, seq: self.request.seq }
+    }
+
+    /// Its credential and its session.
+    pub fn owner(&self) -> (u64, SessionId) {
+        (self.rights.credential, self.session)
     }
 }
 
@@ -133,6 +142,18 @@ impl MaintenanceJob {
     }
 }
 
+/// Puts each party's first request before anybody's second, and so on. Other work counts as a first.
+fn take_turns(queue: &mut VecDeque<Work>, party: impl Fn(&Admitted) -> u64) {
+    let party = |work: &Work| if let Work::Request(it) = work { Some(party(it)) } else { None };
+    if queue.iter().all(|work| party(work) == party(&queue[0])) {
+        return;
+    }
+    let mut turns = FxHashMap::<u64, u32>::default();
+    queue.make_contiguous().sort_by_cached_key(|work| {
+        party(work).map_or(0, |it| *turns.entry(it).and_modify(|n| *n += 1).or_default())
+    });
+}
+
 #[derive(Default)]
 pub struct Waiting {
     /// The maintenance jobs that are ready or parked.
@@ -177,13 +198,13 @@ impl Waiting {
 
     pub fn wake(&mut self, wait: Wait) {
         let Some(mut woken) = self.parked.remove(&wait) else { return };
-        if wait == Wait::Log && woken.len() > 1 {
-            // There may be room for only the first few, so clients take turns.
-            let mut turns = FxHashMap::<SessionId, u32>::default();
-            woken.make_contiguous().sort_by_cached_key(|work| match work {
-                Work::Request(it) => *turns.entry(it.session).and_modify(|n| *n += 1).or_default(),
-                _ => 0,
-            });
+        // There may be room for only the first few, so credentials take turns, and so do the
+        // sessions of each.
+        if wait == Wait::Log {
+            take_turns(&mut woken, |request| request.session.0);
+        }
+        if wait == Wait::Log || wait == Wait::Untried {
+            take_turns(&mut woken, |request| request.rights.credential);
         }
         self.ready.append(&mut woken);
     }

@@ -316,7 +316,7 @@ impl Dialer {
         Ok(status)
     }
 
-    async fn gateways(&self) -> Vec<GatewayStatus> {
+    pub async fn gateways(&self) -> Vec<GatewayStatus> {
         self.refresh().await;
         let ask =
             async |Gateway { name, address }| match self.ask_at(&address, &Request::Status).await {

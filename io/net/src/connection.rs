@@ -220,6 +220,12 @@ impl<T: Serialize> Sender<T> {
         self.0.lock().outbox.unread().len()
     }
 
+    /// The memory that the connection holds, in both directions.
+    pub fn buffered(&self) -> usize {
+        let connection = self.0.lock();
+        connection.inbox.bytes.len() + connection.outbox.bytes.len()
+    }
+
     /// Sends what the socket takes at once, and hangs up.
     pub fn close(&self) {
         self.flush();

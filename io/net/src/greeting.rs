@@ -78,13 +78,7 @@ pub enum Welcome {
 /// What a server finds on a new connection.
 #[allow(clippy::large_enum_variant, reason = "it is taken apart as soon as it is made")]
 pub enum Arrival {
-    /// `credential` is the serial of the caller's credential, or zero if it has no issued one.
-    Caller {
-        connection: Connection,
-        hello: Hello,
-        rights: Rights,
-        credential: u64,
-    },
+    Caller { connection: Connection, hello: Hello, rights: Rights },
     Relay(Relay),
 }
 

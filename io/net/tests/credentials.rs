@@ -77,7 +77,7 @@ async fn serve(gate: Arc<Gate>, stream: TcpStream, address: String) -> Result<()
     };
     let mut connection = connection.limit(4 << 20);
     connection.send(&Welcome::Accepted { term: 0 }).await?;
-    connection.send(&rights).await?;
+    connection.send(&Rights { credential: 0, ..rights }).await?;
     let (sender, mut receiver) = connection.split::<String, String>();
     loop {
         sender.send(&receiver.recv().await?);
@@ -103,7 +103,7 @@ async fn each_role_gets_its_rights_and_only_a_server_may_speak_as_one() {
     let roles = [
         (Role::Server, Rights::ALL),
         (Role::Admin, Rights::ALL),
-        (Role::ReadWrite, Rights { write: true, confined_to: None, admin: false }),
+        (Role::ReadWrite, Rights { write: true, confined_to: None, admin: false, credential: 0 }),
         (Role::RootSquashed, Rights::confined_to(Identities::all_but_root())),
         (Role::ReadOnly, Rights::READ_ONLY),
     ];

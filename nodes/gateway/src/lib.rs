@@ -27,6 +27,7 @@ use baton_net::admin::{self, BlockTraffic, SETTLE_PATIENCE};
 use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
+use baton_protocol::message::Rights;
 use baton_protocol::{BlockId, Id};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
@@ -70,6 +71,12 @@ pub struct Caller {
     pub may_write: bool,
     /// The serial of its credential. All who have none share zero.
     pub credential: u64,
+}
+
+impl From<Rights> for Caller {
+    fn from(rights: Rights) -> Caller {
+        Caller { may_write: rights.write, credential: rights.credential }
+    }
 }
 
 pub struct Gateway {

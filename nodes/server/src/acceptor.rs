@@ -66,8 +66,8 @@ async fn admit(
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
     match arrival {
-        Arrival::Caller { connection, hello, rights, credential } => {
-            serve(&node, connection, hello, (rights, credential), place).await
+        Arrival::Caller { connection, hello, rights } => {
+            serve(&node, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
             drop(place);
@@ -81,7 +81,7 @@ async fn serve(
     node: &Node,
     mut connection: Connection,
     hello: Hello,
-    (rights, credential): (Rights, u64),
+    rights: Rights,
     place: OwnedSemaphorePermit,
 ) -> Result<(), Error> {
     let cluster = node.dialer.cluster();
@@ -109,7 +109,7 @@ async fn serve(
         }
         Purpose::Blocks => {
             drop(place);
-            node.gateway.serve(connection, Caller { may_write: rights.write, credential }).await
+            node.gateway.serve(connection, Caller::from(rights)).await
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;

@@ -101,14 +101,14 @@ impl GatewayProcess {
         arrival: Arrival,
         place: OwnedSemaphorePermit,
     ) -> Result<(), Error> {
-        let Arrival::Caller { mut connection, hello, rights, credential } = arrival else {
+        let Arrival::Caller { mut connection, hello, rights } = arrival else {
             return Err(Error::Refused("a gateway relays nothing".into()));
         };
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
             Purpose::Blocks if is_ours => {
                 drop(place);
-                self.gateway.serve(connection, Caller { may_write: rights.write, credential }).await
+                self.gateway.serve(connection, Caller::from(rights)).await
             }
             Purpose::Admin if is_ours => {
                 let exchange = async {

@@ -69,6 +69,9 @@ pub fn record(node: &Node, shard: ShardId, event: Event, reason: Option<String>)
             let (client, why) = (format!("session {session}"), "its write lease expired");
             node.problems.raise_for(LOSS_SHOWN, Kind::LostWrites, &client, why);
         }
+        Event::Defaulted { session, file } => {
+            warn!(%shard, %session, %file, "evicted a client that would not flush");
+        }
         Event::SlowReader { session, home } => {
             info!(%shard, %session, %home, "a writer waited out a reader's lease");
         }

@@ -93,6 +93,10 @@ impl Files {
         self.files.is_empty()
     }
 
+    pub fn has(&self, id: Id) -> bool {
+        self.files.contains_key(&id)
+    }
+
     pub fn is_open(&self, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.handles > 0)
     }

@@ -13,7 +13,7 @@ use crate::caps::{Caps, Listings};
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::namespace::Change;
-use crate::sessions::Sessions;
+use crate::sessions::{RecordShares, Sessions};
 use crate::state::{Edit, Step};
 use crate::timing::Timing;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait};
@@ -22,6 +22,7 @@ use crate::writers::{Callbacks, Evictions, Liveness, LockQueues};
 /// All that the shard knows of its clients besides what is logged.
 pub struct Clients {
     pub sessions: Sessions,
+    pub records: RecordShares,
     pub caps: Caps,
     pub listings: Listings,
     pub liveness: Liveness,
@@ -35,6 +36,7 @@ impl Clients {
     pub fn new(timing: Timing) -> Clients {
         Clients {
             sessions: Sessions::default(),
+            records: RecordShares::default(),
             caps: Caps::new(timing),
             listings: Listings::default(),
             liveness: Liveness::default(),
@@ -79,7 +81,10 @@ impl Clients {
         self.caps.changed(&ends, session, cx.now());
         let puts = puts.into_iter().map(|((home, key), value)| Edit::Put { home, key, value });
         for edit in puts.chain(edits) {
-            let relocked = if let Edit::Hold { id, .. } = edit { Some(id) } else { None };
+            let relocked = match edit {
+                Edit::Hold { id, .. } | Edit::Lock { id, .. } => Some(id),
+                _ => None,
+            };
             match edit {
                 Edit::Put { home, .. } => self.listings.forget(home),
                 Edit::Hold { id, .. } => {
@@ -95,6 +100,7 @@ impl Clients {
             cx.log(edit);
             if let Some(id) = relocked {
                 self.locks.notify(cx, &mut self.sessions, id);
+                self.callbacks.debts().hold_changed(cx, id);
             }
         }
         for cap in ends {
@@ -179,8 +185,17 @@ impl Clients {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        let Clients { sessions, caps, listings, liveness, callbacks, locks, evictions, renames } =
-            self;
+        let Clients {
+            sessions,
+            records: _,
+            caps,
+            listings,
+            liveness,
+            callbacks,
+            locks,
+            evictions,
+            renames,
+        } = self;
         sessions.check_invariants(cx);
         caps.check_invariants();
         listings.check_invariants(cx);

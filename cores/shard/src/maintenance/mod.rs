@@ -24,6 +24,7 @@ use crate::sessions::{ClientSession, Sessions};
 use crate::state::{SESSION_MEMORY, ServiceTime};
 use crate::storage::WriteBack;
 use crate::waiting::{MaintenanceJob, Work};
+use crate::writers::Evictions;
 
 /// Orphans reaped, and dirty directories looked at, in one round of housekeeping.
 const ROUND: usize = 1024;
@@ -78,6 +79,10 @@ impl Maintenance {
         clients: &mut Clients,
         compaction: &mut Compaction,
     ) {
+        if cx.is_serving() {
+            let defaulters = clients.callbacks.pursue(cx, &mut clients.sessions);
+            Evictions::evict_defaulters(cx, &mut clients.sessions, defaulters);
+        }
         let most = SWEEP_MIN.max(cx.config.limits.keys_per_turn / 2);
         let holds = next_keys(&cx.state.own.holds, &mut self.next_hold, most);
         clients.liveness.renew_crowded_out(cx, &clients.sessions, &holds);
@@ -116,6 +121,7 @@ impl Maintenance {
             }
             served.since(session.heard) < SESSION_MEMORY
         });
+        clients.records.count(cx, &clients.sessions);
     }
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Id, Ino, Kind, LockMode, Op, Outcome, Source, Token,
+    AttrChange, Delegation, Error, Flush, Id, Ino, Kind, LockMode, Op, Outcome, SessionId, Source,
+    Token,
 };
 
 use super::{Handler, Response};
@@ -39,6 +40,9 @@ impl Handler<'_> {
             }
             Progress::New => self.cx.may_change()?,
         }
+        if !self.clients.records.has_room(self.cx, admitted.owner(), &admitted.request) {
+            return Err(Wait::Share.into());
+        }
         let vouched = self.check_deadline(admitted);
         if vouched == Err(Error::Overdue) {
             // It is not logged, because the same request may come again with a later deadline.
@@ -63,6 +67,9 @@ impl Handler<'_> {
                 Err(Halt::Refuse(error)) => (Err(error), Written::new()),
                 Err(Halt::Wait(wait)) => return Err(wait.into()),
             };
+        if matches!(outcome, Err(Error::NoSpace)) {
+            self.clients.callbacks.debts().forgive(id, call.session);
+        }
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
@@ -221,12 +228,15 @@ impl Handler<'_> {
             }
             Op::Lock { lock, .. } if lock.first > lock.last => return Err(Error::Invalid.into()),
             Op::Lock { id, token, lock } => {
-                let mut hold = draft.hold(id, session, token)?;
+                let hold = draft.hold(id, session, token)?;
                 if draft.conflict(id, session, &lock).is_some() {
                     return Err(Error::Locked.into());
                 }
-                hold.lock(lock)?;
-                draft.set_hold(id, session, Some(hold));
+                let owner = (hold.credential, session);
+                if hold.grows_by(lock)? {
+                    self.check_room_for_a_hold(op, owner)?;
+                }
+                draft.change.edits.push(Edit::Lock { id, session, lock });
             }
             _ => {
                 let mut plan = plan(op)?;
@@ -254,7 +264,8 @@ impl Handler<'_> {
             draft.drop_setid(op.target(), who)?;
         }
         draft.check_writable()?;
-        self.check_room(op, &draft.change)?;
+        self.charge_for_holds(admitted, &mut draft.change)?;
+        self.check_room(op)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
         Ok((draft.change, outcome, written))
     }
@@ -281,16 +292,34 @@ impl Handler<'_> {
         }
     }
 
-    /// Enforces the limits that bound the work which is not done a step at a time.
-    fn check_room(&self, op: &Op, change: &Change) -> Result<(), Error> {
-        let limits = &self.cx.config.limits;
+    /// Counts the holds that the change takes against its credential, if there is room for them.
+    fn charge_for_holds(&self, admitted: &Admitted, change: &mut Change) -> Result<(), Error> {
+        for edit in &mut change.edits {
+            let Edit::Hold { id, session, hold: Some(hold) } = edit else { continue };
+            hold.credential = match self.cx.state.own.holds.get(&(*id, *session)) {
+                Some(old) => old.credential,
+                None => {
+                    self.check_room_for_a_hold(&admitted.request.op, admitted.owner())?;
+                    admitted.rights.credential
+                }
+            };
+        }
+        Ok(())
+    }
+
+    fn check_room_for_a_hold(&self, op: &Op, owner: (u64, SessionId)) -> Result<(), Error> {
         // A reader's hold keeps promises and an unlock can split a lock. Both are refused last.
-        let holds_max = match op {
-            Op::Acquire { write_to: None, .. } => 2 * limits.holds,
-            Op::Lock { lock, .. } if lock.mode == LockMode::Unlock => 2 * limits.holds,
-            _ => limits.holds,
+        let is_refused_last = match op {
+            Op::Acquire { write_to, .. } => write_to.is_none(),
+            Op::Lock { lock, .. } => lock.mode == LockMode::Unlock,
+            _ => false,
         };
-        self.cx.state.check_room_for_holds(&change.edits, holds_max)?;
+        self.cx.state.hold_counts.check_room(owner, self.cx.config.limits.holds, is_refused_last)
+    }
+
+    /// A directory's head is rewritten whole, so it must not grow without bound.
+    fn check_room(&self, op: &Op) -> Result<(), Error> {
+        let limits = &self.cx.config.limits;
         let grows = match op {
             Op::Flush(flush) if flush.extents.iter().any(|it| it.source != Source::Hole) => {
                 flush.id

@@ -1,4 +1,5 @@
-//! Takes requests on as they arrive, and counts them for the balancer.
+//! Takes requests on as they arrive, and counts them: for the balancer, and against the share of their
+//! credential while they wait.
 
 use baton_protocol::Id;
 use baton_protocol::message::Request;
@@ -8,7 +9,7 @@ use crate::commit::Clients;
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::interface::LinkId;
-use crate::waiting::{Admitted, Work};
+use crate::waiting::{Admitted, Wait, Work};
 
 /// Bounds the count of requests by directory that is kept for the balancer.
 const HOMES_COUNTED: usize = 1 << 16;
@@ -17,6 +18,8 @@ const HOMES_COUNTED: usize = 1 << 16;
 pub struct Intake {
     /// Requests since the balancer last asked, by the directory that they were about.
     load: FxHashMap<Id, u64>,
+    /// The bytes of the requests that have had to wait, by credential.
+    waiting: FxHashMap<u64, usize>,
 }
 
 impl Intake {
@@ -43,9 +46,62 @@ impl Intake {
             *self.load.entry(target.home()).or_default() += 1;
         }
         let (arrived, since) = (clients.callbacks.next_arrival(), cx.now());
-        let admitted =
-            Admitted { client: id, link, session, rights, request, arrived, since, heard };
+        let admitted = Admitted {
+            client: id,
+            link,
+            session,
+            rights,
+            request,
+            arrived,
+            since,
+            heard,
+            charged: 0,
+        };
         cx.waiting.ready.push_back(Work::Request(Box::new(admitted)));
+    }
+
+    /// A request has been tried, and must wait. Returns whether it is kept.
+    pub fn keep(
+        &mut self,
+        cx: &mut Context,
+        clients: &mut Clients,
+        request: &mut Admitted,
+        wait: Wait,
+    ) -> bool {
+        if request.charged > 0 && wait != Wait::Share {
+            return true;
+        }
+        let (Request { seq, op, .. }, credential) = (&request.request, request.rights.credential);
+        let is_over = wait == Wait::Share
+            || self
+                .waiting
+                .get(&credential)
+                .is_some_and(|it| *it >= cx.config.limits.waiting_bytes);
+        // Keeping those that have begun is what bounds the transactions that one session can have.
+        if is_over && !cx.state.own.transactions.contains_key(&(op.target(), request.call())) {
+            let client = clients.sessions.get_mut(request.client);
+            if let Some(client) = client.filter(|client| client.is_on(request.link)) {
+                client.forget_request(*seq, &mut cx.io);
+            }
+            return false;
+        }
+        if request.charged == 0 {
+            request.charged = size_of::<Admitted>() + op.bytes();
+            *self.waiting.entry(credential).or_default() += request.charged;
+        }
+        true
+    }
+
+    /// The request has been answered or dropped.
+    pub fn release(&mut self, request: &Admitted) {
+        if request.charged > 0 {
+            let credential = request.rights.credential;
+            let bytes = self.waiting.get_mut(&credential).expect("it has been charged");
+            *bytes -= request.charged;
+            if *bytes == 0 {
+                self.waiting.remove(&credential);
+            }
+        }
     }
 
     /// The counts since the last call, for the directories that the shard still owns.
@@ -53,7 +109,10 @@ impl Intake {
         self.load.drain().filter(|(home, _)| cx.owns(*home)).collect()
     }
 
-    pub fn check_invariants(&self) {
+    pub fn check_invariants(&self, cx: &Context) {
+        let charged = |work: &Work| if let Work::Request(it) = work { it.charged } else { 0 };
+        let all = cx.waiting.iter().chain(&cx.waiting.ready);
+        assert_eq!(all.map(charged).sum::<usize>(), self.waiting.values().sum::<usize>());
         assert!(self.load.len() <= HOMES_COUNTED);
     }
 }

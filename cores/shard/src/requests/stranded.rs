@@ -64,7 +64,7 @@ impl Handler<'_> {
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
             }),
             Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
-            Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried => None,
+            Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried | Wait::Share => None,
         }
     }
 

@@ -99,6 +99,11 @@ impl ClientSession {
         self.rights.clone()
     }
 
+    /// It is not known of a client that came with a move and has not linked yet.
+    pub fn credential(&self) -> Option<u64> {
+        (!matches!(self.link, Link::Awaited(_))).then_some(self.rights.credential)
+    }
+
     /// When the client last said anything, on any link, here or to a shard that a move came from.
     pub fn heard(&self) -> ServiceTime {
         self.heard
@@ -163,6 +168,12 @@ impl ClientSession {
         };
         self.send(ToClient::Parked { seq, kept }, io);
         kept
+    }
+
+    /// Drops a request that its credential has no room for. The client will send it again later.
+    pub fn forget_request(&mut self, seq: Seq, io: &mut Io) {
+        self.window.complete(seq);
+        self.send(ToClient::Parked { seq, kept: false }, io);
     }
 
     pub fn has_room_for_replies(&self) -> bool {

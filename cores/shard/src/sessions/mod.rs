@@ -5,6 +5,7 @@
 //! keeps its capabilities and its lease, and is asked again on its next link.
 
 mod client;
+mod records;
 mod replies;
 mod window;
 
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::client::ClientSession;
 use self::client::Link;
+pub use self::records::RecordShares;
 pub use self::replies::Keeper;
 use self::replies::{EarlyReplies, tell_what_is_stored};
 use self::window::FlowWindow;

@@ -36,6 +36,8 @@ pub struct Session {
     pub heard: ServiceTime,
     /// When an operator last ordered its eviction. Each of its new links is told.
     pub evicted: Option<Timestamp>,
+    /// Whose share its records count against. It is not logged, and is noted soon after they are made.
+    pub credential: Option<u64>,
 }
 
 /// What is known of a call here.
@@ -73,6 +75,7 @@ impl Session {
     pub fn absorb(&mut self, arriving: Session) {
         self.advance(&arriving.answered, arriving.heard);
         self.evicted = self.evicted.max(arriving.evicted);
+        self.credential = self.credential.or(arriving.credential);
         self.completed.extend(arriving.completed);
         self.free_records();
     }

@@ -14,6 +14,8 @@ const LOCKS_MAX: usize = 4096;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
     pub token: Token,
+    /// Whose share it counts against.
+    pub credential: u64,
     pub grant: Option<Grant>,
     pub locks: Vec<Lock>,
     /// Blocks with lower numbers can no longer be committed.
@@ -30,6 +32,7 @@ impl Hold {
     pub fn new(token: Token) -> Hold {
         Hold {
             token,
+            credential: 0,
             grant: None,
             locks: Vec::new(),
             next_block: 0,
@@ -66,7 +69,7 @@ impl Hold {
     }
 
     /// Replaces whatever the lock's owner had in its range, and joins it to neighbours like it.
-    pub fn lock(&mut self, mut new: Lock) -> Result<(), Error> {
+    pub fn lock(&mut self, mut new: Lock) {
         let touches = |old: &mut Lock| {
             (old.kind, old.owner) == (new.kind, new.owner)
                 && old.first <= new.last.saturating_add(1)
@@ -82,7 +85,17 @@ impl Hold {
             self.locks.extend((old.last > last).then(|| Lock { first: last + 1, ..old }));
         }
         self.locks.extend((new.mode != LockMode::Unlock).then_some(new));
-        if self.locks.len() > LOCKS_MAX { Err(Error::TooLarge) } else { Ok(()) }
+    }
+
+    /// Whether the hold would have more locks after this one. Fails if that would be too many.
+    pub fn grows_by(mut self, new: Lock) -> Result<bool, Error> {
+        let before = self.locks.len();
+        self.lock(new);
+        if self.locks.len() > LOCKS_MAX {
+            Err(Error::TooLarge)
+        } else {
+            Ok(self.locks.len() > before)
+        }
     }
 
     pub fn delegation(&self) -> Option<Delegation> {
@@ -107,13 +120,13 @@ mod tests {
     #[test]
     fn unlocking_the_middle_splits_a_lock_and_locking_it_again_joins_it() {
         let mut hold = Hold::new(Token(1));
-        hold.lock(lock(LockMode::Shared, 0, u64::MAX)).unwrap();
-        hold.lock(lock(LockMode::Unlock, 10, 19)).unwrap();
+        hold.lock(lock(LockMode::Shared, 0, u64::MAX));
+        hold.lock(lock(LockMode::Unlock, 10, 19));
         assert_eq!(
             hold.locks,
             [lock(LockMode::Shared, 0, 9), lock(LockMode::Shared, 20, u64::MAX)]
         );
-        hold.lock(lock(LockMode::Shared, 10, 19)).unwrap();
+        hold.lock(lock(LockMode::Shared, 10, 19));
         assert_eq!(hold.locks, [lock(LockMode::Shared, 0, u64::MAX)]);
     }
 }

@@ -1,29 +1,43 @@
-//! How many holds and locks each session has, so that their bounds are enforced without a search.
+//! How many holds and locks each session and each credential has, so that their bounds are enforced
+//! without a search.
 
 use std::collections::BTreeMap;
 
 use baton_protocol::{Error, Id, SessionId};
 
-use super::{Edit, Hold, State};
+use super::Hold;
 
 /// One session may have this part of the shard's limit.
 const SESSION_SHARE: usize = 4;
+/// A credential may have this part of it even when others have taken the rest.
+const CREDENTIAL_RESERVE: usize = 16;
+/// The reserves end once the shard has this many times its limit.
+const RESERVES_END: usize = 3;
 
 /// Derived from the holds, and counted again after a replay.
 #[derive(Debug, Default, PartialEq)]
 pub struct HoldCounts {
     by_session: BTreeMap<SessionId, usize>,
+    by_credential: BTreeMap<u64, usize>,
     total: usize,
 }
 
-fn weight(hold: Option<&Hold>) -> usize {
-    hold.map_or(0, |hold| 1 + hold.locks.len())
+fn weight(hold: &Hold) -> usize {
+    1 + hold.locks.len()
+}
+
+/// During a replay, the holds of the checkpoint have not been counted.
+fn subtract<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K, weight: usize) {
+    match counts.get_mut(&key) {
+        Some(count) if *count > weight => *count -= weight,
+        _ => _ = counts.remove(&key),
+    }
 }
 
 impl HoldCounts {
     pub fn of(holds: &BTreeMap<(Id, SessionId), Hold>) -> HoldCounts {
         let mut counts = HoldCounts::default();
-        holds.iter().for_each(|((_, session), hold)| counts.replace(*session, None, Some(hold)));
+        holds.iter().for_each(|((_, session), hold)| counts.add(*session, hold));
         counts
     }
 
@@ -31,30 +45,32 @@ impl HoldCounts {
         self.total
     }
 
-    pub fn replace(&mut self, session: SessionId, old: Option<&Hold>, new: Option<&Hold>) {
-        let count = self.by_session.entry(session).or_default();
-        // During a replay, the holds of the checkpoint have not been counted.
-        for count in [&mut *count, &mut self.total] {
-            *count = (*count + weight(new)).saturating_sub(weight(old));
-        }
-        if *count == 0 {
-            self.by_session.remove(&session);
-        }
+    pub fn add(&mut self, session: SessionId, hold: &Hold) {
+        *self.by_session.entry(session).or_default() += weight(hold);
+        *self.by_credential.entry(hold.credential).or_default() += weight(hold);
+        self.total += weight(hold);
     }
-}
 
-impl State {
-    /// Refuses edits that would add to the holds or locks of a session or a shard that is at its limit.
-    pub fn check_room_for_holds(&self, edits: &[Edit], limit: usize) -> Result<(), Error> {
-        let HoldCounts { by_session, total } = &self.hold_counts;
-        for edit in edits {
-            let Edit::Hold { id, session, hold } = edit else { continue };
-            let grows = weight(hold.as_ref()) > weight(self.own.holds.get(&(*id, *session)));
-            let own = by_session.get(session).copied().unwrap_or(0);
-            if grows && (own >= limit / SESSION_SHARE || *total >= limit) {
-                return Err(Error::TooManyHolds);
-            }
-        }
-        Ok(())
+    pub fn remove(&mut self, session: SessionId, hold: &Hold) {
+        subtract(&mut self.by_session, session, weight(hold));
+        subtract(&mut self.by_credential, hold.credential, weight(hold));
+        self.total = self.total.saturating_sub(weight(hold));
+    }
+
+    /// `Ok` if the session may have one more hold or lock. What `is_refused_last` has twice the limit.
+    pub fn check_room(
+        &self,
+        (credential, session): (u64, SessionId),
+        limit: usize,
+        is_refused_last: bool,
+    ) -> Result<(), Error> {
+        let most = if is_refused_last { 2 * limit } else { limit };
+        let is_in_reserve = || {
+            self.by_credential.get(&credential).unwrap_or(&0) < &(limit / CREDENTIAL_RESERVE)
+                && self.total < RESERVES_END * limit
+        };
+        let has_room = self.by_session.get(&session).unwrap_or(&0) < &(most / SESSION_SHARE)
+            && (self.total < most || is_in_reserve());
+        if has_room { Ok(()) } else { Err(Error::TooManyHolds) }
     }
 }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
-    BlockId, Id, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
+    BlockId, Id, Lock, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,7 @@ pub enum Edit {
         key: Key,
         value: Option<Bytes>,
     },
+    /// It carries no locks. A hold that keeps its token keeps those that it has.
     Hold {
         id: Id,
         session: SessionId,
@@ -120,6 +121,12 @@ pub enum Edit {
         session: SessionId,
         number: u64,
     },
+    /// Takes or releases one lock under the session's hold on `id`.
+    Lock {
+        id: Id,
+        session: SessionId,
+        lock: Lock,
+    },
 }
 
 impl Edit {
@@ -130,6 +137,7 @@ impl Edit {
             Edit::Put { .. }
             | Edit::Hold { .. }
             | Edit::NextBlock { .. }
+            | Edit::Lock { .. }
             | Edit::Completed { .. }
             | Edit::Orphan { .. }
             | Edit::Backlog { .. }
@@ -239,9 +247,25 @@ impl State {
         let own = &mut self.own;
         match edit {
             Edit::Put { home, key, value } => own.dirty.put(home, key, value, lsn, now),
-            Edit::Hold { id, session, hold } => {
-                self.hold_counts.replace(session, own.holds.get(&(id, session)), hold.as_ref());
-                set(&mut own.holds, (id, session), hold.map(|hold| Hold { heard: now, ..hold }));
+            Edit::Hold { id, session, mut hold } => {
+                let old = own.holds.get_mut(&(id, session));
+                old.iter().for_each(|old| self.hold_counts.remove(session, old));
+                if let Some(hold) = &mut hold {
+                    if let Some(old) = old.filter(|old| old.token == hold.token) {
+                        hold.locks = std::mem::take(&mut old.locks);
+                    }
+                    hold.heard = now;
+                    self.hold_counts.add(session, hold);
+                }
+                set(&mut own.holds, (id, session), hold);
+            }
+            Edit::Lock { id, session, lock } => {
+                if let Some(hold) = own.holds.get_mut(&(id, session)) {
+                    self.hold_counts.remove(session, hold);
+                    hold.lock(lock);
+                    hold.heard = now;
+                    self.hold_counts.add(session, hold);
+                }
             }
             Edit::NextBlock { id, session, number } => {
                 own.holds.entry((id, session)).and_modify(|hold| hold.next_block = number);
@@ -269,7 +293,7 @@ impl State {
                 self.exports += 1;
                 let subtree = own.split_off(&region);
                 for ((_, session), hold) in &subtree.holds {
-                    self.hold_counts.replace(*session, Some(hold), None);
+                    self.hold_counts.remove(*session, hold);
                 }
                 let (epoch, blind_fences) = (self.epoch, self.blind_fences);
                 let exported = ExportedState { region, epoch, blind_fences, served: now, subtree };
@@ -291,7 +315,7 @@ impl State {
                 self.imported.insert(id.exporter, id.number);
                 subtree.clocks().for_each(|clock| *clock = clock.rebased(served, now));
                 for ((_, session), hold) in &subtree.holds {
-                    self.hold_counts.replace(*session, None, Some(hold));
+                    self.hold_counts.add(*session, hold);
                 }
                 own.absorb(subtree, lsn, now);
             }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::message::ToClient;
 use baton_protocol::{Error, Id, SessionId};
 
+use super::debts::{Debts, Owed};
 use super::liveness::Liveness;
 use crate::context::Context;
 use crate::sessions::Sessions;
@@ -43,6 +44,7 @@ pub struct Callbacks {
     unannounced: BTreeMap<Id, (ServiceTime, u64)>,
     /// When the buffer of each file was last recalled.
     recalls: BTreeMap<Id, ServiceTime>,
+    debts: Debts,
 }
 
 impl Callbacks {
@@ -50,6 +52,19 @@ impl Callbacks {
     pub fn next_arrival(&mut self) -> u64 {
         self.arrivals += 1;
         self.arrivals
+    }
+
+    pub fn debts(&mut self) -> &mut Debts {
+        &mut self.debts
+    }
+
+    pub fn overdue_flushes(&self) -> usize {
+        self.debts.overdue()
+    }
+
+    /// See [`Debts::pursue`].
+    pub fn pursue(&mut self, cx: &mut Context, sessions: &mut Sessions) -> BTreeMap<SessionId, Id> {
+        self.debts.pursue(cx, sessions, self.arrivals)
     }
 
     /// `Ok` once every write that had returned when this read arrived is here, or its writer is
@@ -67,6 +82,7 @@ impl Callbacks {
         if request.answered >= read.arrived || liveness.is_silent(cx, sessions, id, writer) {
             return Ok(());
         }
+        self.debts.incur(cx, id, writer, Owed::Flush(read.arrived));
         let is_overdue = |(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
@@ -79,6 +95,7 @@ impl Callbacks {
 
     /// The writer has flushed all that it had buffered when it got the flush request `nonce`.
     pub fn flush_done(&mut self, cx: &mut Context, id: Id, writer: SessionId, nonce: u64) {
+        self.debts.flushed(id, writer, nonce);
         if let Some(request) = self.flush_requests.get_mut(&(id, writer)) {
             request.answered = request.answered.max(nonce.min(self.arrivals));
             request.asked.take_if(|(asked, _)| *asked <= nonce);
@@ -190,6 +207,7 @@ impl Callbacks {
             self.recalls.insert(id, cx.served());
             client.send(ToClient::Recall { id }, &mut cx.io);
         }
+        self.debts.incur(cx, id, writer, Owed::Buffer);
         Err(Wait::File(id))
     }
 

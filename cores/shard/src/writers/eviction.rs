@@ -1,4 +1,4 @@
-//! Ending a session's holds on an operator's word.
+//! Ending a session's holds on an operator's word, or because it will not flush.
 //!
 //! Each shard is told by itself, and logs it, so that it survives a takeover and follows a move. But
 //! a hold can slip through by moving from a shard that has not been told to one that has. So each says
@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::{SessionId, Tick, Timestamp};
+use baton_protocol::{Id, SessionId, Tick, Timestamp};
 
 use crate::context::Context;
 use crate::interface::Event;
@@ -17,6 +17,8 @@ use crate::state::{Edit, Lsn, SubtreeState};
 /// How long departures are remembered. It is longer than any round that an operator waits for.
 const MEMORY: Duration = Duration::from_secs(10);
 const UNANSWERED_MAX: usize = 1024;
+/// An eviction passes over all holds, so one round of housekeeping makes no more than this many.
+const DEFAULTERS_PER_ROUND: usize = 16;
 
 #[derive(Default)]
 pub struct Evictions {
@@ -81,6 +83,19 @@ impl Evictions {
         let answer = Event::Evicted { number, settled_for: Some(settled_for) };
         unanswered.push_back((cx.log.latest, answer));
         true
+    }
+
+    /// Such a client goes on renewing, and so counts on its holds. Only an eviction tells it otherwise.
+    pub fn evict_defaulters(
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        defaulters: BTreeMap<SessionId, Id>,
+    ) {
+        for (session, file) in defaulters.into_iter().take(DEFAULTERS_PER_ROUND) {
+            cx.log(Edit::Evict(session, cx.wall()));
+            sessions.close(cx, session);
+            cx.io.report(Event::Defaulted { session, file });
+        }
     }
 
     pub fn check_invariants(&self, cx: &Context) {

@@ -17,7 +17,9 @@ impl Draft<'_> {
         hold.filter(|hold| hold.token == token && !hold.is_evicted).cloned().ok_or(Error::Expired)
     }
 
+    /// A hold's locks stay as they are, for as long as it keeps its token.
     pub fn set_hold(&mut self, id: Id, session: SessionId, hold: Option<Hold>) {
+        let hold = hold.map(|hold| Hold { locks: Vec::new(), ..hold });
         self.change.edits.push(Edit::Hold { id, session, hold });
     }
 

@@ -2,6 +2,7 @@
 //! each is still alive, and ending their holds on an operator's word.
 
 mod callbacks;
+mod debts;
 mod delegations;
 mod eviction;
 mod holds;

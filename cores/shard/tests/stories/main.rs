@@ -4,6 +4,7 @@ mod budget;
 mod damage;
 mod flow;
 mod handoff;
+mod hostile;
 mod leases;
 mod rights;
 mod stage;

@@ -78,7 +78,9 @@ impl Gate {
         let hello = connection.recv().await?;
         let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
         match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {
-            Ok(rights) => Ok(Arrival::Caller { connection, hello, rights, credential }),
+            Ok(rights) => {
+                Ok(Arrival::Caller { connection, hello, rights: Rights { credential, ..rights } })
+            }
             Err(refusal) => {
                 let welcome = match &refusal {
                     Error::Refused(why) => Welcome::Refused(why.clone()),

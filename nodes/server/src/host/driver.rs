@@ -1,8 +1,8 @@
 //! The loop around one shard core.
 //!
 //! Each **turn** gives the core what has arrived, lets it make one append for all of it, and writes
-//! to each link once. Links are visited in the order in which they became ready and get an equal
-//! share, so a client that floods the shard delays mostly itself.
+//! to each link once. Credentials get equal [`shares`](super::shares) of the time, and so do the links
+//! of each, so a client that floods the shard delays mostly itself.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -19,7 +19,7 @@ use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::ToWitness;
 use baton_protocol::{Op, Seq, ShardId, Tick};
-use baton_shard::{Config, Effect, Event, Input, LinkId, Shard, Stop, Task};
+use baton_shard::{Canary, Config, Effect, Event, Input, LinkId, Shard, Stop, Task};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -30,12 +30,20 @@ use tokio::time::{Instant, Sleep};
 use super::link::{Inbox, Waiting, flush_all};
 use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
-use super::{Command, peer, watchdog};
+use super::shares::{Shares, over_the_limit};
+use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
 use crate::{Node, history, objects, witness};
 
 /// The messages that a link may hand over in one visit.
 const SHARE: usize = 8;
+/// How many ready links are queued for each one that is visited, while credentials compete. A link
+/// gets its credential's turn only once it is queued.
+const LOOKAHEAD: usize = 16;
+/// What one credential's links may hold of messages that are on their way in or out. Beyond it the
+/// fullest are closed. An honest client's windows fit in its socket, so it has next to none.
+const LINK_BYTES_MAX: usize = 256 << 20;
+const WEIGHING: Duration = Duration::from_millis(200);
 /// How long answers and the store's results may wait for more requests to be taken.
 const TURN: Duration = Duration::from_micros(500);
 const COMMANDS_PER_TURN: usize = 64;
@@ -58,12 +66,15 @@ pub struct Driver {
     links: FxHashMap<LinkId, Link>,
     links_made: u64,
     inboxes: FuturesUnordered<Waiting>,
+    shares: Shares<Box<Inbox>>,
+    next_weighing: Tick,
     unflushed: Vec<LinkId>,
     peers: FxHashMap<ShardId, peer::Outbox>,
     witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
     shards_known: usize,
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
+    awaits_canary: bool,
     commands: mpsc::Sender<Command>,
     pending_moves: PendingMoves,
     /// By number. The core bounds these too.
@@ -78,6 +89,7 @@ pub struct Driver {
 struct Link {
     sender: Sender<ToClient>,
     name: String,
+    credential: u64,
     unflushed: bool,
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
@@ -101,11 +113,14 @@ impl Driver {
             links: FxHashMap::default(),
             links_made: 0,
             inboxes: FuturesUnordered::new(),
+            shares: Shares::new(),
+            next_weighing: Tick(0),
             unflushed: Vec::new(),
             peers: FxHashMap::default(),
             witnesses: FxHashMap::default(),
             shards_known: 0,
             stores: FuturesUnordered::new(),
+            awaits_canary: false,
             commands,
             pending_moves: PendingMoves::default(),
             evictions: FxHashMap::default(),
@@ -188,6 +203,7 @@ impl Driver {
     fn take_store_results(&mut self, cx: &mut Context) -> bool {
         let before = self.stores.len();
         while let Poll::Ready(Some(input)) = self.stores.poll_next_unpin(cx) {
+            self.awaits_canary &= !matches!(input, Input::Canary(_));
             self.step(input);
         }
         self.stores.len() < before
@@ -205,15 +221,22 @@ impl Driver {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Link { mut connection, session, name, rights } => {
-                if connection.adopt().is_ok() {
+                let credential = rights.credential;
+                if connection.adopt().is_ok() && self.shares.link(credential) {
                     self.links_made += 1;
                     let link = LinkId(self.links_made);
                     let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
                     self.links.insert(
                         link,
-                        Link { sender, name: name.clone(), unflushed: false, timed: None },
+                        Link {
+                            sender,
+                            name: name.clone(),
+                            credential,
+                            unflushed: false,
+                            timed: None,
+                        },
                     );
-                    self.inboxes.push(Inbox::new(link, receiver).into());
+                    self.inboxes.push(Inbox::new(link, credential, receiver).into());
                     self.step(Input::Linked { link, session, name, rights });
                 }
             }
@@ -233,12 +256,48 @@ impl Driver {
 
     /// Returns whether more may be waiting.
     fn visit_links(&mut self, cx: &mut Context, until: Tick) -> bool {
-        while let Poll::Ready(Some(inbox)) = self.inboxes.poll_next_unpin(cx) {
-            if self.links.contains_key(&inbox.id) && self.visit(inbox) >= until {
-                return true;
+        loop {
+            let mut wanted = if self.shares.is_contested() { LOOKAHEAD } else { 1 };
+            while wanted > 0
+                && let Poll::Ready(Some(inbox)) = self.inboxes.poll_next_unpin(cx)
+            {
+                if self.links.contains_key(&inbox.id) {
+                    self.shares.push(inbox.credential, inbox);
+                    wanted -= 1;
+                }
+            }
+            let Some(inbox) = self.shares.pop() else { return false };
+            if self.links.contains_key(&inbox.id) {
+                let (credential, began) = (inbox.credential, self.visit(inbox));
+                if self.shares.is_contested() {
+                    self.shares.charge(credential, clock::tick() - began);
+                }
+                if began >= until {
+                    return true;
+                }
             }
         }
-        false
+    }
+
+    fn remove_link(&mut self, id: LinkId) -> Option<Link> {
+        self.links.remove(&id).inspect(|link| self.shares.unlink(link.credential))
+    }
+
+    fn close_overfull_links(&mut self) {
+        let queued: FxHashMap<_, _> = self.shares.ready().map(|it| (it.id, it.bytes())).collect();
+        let weigh = |(id, link): (&LinkId, &Link)| {
+            (link.sender.buffered() + queued.get(id).unwrap_or(&0), link.credential, *id)
+        };
+        let overfull = over_the_limit(self.links.iter().map(weigh).collect(), LINK_BYTES_MAX);
+        if !overfull.is_empty() {
+            let links = overfull.len();
+            tracing::warn!(shard = %self.id, links, "closed links whose credential held too much");
+        }
+        for id in overfull {
+            self.remove_link(id).inspect(|link| link.sender.close());
+            self.step(Input::Unlinked(id));
+        }
+        self.shares.retain(|inbox| self.links.contains_key(&inbox.id));
     }
 
     /// Returns the time at which it began.
@@ -257,7 +316,7 @@ impl Driver {
         }
         match &inbox.end {
             Some(why) if inbox.is_empty() => {
-                let name = self.links.remove(&link).map(|link| link.name);
+                let name = self.remove_link(link).map(|link| link.name);
                 if let Error::Junk | Error::TooLong(_) = why {
                     tracing::warn!(shard = %self.id, client = name, %why, "closed a link");
                 }
@@ -287,7 +346,7 @@ impl Driver {
                     }
                 }
                 Effect::Close(link) => {
-                    self.links.remove(&link).iter().for_each(|link| link.sender.close());
+                    self.remove_link(link).iter().for_each(|link| link.sender.close());
                 }
                 Effect::Peer { to, message } => {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
@@ -346,6 +405,14 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
+        if now >= self.next_weighing {
+            self.next_weighing = now + WEIGHING;
+            self.close_overfull_links();
+        }
+        if status.overdue_flushes > 0 && !std::mem::replace(&mut self.awaits_canary, true) {
+            let canary = self.node.main.spawn(canary::send(self.node.clone()));
+            self.stores.push(canary.map(|it| Input::Canary(it.unwrap_or(Canary::Slow))).boxed());
+        }
         for (key, why) in &status.damage {
             self.node.problems.raise_for(DAMAGE_SHOWN, Kind::Damaged, key, why);
         }

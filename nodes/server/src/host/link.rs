@@ -42,6 +42,7 @@ pub fn flush_all(senders: &[Sender<ToClient>]) {
 
 pub struct Inbox {
     pub id: LinkId,
+    pub credential: u64,
     receiver: Receiver<ToShard>,
     /// Each with its length on the wire. Lease traffic is at the front.
     queue: VecDeque<(ToShard, usize)>,
@@ -52,9 +53,17 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(id: LinkId, receiver: Receiver<ToShard>) -> Box<Inbox> {
+    pub fn new(id: LinkId, credential: u64, receiver: Receiver<ToShard>) -> Box<Inbox> {
         let queue = VecDeque::new();
-        Box::new(Inbox { id, receiver, queue, lease_traffic: 0, queued_bytes: 0, end: None })
+        Box::new(Inbox {
+            id,
+            credential,
+            receiver,
+            queue,
+            lease_traffic: 0,
+            queued_bytes: 0,
+            end: None,
+        })
     }
 
     pub fn pop(&mut self) -> Option<ToShard> {
@@ -69,6 +78,10 @@ impl Inbox {
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queued_bytes
     }
 
     fn poll_fill(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {

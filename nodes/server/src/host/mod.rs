@@ -1,10 +1,12 @@
 //! A shard on its own thread, as the rest of the server sees it.
 
+mod canary;
 mod driver;
 mod link;
 mod meter;
 mod peer;
 mod pending_moves;
+mod shares;
 mod watchdog;
 
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! A client that speaks the protocol by hand, and so can break its rules.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_client::Link;
 use baton_protocol::message::{Deadline, Request, ToClient, ToShard};
@@ -23,6 +24,7 @@ pub struct Rogue {
     links: BTreeMap<ShardId, Link>,
     owner: ShardId,
     seq: Seq,
+    is_obstinate: bool,
 }
 
 impl Rogue {
@@ -39,6 +41,7 @@ impl Rogue {
             links: BTreeMap::new(),
             owner: ShardId(0),
             seq: Seq(0),
+            is_obstinate: false,
         }
     }
 
@@ -82,7 +85,12 @@ impl Rogue {
                     return None;
                 }
                 ToClient::Revoke { number, .. } => drop((link.send)(ToShard::Revoked { number })),
-                ToClient::FlushRequest { id, nonce } => {
+                ToClient::FlushRequest { id, .. }
+                    if self.is_obstinate && world().dice.chance(0.5) =>
+                {
+                    _ = (link.send)(ToShard::Keeping { id, is_full: true })
+                }
+                ToClient::FlushRequest { id, nonce } if !self.is_obstinate => {
                     _ = (link.send)(ToShard::FlushDone { id, nonce })
                 }
                 _ => {}
@@ -104,6 +112,19 @@ impl Rogue {
             attrs: None,
             then: None,
         }
+    }
+
+    /// Takes the right to buffer a file and renews it for so long, or until it is evicted. It ignores
+    /// recalls, and either ignores flush requests or says that the store is full.
+    pub async fn sit_on(&mut self, file: Id, time: Duration) {
+        let held = self.ask(Op::Acquire { id: file, token: None, write_to: Some(1) }).await;
+        let Ok(Outcome::Held { token, .. }) = held else { return };
+        let until = now() + time;
+        self.is_obstinate = true;
+        while now() < until && self.ask(Op::RenewHold { id: file, token }).await.is_ok() {
+            sleep(self.cluster.settings.leases.read / 4).await;
+        }
+        self.is_obstinate = false;
     }
 
     /// Takes a grant, and tries one of the three ways to pass it.

@@ -87,13 +87,19 @@ impl Running {
 
     async fn drive(&self, cluster: &Cluster, mut inputs: mpsc::UnboundedReceiver<Input>) -> Stop {
         let (mut effects, mut next) = (Vec::new(), None);
-        let mut spins = 0;
+        let (mut spins, mut next_canary) = (0, now());
         loop {
             let is_full = world().store.room.get() == Room::OnlyToDelete;
             self.core.borrow_mut().set_room(if is_full { 0 } else { u64::MAX });
             let waiting = std::iter::from_fn(|| inputs.try_recv().ok());
             for input in next.take().into_iter().chain(waiting) {
                 self.step(input, &mut effects);
+            }
+            if now() >= next_canary {
+                next_canary = now() + cluster.settings.leases.read / 2;
+                if self.status().overdue_flushes > 0 {
+                    self.step(Input::Canary(world().store.canary()), &mut effects);
+                }
             }
             let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);
             self.check_invariants();
@@ -237,6 +243,7 @@ impl Running {
             Event::Moved { .. } => "move: completed",
             Event::Expired { .. } => "lease: holds expired",
             Event::Evicted { .. } => "lease: evictions",
+            Event::Defaulted { .. } => "lease: writers evicted for not flushing",
             Event::SlowReader { .. } => "lease: readers waited out",
             Event::Checkpointed { .. } => "shard: checkpoints",
             Event::Split { .. } => "shard: pages split",

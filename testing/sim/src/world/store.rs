@@ -6,6 +6,7 @@ use std::future::Future;
 use std::time::Duration;
 
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use baton_shard::Canary;
 use bytes::Bytes;
 
 use super::{Machine, Net, Pid, Traffic, Weather, ms, secs, sleep, sleep_until, within, world};
@@ -139,6 +140,17 @@ impl Store {
         verdict.passes().await.then_some(())?;
         Net::until_reaches(Machine::Store, by).await;
         Some(result)
+    }
+
+    /// What would become of a block, were it not for gateways and the network.
+    pub fn canary(&self) -> Canary {
+        if self.refusing.get().is_some() || self.room.get() != Room::Plenty {
+            Canary::Refused
+        } else if now() < self.stalled_until.get() {
+            Canary::Slow
+        } else {
+            Canary::Prompt
+        }
     }
 
     fn refuses(&self, op: &StoreOp) -> bool {

@@ -9,6 +9,7 @@ mod delegations;
 mod expiry;
 mod fairness;
 mod gateways;
+mod hostile;
 mod kept;
 mod pages;
 mod refusals;

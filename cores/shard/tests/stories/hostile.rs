@@ -1,0 +1,232 @@
+//! Clients that will not flush, or that take all they can.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::*;
+use baton_shard::{Canary, Event, Input, Limits};
+
+use crate::stage::*;
+
+const WRITER: Client = Client(1);
+const OTHER: Client = Client(2);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A writer that renews its hold every second, while another client has asked for its file.
+struct Standoff {
+    stage: Stage,
+    id: Id,
+    token: Token,
+}
+
+impl Standoff {
+    fn new(wanted: impl Fn(Id) -> Op) -> (Standoff, Request) {
+        let mut stage = Stage::new();
+        let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));
+        let (token, id) = (Token(reply.seq.0), created(reply).id);
+        let request = stage.ask(OTHER, A, wanted(id));
+        (Standoff { stage, id, token }, request)
+    }
+
+    /// Returns after how long the writer was evicted, if it was.
+    fn last(
+        &mut self,
+        time: Duration,
+        canary: Canary,
+        answer: impl Fn(&ToClient) -> Option<ToShard>,
+    ) -> Option<Duration> {
+        let Standoff { stage, id, token } = self;
+        (1..=time.as_secs()).map(Duration::from_secs).find(|_| {
+            stage.ask(WRITER, A, Op::RenewHold { id: *id, token: *token });
+            while let Some(message) = stage.take(WRITER, A, &answer) {
+                stage.send(WRITER, A, message);
+            }
+            if stage.status(A).overdue_flushes > 0 {
+                stage.tell(A, Input::Canary(canary));
+            }
+            stage.pass(SECOND);
+            stage.events.contains(&Event::Defaulted { session: SessionId(WRITER.0), file: *id })
+        })
+    }
+}
+
+fn read(id: Id) -> Op {
+    Op::Layout { id, offset: 0, len: 1, neighbours: false }
+}
+
+fn write(id: Id) -> Op {
+    Op::Acquire { id, token: None, write_to: Some(1) }
+}
+
+fn says_it_is_flushing(message: &ToClient) -> Option<ToShard> {
+    if let ToClient::Overdue { id } = *message { Some(ToShard::Flushing { id }) } else { None }
+}
+
+#[track_caller]
+fn assert_about(evicted: Option<Duration>, time: Duration) {
+    assert!(evicted.is_some_and(|it| (time..=time + 3 * LEASES.read).contains(&it)), "{evicted:?}");
+}
+
+#[test]
+fn a_writer_that_renews_and_ignores_a_flush_request_or_a_recall_loses_its_hold() {
+    for wanted in [read, write] {
+        let (mut it, request) = Standoff::new(wanted);
+        assert_about(it.last(2 * LEASES.write, Canary::Prompt, |_| None), LEASES.write);
+        assert!(it.stage.await_reply(OTHER, A, &request).0.outcome.is_ok());
+    }
+}
+
+#[test]
+fn answering_flush_requests_does_not_meet_a_recall() {
+    let (mut it, _) = Standoff::new(write);
+    it.stage.ask(Client(3), A, read(it.id));
+    let done = |message: &ToClient| match *message {
+        ToClient::FlushRequest { id, nonce } => Some(ToShard::FlushDone { id, nonce }),
+        _ => None,
+    };
+    assert_about(it.last(2 * LEASES.write, Canary::Prompt, done), LEASES.write);
+}
+
+#[test]
+fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
+    let (mut it, request) = Standoff::new(read);
+    let keeps = |message: &ToClient| match *message {
+        ToClient::FlushRequest { id, .. } => Some(ToShard::Keeping { id, is_full: true }),
+        _ => None,
+    };
+    for canary in [Canary::Refused, Canary::Prompt].repeat(4) {
+        assert_eq!(it.last(LEASES.write * 3 / 4, canary, keeps), None);
+    }
+    let refusal = it.stage.reply(OTHER, A, &request).unwrap().outcome;
+    assert_eq!(refusal, Err(Error::Kept { is_full: true }));
+    assert_about(it.last(LEASES.write, Canary::Prompt, keeps), LEASES.write / 4);
+}
+
+#[test]
+fn time_in_which_the_store_is_slow_does_not_count() {
+    let (mut it, _) = Standoff::new(read);
+    assert_eq!(it.last(20 * LEASES.write, Canary::Slow, |_| None), None);
+    assert_about(it.last(2 * LEASES.write, Canary::Prompt, |_| None), LEASES.write);
+}
+
+#[test]
+fn a_writer_that_says_it_is_flushing_gets_sixteen_leases_and_no_more() {
+    let (mut it, _) = Standoff::new(read);
+    assert_about(
+        it.last(20 * LEASES.write, Canary::Prompt, says_it_is_flushing),
+        16 * LEASES.write,
+    );
+}
+
+#[test]
+fn a_late_flush_or_release_ends_the_debt() {
+    for wanted in [read, write] {
+        let (mut it, _) = Standoff::new(wanted);
+        assert_eq!(it.last(LEASES.write * 3 / 4, Canary::Prompt, |_| None), None);
+        let (id, token) = (it.id, it.token);
+        let obeys = |message: &ToClient| match *message {
+            ToClient::FlushRequest { id, nonce } => Some(ToShard::FlushDone { id, nonce }),
+            _ => None,
+        };
+        if matches!(wanted(id), Op::Acquire { .. }) {
+            it.stage.call(WRITER, A, Op::Release { id, token, release: Release::Buffer });
+        }
+        assert_eq!(it.last(2 * LEASES.write, Canary::Prompt, obeys), None);
+        assert_eq!(it.stage.status(A).overdue_flushes, 0);
+    }
+}
+
+/// The clients from 100 on share a stolen credential.
+fn with_thieves(limits: Limits) -> Stage {
+    let mut stage = Stage::with(limits);
+    stage
+        .rights
+        .extend((100..1000).map(|it| (Client(it), Rights { credential: 7, ..Rights::ALL })));
+    stage
+}
+
+fn hold(stage: &mut Stage, client: Client, id: Id) -> Result<Token, Error> {
+    let reply = stage.call(client, A, Op::Acquire { id, token: None, write_to: None });
+    reply.outcome.map(|_| Token(reply.seq.0))
+}
+
+fn lock(mode: LockMode, byte: u64) -> Lock {
+    Lock { kind: LockKind::Range, mode, owner: 1, pid: 1, first: byte, last: byte }
+}
+
+fn is_forgotten(stage: &mut Stage, client: Client, request: &Request) -> bool {
+    let forgotten = ToClient::Parked { seq: request.seq, kept: false };
+    stage.take(client, A, |it| (*it == forgotten).then_some(())).is_some()
+}
+
+#[test]
+fn what_a_lock_adds_to_the_log_does_not_grow_with_the_locks_that_are_held() {
+    let mut stage = Stage::with(Limits { log_records: u64::MAX / 8, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    let token = hold(&mut stage, WRITER, id).unwrap();
+    for byte in 0..500 {
+        let shared = Op::Lock { id, token, lock: lock(LockMode::Shared, 2 * byte) };
+        for op in [shared, Op::Acquire { id, token: Some(token), write_to: None }] {
+            stage.call(WRITER, A, op).outcome.unwrap();
+        }
+    }
+    let records = stage.store.iter().filter(|(key, _)| key.starts_with("log/"));
+    let longest = records.map(|(_, (body, _))| body.len()).max().unwrap();
+    assert!(longest < 500, "{longest}");
+
+    let successor = stage.start(ShardId(0));
+    let test = Op::TestLock { id, lock: lock(LockMode::Exclusive, 2) };
+    let conflict = Outcome::Conflict(Some(lock(LockMode::Shared, 2)));
+    assert_eq!(stage.call(OTHER, successor, test).outcome, Ok(conflict));
+}
+
+#[test]
+fn a_credential_that_has_taken_all_the_holds_leaves_each_other_a_reserve() {
+    let mut stage = with_thieves(Limits { holds: 32, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    assert_eq!((100..200).filter(|it| hold(&mut stage, Client(*it), id).is_ok()).count(), 64);
+    let successor = stage.start(ShardId(0));
+    let mut open = |client, called| {
+        stage.call(client, successor, create(Id::ROOT, called, Kind::File, true)).outcome.is_ok()
+    };
+    assert!(!open(Client(300), "stolen"));
+    assert_eq!(["a", "b", "c"].map(|called| open(OTHER, called)), [true, true, false]);
+}
+
+#[test]
+fn the_requests_that_wait_are_bounded_by_credential() {
+    let mut stage = with_thieves(Limits { waiting_bytes: 1 << 20, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    stage.stalled = vec![A];
+    stage.pass(LEASES.read * 2);
+    let large = Op::Flush(flush(id, Token(1), vec![Extent::inline(0, vec![7; 1 << 18].into())]));
+    let mut is_kept = |client| {
+        let request = stage.ask(client, A, large.clone());
+        !is_forgotten(&mut stage, client, &request)
+    };
+    assert_eq!((100..200).filter(|it| is_kept(Client(*it))).count(), 4);
+    assert!(is_kept(OTHER));
+    assert_eq!(stage.status(A).waiting, 5);
+}
+
+#[test]
+fn completion_records_and_sessions_are_bounded_by_credential() {
+    let mut stage = with_thieves(Limits { records: 160, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    let is_made = |stage: &mut Stage, client| {
+        let request =
+            stage.ask(client, A, Op::Release { id, token: Token(0), release: Release::Hold });
+        stage.pass(LEASES.read / 4);
+        !is_forgotten(stage, client, &request)
+    };
+    assert_eq!((0..200).filter(|_| is_made(&mut stage, Client(100))).count(), 160);
+    assert_eq!((101..200).filter(|it| is_made(&mut stage, Client(*it))).count(), 19);
+    assert!(is_made(&mut stage, OTHER));
+
+    // A session that gives its records back goes on.
+    let seq = Seq(1 << 20);
+    let (handled, op) = (Vec::new(), chmod(id, 0o600));
+    let request = Request { seq, answered_below: seq, age: 0, handled, permit: None, op };
+    stage.send(Client(100), A, ToShard::Request(request.clone()));
+    assert!(stage.await_reply(Client(100), A, &request).0.outcome.is_ok());
+}
