@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use baton_client::{Client, Options, RealHost};
+use baton_net::Dialer;
+use baton_net::security::Credential;
 use bytes::Bytes;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
@@ -17,12 +19,28 @@ pub struct Clients {
     pub host: Arc<RealHost>,
 }
 
+fn runtime() -> Runtime {
+    baton_net::raise_open_file_limit();
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
+}
+
 impl Clients {
     pub fn of(cluster: &Cluster) -> Clients {
-        baton_net::raise_open_file_limit();
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(2).enable_all().build().unwrap();
+        let runtime = runtime();
         let host = runtime.block_on(RealHost::connect(&cluster.addresses())).unwrap();
+        Clients { runtime, host }
+    }
+
+    /// They share a new credential of this role, and have no keys to the store.
+    pub fn with_credential(cluster: &Cluster, role: &str) -> Clients {
+        let scratch = tempfile::tempdir().unwrap();
+        let (dir, file) = (cluster.dir().to_str().unwrap(), scratch.path().join(role));
+        let output = format!("--output={}", file.display());
+        cluster.baton(&["credential", "issue", dir, role, "--role", role, &output]);
+        let (runtime, credential) = (runtime(), Credential::read(&file).ok());
+        let host = runtime.block_on(async {
+            RealHost::keyless(Dialer::connect_with(&cluster.addresses(), credential).await.unwrap())
+        });
         Clients { runtime, host }
     }
 

@@ -15,6 +15,7 @@
 //! - Starting a process closes its copies of this one's files, which waits for their mounts. Run no
 //!   command while holding a file open on a paused mount.
 
+mod attacks;
 mod binary;
 mod clients;
 mod load;
@@ -26,6 +27,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+pub use attacks::{Attacker, Session};
 use baton_net::admin::Status;
 pub use binary::{binary, use_own_build};
 pub use clients::{Clients, Writers};
@@ -234,6 +236,13 @@ impl Cluster {
 
     pub fn pid(&self, process: &str) -> i32 {
         fs::read_to_string(self.pid_file(process)).unwrap().trim().parse().unwrap()
+    }
+
+    /// The most memory that the process has ever had, in bytes.
+    pub fn peak_memory(&self, process: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid(process))).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
     }
 
     pub fn log(&self, process: &str) -> String {

@@ -3,6 +3,7 @@
 //! `tests/mutations.rs` runs these targets on seeded mutations of real messages and objects, and
 //! `scripts/fuzz` runs them under libFuzzer for as long as you like.
 
+mod mutation;
 mod rig;
 mod story;
 
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use crate::mutation::mutate;
 use crate::rig::{LEASES, Rig, SESSIONS};
 use crate::story::{STORY, create};
 
@@ -90,6 +92,11 @@ pub fn requests(bytes: &[u8]) {
     assert!(look_around(&mut rig) && rig.is_whole(), "one client has stopped another");
     let mut rig = Rig::start(rig.objects, 1);
     assert!(look_around(&mut rig) && rig.is_whole(), "a client has poisoned the log");
+}
+
+/// What an honest client says in the story.
+pub fn honest_requests() -> &'static [ToShard] {
+    &STORY.requests
 }
 
 fn conversations() -> Vec<Vec<u8>> {

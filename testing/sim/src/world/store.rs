@@ -9,7 +9,9 @@ use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreRes
 use baton_shard::Canary;
 use bytes::Bytes;
 
-use super::{Machine, Net, Pid, Traffic, Weather, ms, secs, sleep, sleep_until, within, world};
+use super::{
+    Machine, Net, Pid, Traffic, Weather, ms, now, secs, sleep, sleep_until, within, world,
+};
 use crate::trace;
 
 /// When a caller is told that the store did not answer. The operation goes on.

@@ -1,8 +1,7 @@
 //! A writer that does not flush is evicted, unless it cannot help it.
 
-use baton_protocol::store::StoreOp;
 use baton_sim::nodes::Rogue;
-use baton_sim::world::{Gate, Rule, Traffic, sleep, world};
+use baton_sim::world::{Gate, Rule, Traffic, sleep, within, world};
 
 use crate::stage::*;
 
@@ -19,5 +18,22 @@ fn a_rogue_that_sits_on_a_file_is_evicted_after_a_write_lease() {
         let ((), took) = futures::join!(rogue.sit_on(file, 3 * WRITE_LEASE), publish);
         assert!((WRITE_LEASE..WRITE_LEASE + 4 * READ_LEASE).contains(&took), "{took:?}");
         assert_eq!(world().trace.counted(EVICTED), 1);
+    });
+}
+
+#[test]
+fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_else() {
+    tell(async |stage| {
+        let ((writer, file), link) = (stage.writer(), Gate::default());
+        let machine = writer.machine();
+        let _thin =
+            Rule::hold(&link, move |it| matches!(it, Traffic::Store { by, .. } if by == machine));
+        file.write(0..20).await.unwrap();
+        let mut publish = Box::pin(stage.publish());
+        assert!(within(10 * WRITE_LEASE, &mut publish).await.is_none());
+        link.open();
+        publish.await;
+        file.sync().await.unwrap();
+        assert_eq!(world().trace.counted(EVICTED), 0);
     });
 }
