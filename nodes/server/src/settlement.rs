@@ -64,17 +64,14 @@ async fn settle_file(
     deadline: Instant,
     settled: &mut Vec<(Id, BlockId)>,
 ) -> anyhow::Result<()> {
-    // Only a modified client uploads for a directory, and no extent can use such a block.
-    let mut unused: Vec<_> = uploads.iter().map(|upload| upload.block).collect();
-    let mut garbage = unused.clone();
-    if !file.is_directory() {
-        unused = find_garbage(admin_client, file, unused, Holds::Ignore, SHARD_PATIENCE).await?;
-        settled.extend(garbage.drain(..).filter(|it| !unused.contains(it)).map(|it| (file, it)));
-        if !unused.is_empty() {
-            garbage =
-                find_garbage(admin_client, file, unused.clone(), Holds::Respect, SHARD_PATIENCE)
-                    .await?;
-        }
+    let blocks: Vec<_> = uploads.iter().map(|upload| upload.block).collect();
+    let unused =
+        find_garbage(admin_client, file, blocks.clone(), Holds::Ignore, SHARD_PATIENCE).await?;
+    settled.extend(blocks.into_iter().filter(|it| !unused.contains(it)).map(|it| (file, it)));
+    let mut garbage = Vec::new();
+    if !unused.is_empty() {
+        garbage = find_garbage(admin_client, file, unused.clone(), Holds::Respect, SHARD_PATIENCE)
+            .await?;
     }
     let mut unused =
         Vec::from_iter(uploads.iter().filter(|it| unused.contains(&it.block)).copied());

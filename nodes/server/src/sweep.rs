@@ -158,6 +158,10 @@ pub(crate) async fn find_garbage(
     holds: Holds,
     patience: Duration,
 ) -> Result<Vec<BlockId>, AdminError> {
+    // No extent can use a block of a directory. It is a canary, or comes from a modified client.
+    if id.is_directory() {
+        return Ok(blocks);
+    }
     let (mut offset, ignore_holds) = (0, holds == Holds::Ignore);
     loop {
         let part = admin_client.ask(Op::FindGarbage { id, blocks, offset, ignore_holds });

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use baton_protocol::{BlockId, Id, SessionId, Token};
+use baton_store::{Condition, StoreOp};
 use baton_testing::{Clients, Cluster, command, eventually, refusal};
 use bytes::Bytes;
 
@@ -93,6 +95,18 @@ fn a_sweep_deletes_what_a_dead_client_uploaded_and_spares_all_that_lives_or_may(
     assert!(clients.run(paths.read("/abandoned")) == filled(2, MIB));
     assert!(clients.run(paths.read("/kept")) == filled(5, MIB));
     assert!(clients.run(unlinked.read(0, MIB as usize)) == filled(1, MIB));
+}
+
+#[test]
+fn a_block_that_a_gateway_has_forgotten_under_a_directorys_name_is_swept_too() {
+    let cluster = cluster();
+    let block = BlockId { session: SessionId(1), token: Token(0), number: 0 };
+    let (key, body, when) = (block.key(Id::ROOT), filled(0, MIB), Condition::Always);
+    Clients::of(&cluster).runtime.block_on(async {
+        let store = baton_store::open(cluster.dir().join("store").to_str().unwrap()).await;
+        store.unwrap().execute(StoreOp::Put { key, body, when }).await.unwrap();
+    });
+    assert_eq!(cluster.json(&["gc"])["blocks_deleted"], 1);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use baton_net::blocks::{BlockLink, Reply, Request};
+use baton_net::problems::DATA_STORE;
 use baton_net::security::SessionSecret;
 use baton_protocol::store::StoreError;
 use baton_protocol::{BlockId, Id, Token, WINDOW};
@@ -10,6 +11,9 @@ use baton_shard::Canary;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
+
+/// Canaries take a few seconds to be deleted, and must not take the room that a writer waits for.
+const ROOM_MIN: u64 = 16 * WINDOW;
 
 /// Takes half a read lease at least, so that one may follow another.
 ///
@@ -20,7 +24,9 @@ pub async fn send(node: Arc<Node>) -> Canary {
     let (_, throttled_before) = survey(&node).await;
     sleep(lease / 2).await;
     let (carrier, throttled) = survey(&node).await;
-    if throttled != throttled_before {
+    if is_all_but_full(&node) {
+        return Canary::Refused;
+    } else if throttled != throttled_before {
         return Canary::Slow;
     }
     // No directory has blocks, so the gateway will have this one deleted within seconds.
@@ -33,6 +39,12 @@ pub async fn send(node: Arc<Node>) -> Canary {
         Ok(Ok((Reply::Failed(StoreError::Full | StoreError::Refused(_)), _))) => Canary::Refused,
         _ => Canary::Slow,
     }
+}
+
+fn is_all_but_full(node: &Node) -> bool {
+    node.space.lock().get(DATA_STORE).is_some_and(|space| {
+        space.capacity_bytes.is_some_and(|all| all - space.used_bytes.unwrap_or(0) < ROOM_MIN)
+    })
 }
 
 /// Returns the address of any live gateway, or else of this server, and how many calls all of them

@@ -1,5 +1,6 @@
 //! A writer that does not flush is evicted, unless it cannot help it.
 
+use baton_sim::history::Victim;
 use baton_sim::nodes::Rogue;
 use baton_sim::world::{Gate, Rule, Traffic, sleep, within, world};
 
@@ -25,13 +26,14 @@ fn a_rogue_that_sits_on_a_file_is_evicted_after_a_write_lease() {
 fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_else() {
     tell(async |stage| {
         let ((writer, file), link) = (stage.writer(), Gate::default());
-        let machine = writer.machine();
+        let (machine, slowness) = (writer.machine(), stage.cluster.trouble(Victim::Store));
         let _thin =
             Rule::hold(&link, move |it| matches!(it, Traffic::Store { by, .. } if by == machine));
         file.write(0..20).await.unwrap();
         let mut publish = Box::pin(stage.publish());
         assert!(within(10 * WRITE_LEASE, &mut publish).await.is_none());
         link.open();
+        slowness();
         publish.await;
         file.sync().await.unwrap();
         assert_eq!(world().trace.counted(EVICTED), 0);
