@@ -53,10 +53,14 @@ impl Caps {
     }
 
     /// Recalls a few of the coldest directories, if there are more capabilities than the limit.
+    ///
+    /// Changes wait for a recall, so none follows another before they have had their turn. Otherwise
+    /// one slow reader could keep them out for ever.
     pub fn shed(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         for _ in 0..16 {
             if self.capabilities > cx.config.limits.capabilities
                 && let Some(coldest) = self.sweep(sessions, cx.now())
+                && !self.is_wanted(Cap::Home(coldest), cx.now())
             {
                 self.recall(cx, sessions, coldest);
             }

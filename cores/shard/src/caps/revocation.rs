@@ -69,6 +69,7 @@ impl Caps {
         };
         // Waiting work is tried again far more often than this, which renews the mark.
         let until = now + self.timing.contention();
+        self.contended.entry(pending).or_default().wanted_until = until;
         for &cap in caps {
             self.contended.entry(cap).or_default().wanted_until = until;
             if let Cap::Name(dir, _) = cap {

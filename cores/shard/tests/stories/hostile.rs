@@ -136,6 +136,22 @@ fn a_late_flush_or_release_ends_the_debt() {
     }
 }
 
+#[test]
+fn a_reader_that_ignores_recalls_on_a_shard_that_is_short_of_capabilities_delays_a_change_once() {
+    let mut stage = Stage::with(Limits { capabilities: 0, ..Limits::default() });
+    let [cached, changed] = ["a", "b"].map(|called| stage.make(A, Id::ROOT, called, Kind::File).id);
+    let read_for = |time: Duration, stage: &mut Stage| {
+        for _ in 0..time.as_millis() / 10 {
+            stage.ask(WRITER, A, Op::GetAttr { id: cached, whole: false });
+            stage.pass(Duration::from_millis(10));
+        }
+    };
+    read_for(SECOND, &mut stage);
+    let change = stage.ask(OTHER, A, chmod(changed, 0o600));
+    read_for(LEASES.read, &mut stage);
+    assert!(stage.reply(OTHER, A, &change).is_some());
+}
+
 /// The clients from 100 on share a stolen credential.
 fn with_thieves(limits: Limits) -> Stage {
     let mut stage = Stage::with(limits);
