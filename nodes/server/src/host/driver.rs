@@ -30,7 +30,7 @@ use tokio::time::{Instant, Sleep};
 use super::link::{Inbox, Waiting, flush_all};
 use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
-use super::shares::{Shares, over_the_limit};
+use super::shares::{Shares, Weight, overfull};
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
 use crate::{Node, history, objects, witness};
@@ -40,9 +40,7 @@ const SHARE: usize = 8;
 /// How many ready links are queued for each one that is visited, while credentials compete. A link
 /// gets its credential's turn only once it is queued.
 const LOOKAHEAD: usize = 16;
-/// What one credential's links may hold of messages that are on their way in or out. Beyond it the
-/// fullest are closed. An honest client's windows fit in its socket, so it has next to none.
-const LINK_BYTES_MAX: usize = 256 << 20;
+/// How often the links' buffers are held against their credentials' limits.
 const WEIGHING: Duration = Duration::from_millis(200);
 /// How long answers and the store's results may wait for more requests to be taken.
 const TURN: Duration = Duration::from_micros(500);
@@ -90,6 +88,8 @@ struct Link {
     sender: Sender<ToClient>,
     name: String,
     credential: u64,
+    /// When its buffers were last seen to be empty.
+    last_empty: Tick,
     unflushed: bool,
     /// The one request whose latency is being measured, and when it was taken.
     timed: Option<(Seq, Tick)>,
@@ -232,6 +232,7 @@ impl Driver {
                             sender,
                             name: name.clone(),
                             credential,
+                            last_empty: clock::tick(),
                             unflushed: false,
                             timed: None,
                         },
@@ -283,12 +284,16 @@ impl Driver {
         self.links.remove(&id).inspect(|link| self.shares.unlink(link.credential))
     }
 
-    fn close_overfull_links(&mut self) {
+    fn close_overfull_links(&mut self, now: Tick) {
         let queued: FxHashMap<_, _> = self.shares.ready().map(|it| (it.id, it.bytes())).collect();
-        let weigh = |(id, link): (&LinkId, &Link)| {
-            (link.sender.buffered() + queued.get(id).unwrap_or(&0), link.credential, *id)
+        let weigh = |(id, link): (&LinkId, &mut Link)| {
+            let bytes = link.sender.buffered() + queued.get(id).unwrap_or(&0);
+            if bytes == 0 {
+                link.last_empty = now;
+            }
+            Weight { bytes, age: now - link.last_empty, credential: link.credential, link: *id }
         };
-        let overfull = over_the_limit(self.links.iter().map(weigh).collect(), LINK_BYTES_MAX);
+        let overfull = overfull(self.links.iter_mut().map(weigh).collect());
         if !overfull.is_empty() {
             let links = overfull.len();
             tracing::warn!(shard = %self.id, links, "closed links whose credential held too much");
@@ -407,7 +412,7 @@ impl Driver {
         self.next_report = now + REPORT;
         if now >= self.next_weighing {
             self.next_weighing = now + WEIGHING;
-            self.close_overfull_links();
+            self.close_overfull_links(now);
         }
         if status.overdue_flushes > 0 && !std::mem::replace(&mut self.awaits_canary, true) {
             let canary = self.node.main.spawn(canary::send(self.node.clone()));

@@ -1,4 +1,4 @@
-//! Each credential's share of a shard's links and of its thread.
+//! Each credential's share of a shard's links, of their buffers and of its thread.
 //!
 //! Links cost nothing to make, so it would not do to give each the same time. Credentials get equal
 //! time, and each passes its own round its links. One that is alone gets all of it.
@@ -8,6 +8,12 @@ use std::time::Duration;
 
 /// The most links that one credential may have to one shard.
 const LINKS_MAX: usize = 16_384;
+/// What one credential's links may hold for a moment. It is a full window of replies for each mount
+/// of a large farm, since all of them may ask for the same listing at once.
+const PASSING_BYTES_MAX: usize = 4 << 30;
+/// What those of them may hold that have not been empty for a while.
+const LINGERING_BYTES_MAX: usize = 256 << 20;
+const LINGERING: Duration = Duration::from_secs(10);
 
 struct Share<T> {
     links: usize,
@@ -77,18 +83,25 @@ impl<T> Shares<T> {
     }
 }
 
-/// Takes each link's bytes and credential, and returns the links to close so that no credential has
-/// more than `limit`. The largest go first.
-pub fn over_the_limit<L: Ord>(mut links: Vec<(usize, u64, L)>, limit: usize) -> Vec<L> {
-    if links.iter().map(|(bytes, ..)| bytes).sum::<usize>() <= limit {
-        return Vec::new();
-    }
-    links.sort_unstable();
-    let mut totals = BTreeMap::<u64, usize>::new();
-    let is_over = |(bytes, credential, link)| {
-        let total = totals.entry(credential).or_default();
+/// What one link holds of messages that are on their way in or out.
+pub struct Weight<L> {
+    pub bytes: usize,
+    /// For how long it has held some.
+    pub age: Duration,
+    pub credential: u64,
+    pub link: L,
+}
+
+/// The links to close so that each credential is within its limits. The fullest go first.
+pub fn overfull<L>(mut links: Vec<Weight<L>>) -> Vec<L> {
+    links.retain(|link| link.bytes > 0);
+    links.sort_unstable_by_key(|link| link.bytes);
+    let mut totals = BTreeMap::<(u64, bool), usize>::new();
+    let is_over = |Weight { bytes, age, credential, link }| {
+        let lingers = age >= LINGERING;
+        let total = totals.entry((credential, lingers)).or_default();
         *total += bytes;
-        (*total > limit).then_some(link)
+        (*total > if lingers { LINGERING_BYTES_MAX } else { PASSING_BYTES_MAX }).then_some(link)
     };
     links.into_iter().filter_map(is_over).collect()
 }
@@ -122,7 +135,17 @@ mod tests {
 
     #[test]
     fn only_the_largest_links_of_a_credential_that_is_over_its_limit_are_closed() {
-        let links = vec![(6, 0, 'a'), (1, 0, 'b'), (5, 0, 'c'), (9, 1, 'd')];
-        assert_eq!(over_the_limit(links, 10), ['a']);
+        let weight = |megabytes: usize, age, credential, link| Weight {
+            bytes: megabytes << 20,
+            age,
+            credential,
+            link,
+        };
+        let mut links = Vec::from_iter((0..4000).map(|_| weight(1, Duration::ZERO, 0, "a wave")));
+        links.push(weight(100, Duration::ZERO, 0, "beyond the wave"));
+        links.push(weight(200, LINGERING, 0, "deaf"));
+        links.push(weight(100, LINGERING, 0, "slow"));
+        links.push(weight(200, LINGERING, 1, "another's"));
+        assert_eq!(overfull(links), ["beyond the wave", "deaf"]);
     }
 }

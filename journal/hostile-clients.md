@@ -1,0 +1,52 @@
+# A client that will not flush, and one that takes all it can
+
+## The problem
+With one stolen credential, a client could keep a file's readers waiting for ever, by renewing its hold and ignoring the requests to flush. With a read-only one, shared locks
+wrote 900 MiB of log in 14 s. And all of a shard's limits were for one session, while a session costs one connection to make.
+
+## A writer that does not flush
+A deadline alone would take an honest writer's data whenever the store is slow, and [a busy store](busy-gateways.md) can take minutes. These options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Count the time in which the shard's own log goes on | The data store may be another, and its queues are at the gateways |
+| Let readers go on without the flush | They would miss writes that had returned, and the writer would not be told |
+| Start the count again at each commit | A byte now and then would do for ever, and an honest batch on a thin link can take longer than a lease |
+| Have the writer prove that it uploads | A hostile one can upload slowly too, so the proof shows nothing |
+| **Count only time in which a canary is stored promptly, and give longer to a writer that says it is flushing** | |
+
+We began by looking for a rule that stops every hostile writer after one write lease and no honest one ever. There is none, since a hostile client can do exactly what an honest one on a thin link does.
+So there are two limits. A client that ignores the shard gets one lease. One that answers gets sixteen, which is time for full buffers at 2 Mbit/s, and gateways need more than that anyway.
+An attacker who has read this page gets sixteen.
+
+The canary is an ordinary upload under the root directory's name, which gateways already had deleted as garbage. Four things were not obvious.
+
+- A refusal starts the count again. A store that is all but full takes a block now and then, and such moments would add up against a writer whose own blocks it never takes.
+- No canary is sent to a store with less than 64 MiB left, where it would take the room that the writer is waiting for.
+- No time counts while a gateway turns uploads away. The canary has a credential of its own, and would pass. One machine could then use up the farm's allowance, and turn its neighbours' wait into a loss.
+  The price is that an attacker can stop the clock in the same way.
+- The writer is evicted, and does not just lose the one hold. It has been renewing, so it believes in its locks, and an eviction is the one way that we have of telling it otherwise.
+
+The sweep used to give up altogether at a block under a live directory's name. A gateway that died with a canary would have left one, and so could any writer.
+
+## Shares
+A farm of 4,000 mounts has one credential, so a fixed rate would be too low for the farm or too high to matter. Time and room in the log are shared only when two credentials want them.
+Memory has fixed limits, which [security.md](../docs/security.md#what-a-client-can-take-of-a-server) lists.
+
+The flood of locks needed no limit. Each lock logged its whole hold, with up to 4,096 locks, and now logs itself. LOCKS
+
+A request is charged to its credential only once it has to wait. Completion records and the links' buffers are counted a few times a second, and not as they change. COST
+
+Our first limit on the links' buffers was 256 MiB. But when a whole farm asks for one large listing at once, a shard honestly holds gigabytes for some seconds, and would have closed
+most of its links. So that limit is now only for links that stay full.
+
+We did not punish a client that ignores revocations. It would take a new session, and to punish its credential would take the caches of the whole farm.
+
+## What the simulator found
+The reminders changed the course of its runs, and in one of them a sync took 17 s. A shard that is short of capabilities recalled the same directory again and again, a slow reader was
+late with each answer, and changes there wait for any recall. A hostile reader could have kept them out for ever. A directory is now not recalled while changes are waiting for its last recall.
+
+## What an attack costs others
+`cargo run --release -p baton-testing --example attacks` gives the p99 in milliseconds of a polite client with another credential, on the same shard. Quiet spells and attacks alternate, three times 1.5 s each.
+
+TABLE
