@@ -33,9 +33,11 @@ The sweep used to give up altogether at a block under a live directory's name. A
 A farm of 4,000 mounts has one credential, so a fixed rate would be too low for the farm or too high to matter. Time and room in the log are shared only when two credentials want them.
 Memory has fixed limits, which [security.md](../docs/security.md#what-a-client-can-take-of-a-server) lists.
 
-The flood of locks needed no limit. Each lock logged its whole hold, with up to 4,096 locks, and now logs itself. LOCKS
+The flood of locks needed no limit. Each lock logged its whole hold, with up to 4,096 locks, and now logs itself. Over the first 5,000 locks the server wrote 20,959 bytes for each,
+and a test now holds it below 1,000. The waiting requests of 160 sessions took a server to 1,052 MiB, and a test holds that below 600.
 
-A request is charged to its credential only once it has to wait. Completion records and the links' buffers are counted a few times a second, and not as they change. COST
+A request is charged to its credential only once it has to wait. Completion records and the links' buffers are counted a few times a second, and not as they change.
+`cores/shard/examples/cost.rs` took 64 s of processor time before and 61 s after, once each, with a load of 150 to 370 on 32 cores. That would show only a large cost.
 
 Our first limit on the links' buffers was 256 MiB. But when a whole farm asks for one large listing at once, a shard honestly holds gigabytes for some seconds, and would have closed
 most of its links. So that limit is now only for links that stay full.
@@ -46,7 +48,19 @@ We did not punish a client that ignores revocations. It would take a new session
 The reminders changed the course of its runs, and in one of them a sync took 17 s. A shard that is short of capabilities recalled the same directory again and again, a slow reader was
 late with each answer, and changes there wait for any recall. A hostile reader could have kept them out for ever. A directory is now not recalled while changes are waiting for its last recall.
 
+Our first test of a client that never reads passed on the old build too. Its own socket gave up after 2 s, because it could not send. It now sends little, and checks who hung up.
+
 ## What an attack costs others
 `cargo run --release -p baton-testing --example attacks` gives the p99 in milliseconds of a polite client with another credential, on the same shard. Quiet spells and attacks alternate, three times 1.5 s each.
 
-TABLE
+| Attack | Reads, quiet | Attacked | Syncs, quiet | Attacked | Server's peak, MiB | Load on 32 cores |
+|---|---|---|---|---|---|---|
+| Does not flush another file | 1.4 | 0.8 | 6.2 | 5.2 | 49 | 65 |
+| Parks requests, 40 sessions | 0.9 | 2.3 | 3.5 | 4.9 | 312 | 69 |
+| Shared locks, 4 sessions | 2.8 | 6.0 | 12.3 | 26.6 | 63 | 77 |
+| Reads, 200 sessions | 2.0 | 5.9 | 15.5 | 19.0 | 82 | 91 |
+| Changes, 200 sessions | 5.0 | 14.7 | 16.4 | 41.0 | 136 | 112 |
+| The fuzzer's requests, 8 sessions | 4.2 | 4.3 | 20.3 | 17.0 | 61 | 144 |
+
+This is one run on a machine so busy that the quiet figures differ fivefold. **We aimed for at most twice the quiet p99, and floods miss that**, at up to three times. A polite request waits for the end of
+the turn that it arrives in, and for its answers to be sent. Only keeping the shard idle could avoid that, which would slow a farm whenever a workstation is connected.

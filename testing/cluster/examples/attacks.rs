@@ -25,7 +25,7 @@ const ATTACKS: [(&str, &str, Attack); 7] = [
     ("shared locks", "read-only", |thief, file| thief.flood_with_locks(file, 4)),
     ("reads", "read-only", |thief, file| thief.flood_with_reads(file, 200)),
     ("changes", "read-write", |thief, file| thief.flood_with_changes(file, 200)),
-    ("never listens", "read-only", |thief, file| thief.ask_and_never_listen(file, 100)),
+    ("never listens", "read-write", |thief, file| thief.ask_and_never_listen(file, 100)),
     ("fuzzer", "root-squashed", |thief, _| fuzz(thief)),
 ];
 

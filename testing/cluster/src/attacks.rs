@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use baton_net::greeting::Purpose;
 use baton_net::{Dialer, Error, Receiver, Sender};
 use baton_protocol::message::{Deadline, IN_FLIGHT_MAX, Reply, Request, ToClient, ToShard};
 use baton_protocol::{
@@ -32,8 +33,11 @@ pub struct Session {
 
 impl Session {
     async fn open(dialer: &Dialer, progress: Arc<AtomicU64>) -> Result<Session, Error> {
-        let session = dialer.new_session();
-        let (sender, receiver) = dialer.dial(ShardId(0), session, "thief").await?;
+        // The dialer would hang up on a link by which it hears nothing, so this one is not left to it.
+        let (shard, cluster) = (ShardId(0), dialer.cluster());
+        let link = Purpose::Link { shard, session: dialer.new_session(), name: "thief".into() };
+        let host = cluster.host_of(shard).ok_or(Error::Closed)?;
+        let (sender, receiver) = dialer.call(host, link).await?.split();
         sender.send(&ToShard::Deadline(Deadline::UNLIMITED));
         Ok(Session { sender, receiver, seq: Seq(0), progress })
     }
@@ -176,12 +180,20 @@ impl Attacker {
         });
     }
 
-    /// Each session asks for far more than its socket holds, and reads nothing. Counts the sessions
-    /// that have been cut off, which do not come back.
+    /// Gives the file a large attribute. Each session then asks for it far more often than its socket has
+    /// room for, and reads nothing. Counts the sessions that have been cut off, which do not come back.
     pub fn ask_and_never_listen(&mut self, id: Id, sessions: usize) {
+        let xattr = Some(("user.load".into(), Some(vec![7; 7000].into()), XattrMode::Any));
+        let (client, change) =
+            (self.clients.client(), AttrChange { xattr, ..AttrChange::default() });
+        self.clients.run(client.setattr(id, change));
+        self.clients.run(client.shutdown());
         self.run(sessions, move |mut session| async move {
+            // The requests themselves must fit, or our own end would give the connection up.
+            (0..2000).for_each(|_| session.queue(Op::GetAttr { id, whole: false }));
             while session.receiver.drained().await.is_ok() {
-                (0..1000).for_each(|_| session.queue(Op::GetAttr { id, whole: false }));
+                sleep(Duration::from_millis(200)).await;
+                session.sender.queue(&ToShard::Renew { nonce: 0 });
             }
             session.count_progress();
             std::future::pending().await

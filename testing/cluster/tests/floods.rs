@@ -4,7 +4,7 @@
 use std::fs;
 use std::time::Duration;
 
-use baton_protocol::{AttrChange, Id, XattrMode};
+use baton_protocol::Id;
 use baton_testing::{Attacker, Clients, Cluster, Load, eventually};
 use futures::StreamExt;
 
@@ -89,10 +89,9 @@ fn the_requests_of_many_sessions_that_wait_take_only_their_credentials_share_of_
 fn the_links_of_a_credential_that_never_reads_its_answers_are_closed_when_they_hold_too_much() {
     let cluster = guarded().start();
     let (polite, file) = victims(&cluster);
-    let xattr = Some(("user.load".into(), Some(vec![7; 7000].into()), XattrMode::Any));
-    polite.run(polite.client().setattr(file, AttrChange { xattr, ..AttrChange::default() }));
-    let mut thief = Attacker::with(&cluster, "read-only");
+    let mut thief = Attacker::with(&cluster, "read-write");
     thief.ask_and_never_listen(file, 100);
     eventually("most links are closed", || thief.progress() > 50);
+    assert!(cluster.log("server-0").contains("closed links whose credential held too much"));
     assert_serves(&polite);
 }
