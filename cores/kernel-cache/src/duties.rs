@@ -53,7 +53,8 @@ pub trait Driver {
     /// Runs [`do_chore`] in a task of its own.
     fn start(&self, chore: Chore);
 
-    /// Returns whether the kernel has the inode. It takes no lock.
+    /// Returns whether the attributes are sure to be gone: the kernel has the inode, or has unmounted
+    /// the file system and so can make no more. It takes no lock.
     fn drop_attrs(&self, node: NodeId) -> bool;
     /// Expires the names. It waits for the directory's lock even if there are none.
     fn expire_names(&self, dir: NodeId, names: Vec<Name>) -> impl Future<Output = ()>;

@@ -4,6 +4,7 @@ use std::io::IoSlice;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -19,6 +20,7 @@ pub struct Kernel {
     pub(crate) device: Arc<OwnedFd>,
     /// The number by which this kernel knows [`NodeId::ROOT`].
     pub(crate) root: NodeId,
+    is_unmounted: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -43,6 +45,21 @@ pub enum Notice<'a> {
 }
 
 impl Kernel {
+    pub(crate) fn new(device: OwnedFd, root: NodeId) -> Kernel {
+        Kernel { device: Arc::new(device), root, is_unmounted: Arc::default() }
+    }
+
+    /// Whether the kernel has said that the last user of the file system has gone, which it says only
+    /// to a mount on a loop device. The end of the connection proves less: after an abort, the kernel
+    /// goes on answering from its caches.
+    pub fn is_unmounted(&self) -> bool {
+        self.is_unmounted.load(SeqCst)
+    }
+
+    pub(crate) fn note_unmount(&self) {
+        self.is_unmounted.store(true, SeqCst);
+    }
+
     /// Returns whether the kernel knew the inode or name.
     pub fn notify(&self, notice: Notice) -> bool {
         const INVAL_INODE: i32 = 2;

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
@@ -73,7 +72,7 @@ pub(crate) fn in_a_file_system_of_its_own(
 }
 
 fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {
-    let kernel = Kernel { device: Arc::new(device), root: NodeId::ROOT };
+    let kernel = Kernel::new(device, NodeId::ROOT);
     if shake_hands(&kernel).is_err() {
         return;
     }

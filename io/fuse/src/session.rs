@@ -133,6 +133,9 @@ impl Session {
             let is_hidden = header.node == NodeId::ROOT && self.kernel.root != NodeId::ROOT;
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
+            if header.opcode == opcode::DESTROY {
+                self.kernel.note_unmount();
+            }
             if let Some(reading) = reading {
                 reading.note(&header, operation.as_ref().ok(), &mut reply);
             }
@@ -206,7 +209,7 @@ fn connect(
     root: NodeId,
 ) -> Result<Connection, MountError> {
     let (device, hears_syncs) = attach::attach(mountpoint, loop_device, options)?;
-    let kernel = Kernel { device: Arc::new(device), root };
+    let kernel = Kernel::new(device, root);
     let offered = match shake_hands(&kernel) {
         Ok(offered) => offered,
         Err(error) => {

@@ -26,7 +26,7 @@ pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
 use self::write_backs::WriteBacks;
 use crate::reply::Observer;
-use crate::request::{Header, OWN_FILE, opcode};
+use crate::request::{Header, OWN_FILE};
 use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, sys};
 
 pub(crate) struct Sentinel {
@@ -45,7 +45,6 @@ struct State {
     sync: Option<Reply>,
     /// With which the write-back of our own file is to fail.
     error: Option<Errno>,
-    is_unmounted: bool,
     has_ended: bool,
 }
 
@@ -86,12 +85,12 @@ impl Sentinel {
     }
 
     fn handle(&self, firing: Firing) {
-        if self.state().is_unmounted {
+        if self.kernel.is_unmounted() {
             return firing.end(Ok(()));
         }
         self.device.arm(Some(&firing));
         match self.write_backs.wait(&self.kernel).and_then(|()| self.sync()) {
-            Err(error) if !self.state().is_unmounted => {
+            Err(error) if !self.kernel.is_unmounted() => {
                 // It stays open until the firing has ended, since closing it may end the mount.
                 let root = self.inode_probe.as_ref().and_then(|it| it.open_root().ok());
                 let is_recorded =
@@ -161,10 +160,9 @@ impl Sentinel {
         self.write_backs.end();
         let mut state = self.state();
         (state.has_ended, state.sync) = (true, None);
-        let is_unmounted = state.is_unmounted;
         drop(state);
         // Otherwise the kernel might write the page after we have gone, and log an I/O error.
-        if is_unmounted {
+        if self.kernel.is_unmounted() {
             self.device.fire();
         }
     }
@@ -172,9 +170,6 @@ impl Sentinel {
 
 impl Reading<'_> {
     pub fn note(self, header: &Header, operation: Option<&Operation>, reply: &mut Reply) {
-        if header.opcode == opcode::DESTROY {
-            self.sentinel.state().is_unmounted = true;
-        }
         self.sentinel.write_backs.note(header, operation, reply);
     }
 }

@@ -44,7 +44,7 @@ impl Driver for Caches {
     }
 
     fn drop_attrs(&self, node: NodeId) -> bool {
-        self.forget_attrs(node)
+        self.forget_attrs(node) || self.kernel.is_unmounted()
     }
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {

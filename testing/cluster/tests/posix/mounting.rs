@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use baton_testing::{Cluster, binary, command, eventually, refusal};
 
@@ -47,6 +48,18 @@ fn fstab_mounts_and_plain_umount_flushes_and_ends_the_process() {
         farm.bash("cat f; findmnt -no FSTYPE -T .; df --output=size . | wc -l"),
         "kept\nfuseblk.baton\n2\n"
     );
+}
+
+#[test]
+fn an_unmount_gives_its_leases_back_and_nobody_waits_them_out() {
+    let lease = Duration::from_secs(20);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
+    farm.bash("echo old > f; sync f");
+    farm.with_fstab("defaults", "stat $EXTRA/work/f; umount $EXTRA");
+    let unmounted = Instant::now();
+    farm.bash("chmod 600 f");
+    eventually("the mount ends", || farm.cluster.log("extra").contains("unmounted"));
+    assert!(unmounted.elapsed() < lease / 2, "{:?}", unmounted.elapsed());
 }
 
 #[test]
