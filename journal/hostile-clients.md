@@ -27,6 +27,9 @@ The canary is an ordinary upload under the root directory's name, which gateways
   The price is that an attacker can stop the clock in the same way.
 - The writer is evicted, and does not just lose the one hold. It has been renewing, so it believes in its locks, and an eviction is the one way that we have of telling it otherwise.
 
+We had eight mounts write 64 MiB each through two gateways to an emulated disk of 10 MB/s, while other mounts read their files. The write lease was 6 s.
+The reads waited for 34 to 63 s, and nobody was evicted or lost a write.
+
 The sweep used to give up altogether at a block under a live directory's name. A gateway that died with a canary would have left one, and so could any writer.
 
 ## Shares
