@@ -264,7 +264,7 @@ not synced since, and its client reported a loss or died. Reads count too, so a 
 cut and with four of five servers killed had 212 such answers among 1,400,989 calls; judged without that pass, it had reads of overwritten values, so answers really were lost, and reported. The price is that
 any mount may expire in such a loss. A round without witnesses still demands that losing every server expires nobody.
 
-**Two concessions, both forced by Linux.** A truncate by path counts as new if another call of its mount was ahead of it at the same file or directory, and waited through the expiry itself. And `umount` may succeed after
+**Two concessions, both forced by Linux.** A truncate by path counts as new if another call of its mount was ahead of it, had the file or a directory on its path locked, and waited through the expiry itself. At first a lookup counted too, which excused every truncate of a frozen mount, although lookups share their lock. And `umount` may succeed after
 a loss if the mount's process then exits with status 1 and says why. Waiting for that exit would let a healthy mount flush after `umount` had returned, so only a mount that a fault has struck is heard out. The others are killed at once, as before.
 
 ### The calls of 84 s and 7.8 s

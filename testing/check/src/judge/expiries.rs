@@ -73,16 +73,16 @@ impl<'h> Expiries<'h> {
 
 /// Whether a lock in the kernel may have kept this call by path from its mount until after the expiry.
 /// Its mount then cannot tell it from a new one. That takes another call of that mount which was
-/// ahead of it at the same file or directory, and which itself waited through the expiry.
+/// ahead of it, had the file or a directory on its path locked, and itself waited through the expiry.
+/// A lookup holds back no other, since lookups share their directory's lock.
 fn counts_as_new(change: &Op, expiry: Expiry, history: &History) -> bool {
     let Call::TruncatePath(file) = change.call else { return false };
-    let (waited, path) = (|op: &Op| expiry.latest < op.end, file.path());
+    let (waited, footprint) = (|op: &Op| expiry.latest < op.end, Footprint::of(change, history));
     // The machine can stand still for half a second without the history knowing.
     let ahead = history.ops.iter().take_while(|op| op.begin < change.begin + SECOND / 2);
     let mut ahead = ahead.filter(|op| op.client() == change.client() && op.stamp != change.stamp);
     let locks_it = |op: &Op| {
-        op.call.writes() == Some(file)
-            || Footprint::of(op, history).directories().any(|dir| path.starts_with(dir))
+        op.call.writes() == Some(file) || footprint.waits_for(&Footprint::of(op, history))
     };
     change.done() && waited(change) && ahead.any(|op| waited(op) && locks_it(op))
 }

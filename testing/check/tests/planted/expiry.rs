@@ -167,9 +167,9 @@ fn a_truncate_by_path_counts_as_new_only_behind_a_call_that_held_its_path_throug
         story.long(ANN, 1500, 30_100, truncate, Done);
         story.and(CAT, 31_000, Read(JOB, 0), Absent).verdict().0.contains(&Promise::Leased)
     };
-    let (by_path, neighbour) = (|| TruncatePath(JOB), || Read(File::Job(BOB, Job::Idle), 0));
+    let (by_path, neighbour) = (|| TruncatePath(JOB), || Chmod(JOB));
     assert!(!lands_behind(by_path(), ANN, 1400, 30_050, neighbour()));
-    assert!(!lands_behind(by_path(), ANN, 1400, 30_050, Chmod(JOB)));
+    assert!(lands_behind(by_path(), ANN, 1400, 30_050, Read(File::Job(BOB, Job::Idle), 0)));
     assert!(lands_behind(Truncate(JOB), ANN, 1400, 30_050, neighbour()));
     assert!(lands_behind(by_path(), BOB, 1400, 30_050, neighbour()));
     assert!(lands_behind(by_path(), ANN, 2100, 30_050, neighbour()));

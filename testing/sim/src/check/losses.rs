@@ -51,7 +51,7 @@ pub(super) fn check(history: &History) -> Verdict {
 }
 
 /// A file that is removed while its writes are kept is freed unless another client holds it, and a
-/// client takes a hold only within a read lease of opening the file.
+/// client that has it open says so unless it is silent.
 fn was_freed_with_kept_writes(history: &History, call: &Call) -> bool {
     let before = || {
         history.calls.iter().filter(|it| it.ask.file() == call.ask.file() && it.start < call.end)
@@ -59,7 +59,10 @@ fn was_freed_with_kept_writes(history: &History, call: &Call) -> bool {
     let is_write = |it: &&Call| matches!(it.ask, Ask::Write { .. } | Ask::Append { .. });
     let mut writes =
         before().filter(is_write).filter(|it| it.client != call.client && it.succeeded());
-    writes.any(|write| history.may_have_kept(write.start..call.end))
+    writes.any(|write| {
+        history.may_have_kept(write.start..call.end)
+            && history.was_silent(call.client, write.start..call.end)
+    })
 }
 
 /// Otherwise its later writes would land on top of the gap.
