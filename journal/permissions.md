@@ -54,3 +54,16 @@ and to fail root's lookups would make it drop those names for every user. So the
 
 We also meant to refuse a write to a file that is setuid to somebody else, unless the client had cleared the bit. But an honest write can race with root's `chmod u+s`, and would then be refused for
 the file's mode. So the shard clears the bit itself, as a local file system does.
+
+A second reading, by somebody who had not written the rules, found these holes. Each was shown by a test before it was closed.
+
+| Who | Could | Because |
+|---|---|---|
+| Any client that may write one directory | Give *any* directory a new parent, and so corrupt the tree | It exchanged a name with itself. The first step made the name lead to the forged entry, and the second then found what it expected |
+| The same | Link root's setuid program out of a locked directory | A link asked nothing of the file. We do not apply all of `fs.protected_hardlinks`, since that is each machine's choice |
+| A directory's writer | Take its setgid bit | The exception for writes did not ask whether it was a file |
+| A file's writer | Truncate it and leave its capabilities | Only a flush dropped them |
+| Any client | Have a removed file freed before its readers had taken holds | That needed a hold, and not a grant |
+| A squashed root | Read `user.` and `trusted.` attributes, set `security.` ones, backdate others' files, and write to a user's program and leave it setuid | The kernel's checks of these were not made again for `nobody` |
+
+Random calls by several users, made side by side on a local file system, also found honest users refused: we asked for the right to search a directory where Linux asks only for the right to write it.

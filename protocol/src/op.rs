@@ -185,7 +185,7 @@ pub enum Op {
     ///
     /// - `Outcome::Truncated`: another session has truncated the file. From then until this request,
     ///   the holder is not shown the file, and its flushes and truncates get `Error::Truncated`.
-    /// - `Outcome::Removed`: the file `is_closed` here, has no name, and nobody else holds it. It is
+    /// - `Outcome::Removed`: the file `is_closed` here, has no name, and only its writer holds it. It is
     ///   freed at once, so that no client can read it without the writes.
     /// - Otherwise `Outcome::Done`.
     ///

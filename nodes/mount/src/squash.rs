@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use baton_client::Client;
-use baton_fuse::{Caller, NodeId, Operation, SetAttr};
-use baton_protocol::permission::{Identities, NOBODY};
+use baton_fuse::{Caller, Errno, NodeId, Operation, SetAttr, SetTime};
+use baton_protocol::permission::{Identities, NOBODY, Need};
 
 use crate::convert::Result;
 use crate::kernel::Caches;
@@ -29,10 +29,16 @@ impl Squash {
         Some(Squash { client, caches, credential, reader: reader.into(), writer: writer.into() })
     }
 
-    /// Gives a caller the user and group that will own what it creates.
-    pub fn owner(caller: Caller) -> Caller {
+    /// The request as `nobody` would have made it. That user then owns what root creates, and a change
+    /// of a file's bytes takes its setuid and setgid bits away.
+    pub fn demote(caller: Caller, mut operation: Operation) -> (Caller, Operation) {
+        if let Operation::Write { drop_setid, .. }
+        | Operation::SetAttr(SetAttr { drop_setid, size: Some(_), .. }) = &mut operation
+        {
+            *drop_setid |= caller.uid == 0;
+        }
         let squashed = |id| if id == 0 { NOBODY } else { id };
-        Caller { uid: squashed(caller.uid), gid: squashed(caller.gid), ..caller }
+        (Caller { uid: squashed(caller.uid), gid: squashed(caller.gid), ..caller }, operation)
     }
 
     /// The identities that a request is held to, if the kernel's check was not enough.
@@ -48,6 +54,12 @@ impl Squash {
             OpenDir if self.caches.ledger().errands().has(caller.thread) => return Ok(None),
             OpenDir => (true, [found_in(node), None]),
             Open { flags } => (flags & libc::O_ACCMODE == libc::O_RDONLY, [found_in(node), None]),
+            GetXattr { ref name, .. } if name.starts_with(b"user.") => {
+                (true, [found_in(node), None])
+            }
+            GetXattr { ref name, .. } if name.starts_with(b"trusted.") && caller.uid == 0 => {
+                return Err(Errno::NODATA.into());
+            }
             // What is done through a descriptor was allowed when that was opened.
             SetAttr(self::SetAttr { handle: Some(_), size: Some(_), .. }) => return Ok(None),
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => (false, [found_in(node), None]),
@@ -66,6 +78,13 @@ impl Squash {
         // stop root on its way. We check the way afterwards.
         for dir in searched.into_iter().flatten() {
             self.client.check_way_to(dir, &self.reader).await?;
+        }
+        // A writer may set the times only to the present, and further on that looks like any other time.
+        if let SetAttr(self::SetAttr { atime, mtime, size: None, .. }) = *operation
+            && [atime, mtime].into_iter().flatten().any(|time| !matches!(time, SetTime::Now))
+        {
+            let owns = self.client.check_access(self.caches.id(node)?, Need::Own);
+            Client::acting_as(Some(self.writer.clone()), owns).await?;
         }
         Ok(Some(if only_reads { &self.reader } else { &self.writer }.clone()))
     }

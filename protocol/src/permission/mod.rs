@@ -17,7 +17,7 @@ use crate::{AttrChange, Error, FILE_CAPABILITIES, Id, Inode, Kind, NewInode, Op,
 
 /// The user and the group that a squashed root becomes.
 pub const NOBODY: u32 = 65534;
-const GROUP_EXECUTE: u16 = 0o010;
+const RUNS_AS_GROUP: u16 = SETGID | 0o010;
 
 /// The users that a client may act as, each with any choice of the groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,10 @@ pub enum Need {
     /// To change the names in a directory, also those of other users' files.
     WriteAnyName,
     Own,
+    /// To give a file another name, by which more users may reach it.
+    Link,
+    /// To write to a file, or to change a directory itself: its times, its attributes or its `..`.
+    Modify,
 }
 
 impl Identities {
@@ -57,7 +61,7 @@ impl Identities {
 
     /// Whether only their own files' names can be removed from this directory.
     pub fn find_sticky(&self, dir: &Inode) -> bool {
-        dir.mode & STICKY != 0 && !self.owns(dir)
+        dir.kind == Kind::Directory && dir.mode & STICKY != 0 && !self.owns(dir)
     }
 
     pub fn meet(&self, need: Need, inode: &Inode) -> Result<(), Error> {
@@ -65,12 +69,14 @@ impl Identities {
         match need {
             Need::Read if !self.are_granted(0o4, inode) => Err(Error::NoAccess),
             Need::Search if !self.are_granted(0o1, inode) => Err(Error::NoAccess),
+            Need::Modify if !self.are_granted(0o2, inode) => Err(Error::NoAccess),
             Need::Write | Need::WriteAnyName if !self.are_granted(write, inode) => {
                 Err(Error::NoAccess)
             }
             // The client did not expect a sticky bit, and must look again.
             Need::WriteAnyName if self.find_sticky(inode) => Err(Error::Raced),
             Need::Own if !self.owns(inode) => Err(Error::Denied),
+            Need::Link if !self.owns(inode) && has_powers(inode) => Err(Error::Denied),
             _ => Ok(()),
         }
     }
@@ -81,8 +87,9 @@ impl Identities {
         if self.owns(inode) && has(inode.mode >> 6) {
             return true;
         }
-        // With an ACL, the mode's middle bits are the mask.
-        let (acl, mask) = (Acl::of(inode, acl::ACCESS), inode.mode >> 3);
+        // With an ACL, the mode's middle bits are the mask. Linux skips an ACL whose mask is empty.
+        let mask = inode.mode >> 3 & 7;
+        let acl = Acl::of(inode, acl::ACCESS).filter(|_| mask != 0);
         let named_users = || acl.iter().flat_map(Acl::users).filter(|(uid, _)| *uid != inode.uid);
         if named_users().any(|(uid, granted)| self.users.contains(uid) && has(granted & mask)) {
             return true;
@@ -104,11 +111,16 @@ impl Identities {
     /// Judges an operation by its target, and returns what it needs of other inodes. If `is_open`,
     /// the target has been opened for writing, so its mode no longer forbids that.
     pub fn judge(&self, op: &Op, target: &Inode, is_open: bool) -> Result<Vec<(Id, Need)>, Error> {
-        let writes = || if is_open { Ok(()) } else { self.meet(Need::Write, target) };
+        let unless_open = |need| if is_open { Ok(()) } else { self.meet(need, target) };
+        let writes = || unless_open(Need::Modify);
         let mut others = Vec::new();
         match op {
-            Op::OpenForWriting { .. } | Op::Link { .. } => self.meet(Need::Write, target)?,
-            Op::Acquire { write_to: Some(_), .. } => writes()?,
+            Op::OpenForWriting { .. } => self.meet(Need::Write, target)?,
+            Op::Link { entry, .. } => {
+                self.meet(Need::Write, target)?;
+                others.push((entry.id, Need::Link));
+            }
+            Op::Acquire { write_to: Some(_), .. } => unless_open(Need::Write)?,
             Op::Create { new, .. } => {
                 self.meet(Need::Write, target)?;
                 self.may_create(new, target)?;
@@ -145,7 +157,6 @@ impl Identities {
 
     /// Only a member of a group can make a program that runs as that group.
     pub fn may_give_mode(&self, kind: Kind, mode: u16, gid: u32) -> bool {
-        const RUNS_AS_GROUP: u16 = SETGID | GROUP_EXECUTE;
         kind == Kind::Directory
             || mode & RUNS_AS_GROUP != RUNS_AS_GROUP
             || self.groups.contains(gid)
@@ -167,7 +178,9 @@ impl Identities {
         }
         match change.mode {
             // Every write does this much.
-            Some(mode) if only_clears_setid(inode.mode, mode) => writes.or(owns)?,
+            Some(mode) if inode.kind == Kind::File && only_clears_setid(inode.mode, mode) => {
+                writes.or(owns)?
+            }
             Some(mode) => {
                 only_if(self.may_give_mode(inode.kind, mode, change.gid.unwrap_or(inode.gid)))?
             }
@@ -208,7 +221,7 @@ fn needs_of_the_destination(rename: &Rename) -> Vec<(Id, Need)> {
     // A directory that gets a new parent has its `..` changed.
     let moved = [Some(entry), replaced.filter(|_| exchange)].into_iter().flatten();
     let reparented = moved.filter(|it| it.id.is_directory() && from_dir != to_dir);
-    needs.extend(reparented.map(|it| (it.id, Need::Write)));
+    needs.extend(reparented.map(|it| (it.id, Need::Modify)));
     needs
 }
 
@@ -216,9 +229,17 @@ fn only_clears_setid(old: u16, new: u16) -> bool {
     new != old && new & !old == 0 && (old ^ new) & !(SETUID | SETGID) == 0
 }
 
-/// Only root may set such an extended attribute.
+/// Whether those who reach the file can do more with it than they could with a copy of their own.
+fn has_powers(inode: &Inode) -> bool {
+    inode.mode & SETUID != 0
+        || inode.mode & RUNS_AS_GROUP == RUNS_AS_GROUP
+        || matches!(inode.kind, Kind::CharDevice | Kind::BlockDevice)
+        || acl::xattr(inode, FILE_CAPABILITIES).is_some()
+}
+
+/// Only root may set such an extended attribute. SELinux lets owners label their files.
 fn is_privileged(name: &[u8]) -> bool {
-    name == FILE_CAPABILITIES || name.starts_with(b"trusted.")
+    name.starts_with(b"trusted.") || name.starts_with(b"security.") && name != b"security.selinux"
 }
 
 #[cfg(test)]
@@ -259,6 +280,7 @@ mod tests {
         assert!(!may_write(0o660, (7, 50), &[(OWN_GROUP, 4, 0), (USER, 6, 8)]));
         assert!(may_write(0o666, (7, 7), &[(USER, 4, 1000)]));
         assert!(!may_write(0o666, (7, 7), &[(USER, 4, 1000), (USER, 4, 1001)]));
+        assert!(may_write(0o606, (7, 7), &[(USER, 4, 1000), (USER, 4, 1001)]));
     }
 
     #[test]

@@ -180,7 +180,9 @@ fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
     let studio = "mkdir -m 700 home; mkdir -m 1777 tmp; mkdir -m 2777 open; mkdir open/bin
         mkdir -m 777 home/public; echo 1 > home/public/note; chmod 666 home/public/note
         echo secret | tee home/scene tmp/scene open/scene; chmod 600 open/scene
-        chown -R 1000:1000 home tmp/scene open/scene";
+        chown -R 1000:1000 home tmp/scene open/scene; install -m 4755 /bin/true tmp/tool
+        setfattr -n user.plot -v twist open/scene tmp/scene home/public/note
+        setfattr -n trusted.key -v 1 tmp/scene";
     run_as(0, &cluster.mount(0), studio).unwrap();
     cluster.move_to("/tmp", "server-1");
     let farm = mount_as(&cluster, "root-squashed");
@@ -204,14 +206,35 @@ fn a_squashed_root_can_neither_read_nor_remove_what_is_other_users() {
         "echo mine > open/mine; mv -f open/mine tmp/scene",
         "mv open/bin tmp/bin",
         "cp /bin/true open/shell; chmod 2755 open/shell",
+        "getfattr -n user.plot open/scene",
+        "getfattr -n user.plot home/public/note",
+        "setfattr -n security.ima -v 1 open/mine",
+        "chmod g-s open",
+        "touch -d 2001-01-01 open",
+        "ln tmp/tool open/tool",
+        "perl -MFcntl -e 'sysopen F, q(tmp/scene), O_RDONLY | O_TRUNC or die $!'",
     ];
     assert_refused(0, &farm, &attacks);
     let intact =
         r#"[ "$(cat home/scene tmp/scene open/scene | uniq)" = secret ]; [ ! -g open/shell ]"#;
     run_as(0, &cluster.mount(0), intact).unwrap();
+    run_as(0, &farm, "getfattr -n user.plot tmp/scene; ! getfattr -n trusted.key tmp/scene")
+        .unwrap();
     run_as(0, &farm, "cat tmp/scene > tmp/copy; mv -f open/mine tmp/copy; rm tmp/copy").unwrap();
     run_as(1000, &farm, "cat home/public/note; mv home/public/note tmp/note").unwrap();
     run_as(0, &farm, "cat tmp/note").unwrap();
+}
+
+#[test]
+fn a_squashed_root_that_changes_a_program_does_not_leave_it_setuid() {
+    let cluster = secure_cluster();
+    let studio = "install -m 6777 -o 1000 -g 1000 /bin/true written; cp -p written cut";
+    run_as(0, &cluster.mount(0), studio).unwrap();
+    let farm = mount_as(&cluster, "root-squashed");
+    run_as(0, &farm, "echo evil >> written; truncate -s 1 cut").unwrap();
+    for name in ["written", "cut"] {
+        assert_eq!(cluster.mount(0).join(name).metadata().unwrap().mode() & 0o7777, 0o777);
+    }
 }
 
 #[test]

@@ -21,11 +21,12 @@ impl Draft<'_> {
     }
 
     /// The file's bytes have been changed by a client that acts as these users.
-    pub fn drop_setid(&mut self, file: Id, who: &Identities) -> Result<(), Halt> {
-        let inode = self.inode(file)?;
-        let mode = who.mode_after_a_write(&inode);
-        if mode != inode.mode {
-            self.set_inode(file, &Inode { mode, ..inode });
+    pub fn drop_powers(&mut self, file: Id, who: &Identities) -> Result<(), Halt> {
+        let before = self.inode(file)?;
+        let mut after = Inode { mode: who.mode_after_a_write(&before), ..before.clone() };
+        after.drop_capabilities();
+        if after != before {
+            self.set_inode(file, &after);
         }
         Ok(())
     }

@@ -261,7 +261,7 @@ impl Handler<'_> {
             }
         }
         if let Some(who) = who.filter(|_| op.changes_bytes()) {
-            draft.drop_setid(op.target(), who)?;
+            draft.drop_powers(op.target(), who)?;
         }
         draft.check_writable()?;
         self.charge_for_holds(admitted, &mut draft.change)?;

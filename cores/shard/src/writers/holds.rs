@@ -91,11 +91,12 @@ impl Draft<'_> {
     ) -> Result<Outcome, Halt> {
         let mut hold = self.hold(id, session, token)?;
         let is_alone = self.own.holds_on(id).all(|(of, _)| of == session);
+        // Only a writer can be keeping writes. Anybody may take a hold without a grant.
+        let may_free = is_unused && is_alone && hold.grant.is_some();
         if let Some(size) = hold.truncated_to.take() {
             self.set_hold(id, session, Some(hold));
             Ok(Outcome::Truncated { size })
-        } else if is_unused && is_alone && !id.is_directory() && self.own.orphans.contains_key(&id)
-        {
+        } else if may_free && !id.is_directory() && self.own.orphans.contains_key(&id) {
             self.reap(id, false)?;
             Ok(Outcome::Removed)
         } else {

@@ -230,3 +230,114 @@ fn a_client_cannot_change_a_program_of_roots_and_leave_it_setuid() {
     let is_plain = |fact: &Fact| matches!(fact, Fact::Inode { inode, .. } if inode.mode == 0o777);
     assert!(reply.facts.iter().any(is_plain), "{reply:?}");
 }
+
+fn set_xattr(id: Id, name: &'static [u8]) -> Op {
+    let xattr = Some((name.into(), Some("value".into()), XattrMode::Any));
+    set(id, AttrChange { xattr, ..AttrChange::default() })
+}
+
+#[test]
+fn a_truncate_takes_a_programs_capabilities_away_too() {
+    let mut stage = stage();
+    let tool = owned_by(&mut stage, 0, (Id::ROOT, "tool"), Kind::File, 0o777).id;
+    stage.call_once(A, set_xattr(tool, FILE_CAPABILITIES));
+    let truncate = set(tool, AttrChange { size: Some(9), ..Default::default() });
+    stage.call(SQUASHED, A, truncate).outcome.unwrap();
+    assert_eq!(stage.inode(A, tool).unwrap().xattrs, []);
+}
+
+/// The first half of the exchange would make the name lead to what the second half expects.
+#[test]
+fn an_exchange_of_a_name_with_itself_gives_no_other_directory_a_new_parent() {
+    let mut stage = stage();
+    let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::Directory, 0o700).id;
+    let bait = owned_by(&mut stage, 1000, (own, "bait"), Kind::File, 0o600);
+    let victim = owned_by(&mut stage, 0, (Id::ROOT, "film"), Kind::Directory, 0o700);
+    let Op::Rename(mut forged) = rename((own, "bait", bait), (own, "bait", Some(victim)), false)
+    else {
+        unreachable!()
+    };
+    forged.exchange = true;
+    let outcome = stage.call(ARTIST, A, Op::Rename(forged)).outcome;
+    assert_eq!(stage.inode(A, victim.id).unwrap().parent, Some(Id::ROOT));
+    assert_eq!(outcome, Err(Error::Raced));
+}
+
+#[test]
+fn only_its_owner_takes_the_setgid_bit_from_a_directory() {
+    let mut stage = stage();
+    let show = owned_by(&mut stage, 2000, (Id::ROOT, "show"), Kind::Directory, 0o2777).id;
+    assert_eq!(stage.call(ARTIST, A, chmod(show, 0o777)).outcome, Err(Error::Denied));
+    assert_eq!(stage.call(SQUASHED, A, chmod(show, 0o777)).outcome, Ok(Outcome::Done));
+}
+
+#[test]
+fn what_has_another_users_powers_cannot_be_linked_out_of_its_directory() {
+    for is_moved in [false, true] {
+        let mut stage = stage();
+        let locked = owned_by(&mut stage, 0, (Id::ROOT, "locked"), Kind::Directory, 0o700).id;
+        let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::Directory, 0o755).id;
+        let files = [
+            ("setuid", 0, Kind::File, 0o4755, Err(Error::Denied)),
+            ("setgid", 0, Kind::File, 0o2755, Err(Error::Denied)),
+            ("capable", 0, Kind::File, 0o755, Err(Error::Denied)),
+            ("disk", 0, Kind::BlockDevice, 0o666, Err(Error::Denied)),
+            ("plain", 0, Kind::File, 0o755, Ok(Outcome::Done)),
+            ("ours", 1000, Kind::File, 0o4755, Ok(Outcome::Done)),
+        ]
+        .map(|(it, uid, kind, mode, outcome)| {
+            (it, owned_by(&mut stage, uid, (locked, it), kind, mode), outcome)
+        });
+        stage.call_once(A, set_xattr(files[2].1.id, FILE_CAPABILITIES));
+        if is_moved {
+            stage.hand_over(locked, A, B);
+        }
+        for (it, entry, outcome) in files {
+            let link = Op::Link { dir: own, name: name(it), entry };
+            assert_eq!(stage.call(ARTIST, A, link).outcome, outcome, "{it}");
+        }
+    }
+}
+
+#[test]
+fn extended_attributes_take_what_they_take_on_a_local_disk() {
+    let mut stage = stage();
+    let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::File, 0o600).id;
+    let file = owned_by(&mut stage, 0, (Id::ROOT, "file"), Kind::File, 0o1666).id;
+    let tmp = owned_by(&mut stage, 0, (Id::ROOT, "tmp"), Kind::Directory, 0o1777).id;
+    let attempts = [
+        (set_xattr(file, b"user.note"), Ok(Outcome::Done)),
+        (set_xattr(tmp, b"user.note"), Err(Error::Denied)),
+        (set_xattr(own, b"security.selinux"), Ok(Outcome::Done)),
+        (set_xattr(own, b"security.SMACK64EXEC"), Err(Error::Denied)),
+    ];
+    for (op, outcome) in attempts {
+        assert_eq!(stage.call(ARTIST, A, op.clone()).outcome, outcome, "{op:?}");
+    }
+}
+
+#[test]
+fn a_directory_that_may_be_written_and_not_searched_can_be_touched_and_moved_but_not_filled() {
+    let mut stage = stage();
+    let [from, to] = ["from", "to"]
+        .map(|it| owned_by(&mut stage, 1000, (Id::ROOT, it), Kind::Directory, 0o700).id);
+    let dir = owned_by(&mut stage, 2000, (from, "dir"), Kind::Directory, 0o702);
+    let touch = set(dir.id, AttrChange { mtime: Some(Timestamp(1)), ..AttrChange::default() });
+    for op in [touch, rename((from, "dir", dir), (to, "dir", None), false)] {
+        assert_eq!(stage.call(ARTIST, A, op.clone()).outcome, Ok(Outcome::Done), "{op:?}");
+    }
+    assert_eq!(stage.call(ARTIST, A, write(dir.id)).outcome, Err(Error::NoAccess));
+}
+
+/// Whoever has it open may not have taken a hold yet.
+#[test]
+fn only_a_writer_can_have_a_removed_file_freed_at_once() {
+    let mut stage = stage();
+    let entry = owned_by(&mut stage, 2000, (Id::ROOT, "scene"), Kind::File, 0o600);
+    let id = entry.id;
+    let held = stage.call(ARTIST, A, Op::Acquire { id, token: None, write_to: None }).outcome;
+    let Ok(Outcome::Held { token, .. }) = held else { panic!("{held:?}") };
+    stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry });
+    let reconcile = Op::Reconcile { id, token, is_closed: true };
+    assert_eq!(stage.call(ARTIST, A, reconcile).outcome, Ok(Outcome::Done));
+}

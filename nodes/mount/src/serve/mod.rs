@@ -266,7 +266,10 @@ impl FileSystem {
     ) -> Result<Answer> {
         use Operation::*;
         let RequestContext { node, id, .. } = context;
-        let caller = if self.squash.is_some() { Squash::owner(caller) } else { caller };
+        let (caller, operation) = match self.squash {
+            Some(_) => Squash::demote(caller, operation),
+            None => (caller, operation),
+        };
         let new = |mode, rdev| NewInode {
             kind: convert::kind(mode),
             mode: convert::permissions(mode),
@@ -324,7 +327,10 @@ impl FileSystem {
             }
             SetAttr(change) => files.setattr((node, id), caller, change).await.map(Answer::Changed),
             ReadLink => Ok(Answer::Data(client.getattr(id).await?.value.target.clone())),
-            GetXattr { name, size } => Answer::fitted(attrs.get_xattr(id, &name).await?, size),
+            GetXattr { name, size } => {
+                client.check_access(id, Need::Read).await?;
+                Answer::fitted(attrs.get_xattr(id, &name).await?, size)
+            }
             ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
             SetXattr { name, value, flags, drop_setgid } => {
                 done(attrs.set_xattr(id, name, value, flags, drop_setgid).await)
