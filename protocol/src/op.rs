@@ -167,12 +167,16 @@ pub enum Op {
     /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
     ///
+    /// A writer that has bytes `to_keep` gets that right even if it is not the only one, because
+    /// the others must not read or write past them. Their flushes then recall its buffer.
+    ///
     /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
     /// else caches any of its names.
     Acquire {
         id: Id,
         token: Option<Token>,
         write_to: Option<u64>,
+        to_keep: bool,
     },
     Release {
         id: Id,

@@ -105,7 +105,7 @@ impl Op {
                 let sets_xattr = matches!(attrs.xattr, Some((_, Some(_), _)));
                 change(Needs::Write, None, true, sets_xattr)
             }
-            Op::Acquire { id, token, write_to: Some(_) } => {
+            Op::Acquire { id, token, write_to: Some(_), .. } => {
                 change(Needs::Write, *token, true, id.is_directory())
             }
             Op::Acquire { token, write_to: None, .. } => {

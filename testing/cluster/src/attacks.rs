@@ -74,7 +74,7 @@ impl Session {
     }
 
     async fn hold(&mut self, id: Id, write_to: Option<u64>) -> Result<Token, Error> {
-        let reply = self.ask(Op::Acquire { id, token: None, write_to }).await?;
+        let reply = self.ask(Op::Acquire { id, token: None, write_to, to_keep: false }).await?;
         assert!(reply.is_some_and(|reply| reply.outcome.is_ok()), "the hold was refused");
         Ok(Token(self.seq.0))
     }

@@ -58,7 +58,7 @@ impl Teller {
 
     fn write_a_frame(&mut self, dir: Entry, name: &str) -> Entry {
         let (entry @ Entry { id, .. }, token) = self.create(dir, name, Kind::File);
-        self.ask(Op::Acquire { id, token: Some(token), write_to: Some(1 << 24) });
+        self.ask(Op::Acquire { id, token: Some(token), write_to: Some(1 << 24), to_keep: false });
         let block = BlockId { session: SESSIONS[0], token, number: 0 };
         let extents = vec![
             Extent::inline(0, Bytes::from_static(b"header")),

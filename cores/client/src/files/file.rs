@@ -45,7 +45,7 @@ impl Job {
 
 /// The change in flight.
 pub(super) enum Change {
-    Acquire { to_write: bool },
+    Acquire { to_write: bool, to_keep: bool },
     Release(Release),
     Flush { batches: usize, then: Option<Release> },
     SetAttr(Ticket, Box<AttrChange>),
@@ -191,6 +191,8 @@ impl File {
         if self.change.is_none() && self.unregistered == 0 {
             if self.must_reconcile() {
                 self.reconcile(session);
+            } else if self.must_ask_for_buffer() {
+                self.ask_for_buffer(session);
             } else if !self.batches.is_empty() {
                 if self.may_commit(session) {
                     self.commit(session, release);
@@ -355,7 +357,7 @@ impl File {
                 self.taken(Step::Commit);
             }
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
-            Change::Acquire { to_write } => match answer.map(|answer| answer.outcome) {
+            Change::Acquire { to_write, to_keep } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => {
                     self.held(session, token, asked, grant);
                     if to_write {
@@ -364,6 +366,7 @@ impl File {
                 }
                 // It has outlasted the shard's memory. Whatever needs the hold asks again.
                 Err(Error::Refused(Refusal::Forgotten)) => {}
+                _ if to_keep => self.refused_buffer(),
                 Ok(_) => self.refused_hold(session, to_write, Error::BadAnswer),
                 Err(error) => self.refused_hold(session, to_write, error),
             },

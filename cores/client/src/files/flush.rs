@@ -67,7 +67,7 @@ impl File {
     /// Whether the grant allows buffering, and nothing in flight could end it or be overtaken.
     pub fn may_buffer(&self, session: &Session) -> bool {
         let lease = shorten_for_drift(session.config.leases.write);
-        self.grant().is_some_and(|grant| grant.buffer)
+        self.has_buffer()
             && self.hold.as_ref().is_some_and(|hold| session.turn.now < hold.confirmed + lease)
             && !session.config.write_through
             && !session.turn.write_lease.is_in_doubt(session.turn.now)

@@ -78,12 +78,25 @@ impl File {
         self.hold.as_ref().is_some_and(|hold| hold.recalled)
     }
 
+    pub fn has_buffer(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.buffer)
+    }
+
     pub fn acquire(&mut self, session: &mut Session, write_to: Option<u64>) {
+        self.ask_for_hold(session, write_to, false);
+    }
+
+    /// Asks for the right to buffer, whoever else may write.
+    pub fn acquire_to_keep(&mut self, session: &mut Session) {
+        self.ask_for_hold(session, Some(self.size_over(0)), true);
+    }
+
+    fn ask_for_hold(&mut self, session: &mut Session, write_to: Option<u64>, to_keep: bool) {
         let plenty = |end: u64| end.saturating_mul(2).saturating_add(GRANT_HEADROOM);
         let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
         let token = self.hold.as_ref().map(|hold| hold.token);
-        let change = Change::Acquire { to_write: write_to.is_some() };
-        self.send(session, change, Op::Acquire { id: self.id, token, write_to });
+        let change = Change::Acquire { to_write: write_to.is_some(), to_keep };
+        self.send(session, change, Op::Acquire { id: self.id, token, write_to, to_keep });
     }
 
     pub fn created(&mut self, session: &mut Session, token: Token, at: Tick, grant: Option<Grant>) {
@@ -125,7 +138,7 @@ impl File {
     }
 
     pub fn recall(&mut self, session: &mut Session) {
-        let buffers = self.grant().is_some_and(|grant| grant.buffer);
+        let buffers = self.has_buffer();
         if let Some(hold) = self.hold.as_mut().filter(|_| buffers) {
             hold.recalled = true;
             hold.ask_buffer_at = session.turn.now + session.config.leases.read;

@@ -3,7 +3,8 @@
 //! Nothing waits for a kept write for longer than one try at the store:
 //!
 //! - A write or a sync has the store tried again, and fails if it refuses again.
-//! - A write-back cannot fail, so it is accepted and kept too.
+//! - A write-back cannot fail, so it is accepted and kept too. The file first asks for the right
+//!   to buffer, since the shard makes others wait only for a client that has it.
 //! - A reader here lays the kept writes over what the shard has. The shard is told that they are
 //!   kept, and fails its other clients' reads and writes.
 //! - Locks, removals and truncates overtake them. A file *reconciles* to find out whether another
@@ -15,7 +16,7 @@ use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
 
-use super::buffer::{Standing, Waiter};
+use super::buffer::{Batch, Standing, Waiter};
 use super::file::{Change, File, Job};
 use super::{Answered, Files, Write};
 use crate::session::Session;
@@ -44,6 +45,10 @@ pub(super) struct Kept {
     is_due: bool,
     /// Since when a try has been under way, and has not been refused.
     trying_since: Option<Tick>,
+    /// The right to buffer has been asked for since the file last had its turn to try the store.
+    has_asked_for_buffer: bool,
+    /// It is not to be had: another client is keeping writes too, or the shard can log nothing.
+    is_denied_buffer: bool,
     must_reconcile: bool,
     /// Those who wait to hear what a truncate leaves of the kept writes.
     after_truncate: Vec<Waiter>,
@@ -53,7 +58,10 @@ impl Files {
     /// Has the files whose turn has come try the store again.
     pub fn retry(&mut self, session: &mut Session) {
         for id in session.retries.take_due(&mut session.turn) {
-            self.update(session, id, File::try_again);
+            self.update(session, id, |file, session| {
+                file.kept.has_asked_for_buffer = false;
+                file.try_again(session);
+            });
         }
     }
 
@@ -121,6 +129,7 @@ impl File {
         let kept = if step == Step::Upload { &mut self.kept.upload } else { &mut self.kept.commit };
         *kept = Some(why.clone());
         self.kept.trying_since = None;
+        self.kept.is_denied_buffer |= step == Step::Log;
 
         let mut write_backs = Vec::new();
         for job in std::mem::take(&mut self.jobs) {
@@ -225,6 +234,7 @@ impl File {
         }
         if !self.is_kept() {
             (self.kept.is_due, self.kept.trying_since) = (false, None);
+            (self.kept.has_asked_for_buffer, self.kept.is_denied_buffer) = (false, false);
         }
         self.kept.must_reconcile &= self.keeps_its_hold();
         if !self.may_be_cut_off() {
@@ -234,10 +244,33 @@ impl File {
         }
     }
 
-    /// They need no right to buffer, because nobody is promised a mapping's stores before a sync.
+    /// Whether the file has write-backs to keep that the shard would let others read and write past.
+    pub fn must_ask_for_buffer(&self) -> bool {
+        let may_ask = self.is_kept() && !self.kept.has_asked_for_buffer && !self.is_abandoned;
+        let is_written_back = |batch: &Batch| batch.standing != Standing::WrittenThrough;
+        may_ask
+            && !self.has_buffer()
+            && (!self.buffer.is_empty()
+                || self.batches.iter().any(is_written_back)
+                || self.jobs.iter().any(Job::is_write_back))
+    }
+
+    pub fn ask_for_buffer(&mut self, session: &mut Session) {
+        self.kept.has_asked_for_buffer = true;
+        self.acquire_to_keep(session);
+    }
+
+    pub fn refused_buffer(&mut self) {
+        self.kept.is_denied_buffer = true;
+    }
+
+    /// Where the right to buffer is denied they do without it, since they cannot wait for room.
     fn accept_write_backs(&mut self, session: &mut Session, others: usize) {
         let limit = WRITE_BACK_BUFFERS * session.config.dirty_bytes;
-        if self.is_abandoned || others + self.cost() >= limit {
+        let is_releasing =
+            matches!(self.change, Some(Change::Release(_) | Change::Flush { then: Some(_), .. }));
+        let may_accept = self.has_buffer() && !is_releasing || self.kept.is_denied_buffer;
+        if !may_accept || self.is_abandoned || others + self.cost() >= limit {
             return;
         }
         if let Some(batch) =

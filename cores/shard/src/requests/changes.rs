@@ -135,8 +135,14 @@ impl Handler<'_> {
                     client.send(ToClient::Recall { id: create.dir }, &mut self.cx.io);
                 }
             }
-            Op::Flush(ref flush) if flush.extents.len() > BULK_EXTENTS => {
-                self.write_back.pace_bulk_work(self.cx, flush.id.home())?;
+            Op::Flush(Flush { id, token, ref extents, .. }) => {
+                if extents.len() > BULK_EXTENTS {
+                    self.write_back.pace_bulk_work(self.cx, id.home())?;
+                }
+                if self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session) {
+                    self.draft().hold(id, session, token)?;
+                    self.clients.recall_buffer(self.cx, id, admitted)?;
+                }
             }
             Op::Acquire { id, write_to: Some(_), .. } if id.is_directory() => {
                 let is_taken = self.cx.state.own.buffering(id).is_some_and(|(of, _)| of != session);
@@ -147,7 +153,7 @@ impl Handler<'_> {
                     return Err(Error::Raced.into());
                 }
             }
-            Op::Acquire { id, write_to: Some(_), token } => {
+            Op::Acquire { id, write_to: Some(_), token, .. } => {
                 token.map(|token| self.draft().hold(id, session, token)).transpose()?;
                 self.clients.recall_buffer(self.cx, id, admitted)?;
             }
@@ -189,7 +195,7 @@ impl Handler<'_> {
                     && self.clients.callbacks.expected_holders(id).all(|it| it == session);
                 outcome = draft.reconcile((id, session), token, is_unused)?;
             }
-            Op::Acquire { id, token, write_to } => {
+            Op::Acquire { id, token, write_to, to_keep } => {
                 let hold =
                     token.map_or(Ok(Hold::new(new_token)), |it| draft.hold(id, session, it))?;
                 let token = hold.token;
@@ -197,7 +203,7 @@ impl Handler<'_> {
                     Some(_) if id.is_directory() => {
                         draft.delegate((id, session), hold, delegation)?
                     }
-                    _ => draft.acquire((id, session), hold, write_to)?,
+                    _ => draft.acquire((id, session), hold, write_to, to_keep)?,
                 };
                 outcome = Outcome::Held { token, grant };
             }

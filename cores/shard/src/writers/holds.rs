@@ -47,6 +47,7 @@ impl Draft<'_> {
         (id, session): (Id, SessionId),
         mut hold: Hold,
         write_to: Option<u64>,
+        to_keep: bool,
     ) -> Result<Option<Grant>, Halt> {
         let kind = self.inode(id)?.kind;
         if let Some(write_to) = write_to {
@@ -57,10 +58,11 @@ impl Draft<'_> {
             }
             let is_alone =
                 self.own.holds_on(id).all(|(of, it)| of == session || it.grant.is_none());
-            if is_alone {
+            let may_buffer = is_alone || to_keep || hold.buffers();
+            if may_buffer {
                 self.end(Cap::Inode(id));
             }
-            hold.allow(write_to, is_alone);
+            hold.allow(write_to, may_buffer);
         }
         let grant = hold.grant;
         self.set_hold(id, session, Some(hold));

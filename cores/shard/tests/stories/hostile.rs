@@ -55,7 +55,7 @@ fn read(id: Id) -> Op {
 }
 
 fn write(id: Id) -> Op {
-    Op::Acquire { id, token: None, write_to: Some(1) }
+    Op::Acquire { id, token: None, write_to: Some(1), to_keep: false }
 }
 
 fn says_it_is_flushing(message: &ToClient) -> Option<ToShard> {
@@ -162,7 +162,8 @@ fn with_thieves(limits: Limits) -> Stage {
 }
 
 fn hold(stage: &mut Stage, client: Client, id: Id) -> Result<Token, Error> {
-    let reply = stage.call(client, A, Op::Acquire { id, token: None, write_to: None });
+    let reply =
+        stage.call(client, A, Op::Acquire { id, token: None, write_to: None, to_keep: false });
     reply.outcome.map(|_| Token(reply.seq.0))
 }
 
@@ -182,7 +183,7 @@ fn what_a_lock_adds_to_the_log_does_not_grow_with_the_locks_that_are_held() {
     let token = hold(&mut stage, WRITER, id).unwrap();
     for byte in 0..500 {
         let shared = Op::Lock { id, token, lock: lock(LockMode::Shared, 2 * byte) };
-        for op in [shared, Op::Acquire { id, token: Some(token), write_to: None }] {
+        for op in [shared, Op::Acquire { id, token: Some(token), write_to: None, to_keep: false }] {
             stage.call(WRITER, A, op).outcome.unwrap();
         }
     }

@@ -106,7 +106,7 @@ fn a_writer_hears_that_its_file_is_watched_and_can_wait_for_the_watcher_to_catch
     let mut stage = Stage::new();
     let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
     let (token, id) = (Token(reply.seq.0), created(reply).id);
-    stage.call(READER, A, Op::Acquire { id, token: None, write_to: None });
+    stage.call(READER, A, Op::Acquire { id, token: None, write_to: None, to_keep: false });
     let line = flush(id, token, vec![Extent::inline(0, "frame 1\n".into())]);
     let flushed = stage.call(WRITER, A, Op::Flush(line)).outcome;
     assert!(matches!(flushed, Ok(Outcome::Flushed { watched: true, .. })), "{flushed:?}");
@@ -164,7 +164,8 @@ fn a_silent_writer_loses_its_hold_after_the_write_lease_and_is_then_refused() {
     let reply = stage.call(WRITER, A, create(Id::ROOT, "frame", Kind::File, true));
     let (token, id) = (Token(reply.seq.0), created(reply).id);
 
-    let rival = stage.ask(Client(3), A, Op::Acquire { id, token: None, write_to: Some(1) });
+    let rival =
+        stage.ask(Client(3), A, Op::Acquire { id, token: None, write_to: Some(1), to_keep: false });
     let (_, waited) = stage.await_reply(Client(3), A, &rival);
     assert!((LEASES.write..LEASES.write + LEASES.read).contains(&waited), "{waited:?}");
 
@@ -287,7 +288,7 @@ fn a_watcher_catches_up_with_a_flush_whose_writer_has_died_and_is_asked_only_onc
         let mut stage = Stage::new();
         let reply = stage.call(WRITER, A, create(Id::ROOT, "log", Kind::File, true));
         let (token, id) = (Token(reply.seq.0), created(reply).id);
-        stage.call(READER, A, Op::Acquire { id, token: None, write_to: None });
+        stage.call(READER, A, Op::Acquire { id, token: None, write_to: None, to_keep: false });
         stage.call(WRITER, A, Op::Flush(flush(id, token, vec![Extent::inline(0, "x".into())])));
         stage.send(READER, A, ToShard::Renew { nonce: 0 });
         let question = |message: &ToClient| match message {

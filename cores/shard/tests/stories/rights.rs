@@ -24,7 +24,7 @@ fn create_as(uid: u32, dir: Id, kind: Kind) -> Op {
 }
 
 fn write(id: Id) -> Op {
-    Op::Acquire { id, token: None, write_to: Some(1) }
+    Op::Acquire { id, token: None, write_to: Some(1), to_keep: false }
 }
 
 fn set(id: Id, change: AttrChange) -> Op {
@@ -103,7 +103,7 @@ fn a_read_only_client_can_hold_a_file_and_change_nothing() {
     for op in [create_as(1000, Id::ROOT, Kind::File), chmod(file.id, 0), write(file.id), unlink] {
         assert_eq!(stage.call(READER, A, op).outcome, Err(Error::ReadOnly));
     }
-    let hold = Op::Acquire { id: file.id, token: None, write_to: None };
+    let hold = Op::Acquire { id: file.id, token: None, write_to: None, to_keep: false };
     assert!(stage.call(READER, A, hold).outcome.is_ok());
 }
 
@@ -335,7 +335,9 @@ fn only_a_writer_can_have_a_removed_file_freed_at_once() {
     let mut stage = stage();
     let entry = owned_by(&mut stage, 2000, (Id::ROOT, "scene"), Kind::File, 0o600);
     let id = entry.id;
-    let held = stage.call(ARTIST, A, Op::Acquire { id, token: None, write_to: None }).outcome;
+    let held = stage
+        .call(ARTIST, A, Op::Acquire { id, token: None, write_to: None, to_keep: false })
+        .outcome;
     let Ok(Outcome::Held { token, .. }) = held else { panic!("{held:?}") };
     stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("scene"), entry });
     let reconcile = Op::Reconcile { id, token, is_closed: true };

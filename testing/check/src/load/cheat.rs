@@ -141,7 +141,10 @@ pub async fn overrun(host: &dyn Host, client: &Client, path: &str) -> Option<boo
         let (session, (shard, _)) = (host.new_session(), client.locate(id).await.ok()?);
         let mut bare =
             Bare { host, session, link: host.dial(shard, session, "cheat").await.ok()?, asked: 0 };
-        let held = bare.ask(Op::Acquire { id, token: None, write_to: Some(1) }).await?.ok()?;
+        let held = bare
+            .ask(Op::Acquire { id, token: None, write_to: Some(1), to_keep: false })
+            .await?
+            .ok()?;
         let Outcome::Held { token, grant: Some(grant) } = held else { return None };
         host.sleep(Duration::from_millis(300)).await;
         let byte = |offset| vec![Extent::inline(offset, "!".into())];

@@ -117,7 +117,9 @@ impl Rogue {
     /// Takes the right to buffer a file and renews it for so long, or until it is evicted. It ignores
     /// recalls, and either ignores flush requests or says that the store is full.
     pub async fn sit_on(&mut self, file: Id, time: Duration) {
-        let held = self.ask(Op::Acquire { id: file, token: None, write_to: Some(1) }).await;
+        let held = self
+            .ask(Op::Acquire { id: file, token: None, write_to: Some(1), to_keep: false })
+            .await;
         let Ok(Outcome::Held { token, .. }) = held else { return };
         let until = now() + time;
         self.is_obstinate = true;
@@ -129,7 +131,9 @@ impl Rogue {
 
     /// Takes a grant, and tries one of the three ways to pass it.
     pub async fn write_past_grant(&mut self, file: Id) {
-        let held = self.ask(Op::Acquire { id: file, token: None, write_to: Some(1) }).await;
+        let held = self
+            .ask(Op::Acquire { id: file, token: None, write_to: Some(1), to_keep: false })
+            .await;
         let Ok(Outcome::Held { token, grant: Some(grant) }) = held else { return };
         let junk =
             |offset| Rogue::flush(file, token, Extent::inline(offset, Bytes::from_static(b"junk")));

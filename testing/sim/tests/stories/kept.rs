@@ -2,7 +2,7 @@
 
 use baton_client::{Access, Error, RenameMode};
 use baton_protocol::store::StoreOp;
-use baton_protocol::{Id, Kind, Lock, LockKind, LockMode, Timestamp};
+use baton_protocol::{AttrChange, Id, Kind, Lock, LockKind, LockMode, Timestamp};
 use baton_shard::Limits;
 use baton_sim::faults::Fault;
 use baton_sim::history::Victim;
@@ -331,6 +331,38 @@ fn a_write_back_is_kept_whatever_rights_its_client_has_and_whatever_the_store_re
             full.lasting(2 * WRITE_LEASE).await;
             sleep(2 * READ_LEASE).await;
             assert_eq!(theirs.read(0, 2 * len).await.unwrap(), vec![3; len]);
+            // The history knows nothing of these bytes.
+            other.truncate(id, 0).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_kept_write_back_is_not_passed_by_another_writer_of_the_file() {
+    for (no, is_truncated) in EVERY_NO.into_iter().flat_map(|no| [(no, false), (no, true)]) {
+        tell(async move |stage| {
+            let (mapper, other) = (stage.cluster.client(), stage.cluster.client());
+            let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
+            let (mapped, theirs) =
+                (mapper.client.open(id, Access::Write), other.client.open(id, Access::Write));
+            theirs.write(0, "?".into()).await.and(mapped.write(0, "!".into()).await).unwrap();
+            let fault = no.begin(&stage);
+            sleep(ms(200)).await;
+            let len = if let No::RoomAtAll = no { 8 } else { 4096 };
+            let (page, all) = (vec![b'M'; len].into(), 0..len as u64);
+            in_time(mapped.write_back_runs(0, &page, &[all])).await.unwrap();
+
+            assert!(is_refused(theirs.read(0, 1)).await);
+            assert!(is_refused(theirs.write(0, "T".into())).await);
+            if is_truncated {
+                let change = AttrChange { size: Some(2), ..Default::default() };
+                in_time(theirs.setattr(change)).await.unwrap();
+            }
+            fault.heal();
+            sleep(READ_LEASE).await;
+            theirs.write(0, "T".into()).await.and(mapped.sync().await).unwrap();
+            let stores = vec![b'M'; if is_truncated { 1 } else { len - 1 }];
+            assert_eq!(theirs.read(0, len).await.unwrap(), [b"T", &stores[..]].concat());
             // The history knows nothing of these bytes.
             other.truncate(id, 0).await.unwrap();
         });
