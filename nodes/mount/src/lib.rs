@@ -47,6 +47,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 pub use crate::file_handles::HandleTable;
+use crate::files::Files;
 pub use crate::options::Options;
 use crate::serve::FileSystem;
 
@@ -56,6 +57,7 @@ const READERS: usize = 4;
 pub struct Mount {
     mountpoint: PathBuf,
     client: Client,
+    files: Arc<Files>,
     readers: mpsc::Receiver<io::Result<()>>,
     sweeper: AbortHandle,
     waits: Arc<Recorder>,
@@ -91,6 +93,7 @@ impl Mount {
         Ok(Mount {
             mountpoint: at.into(),
             client: file_system.client().clone(),
+            files: file_system.files().clone(),
             readers,
             sweeper,
             waits: file_system.waits(),
@@ -119,6 +122,7 @@ impl Mount {
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.
     pub async fn shutdown(self) -> baton_client::Result<()> {
+        self.files.collect_all_stores().await;
         self.sweeper.abort();
         self.client.shutdown().await
     }

@@ -1,20 +1,35 @@
-//! The stores that must be in a file before it gets another name.
+//! The stores that must be in a file before it gets another name, or the mount ends.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use baton_fuse::NodeId;
 use baton_protocol::{Entry, Id};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::Files;
 
 /// How long the rename of a directory waits for the mapped files that may be elsewhere.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
+/// How long a mount that is ending waits for write-backs, while the store refuses writes.
+const LAST_WRITE_BACK: Duration = Duration::from_secs(4);
 
 impl Files {
     /// The files that may have stores in a shared mapping which the kernel has not written back.
     pub fn mapped_for_writing(&self) -> Vec<NodeId> {
         self.mappings.with_stores()
+    }
+
+    /// Has the kernel write back every mapping. Only a full store can make that wait for ever.
+    pub async fn collect_all_stores(&self) {
+        let mapped = self.mapped_for_writing().into_iter();
+        let mut collected = pin!(join_all(mapped.map(|node| self.caches.drop_pages(node, None))));
+        while timeout(LAST_WRITE_BACK, &mut collected).await.is_err() {
+            if self.client.unstored().await.iter().any(|file| file.is_kept) {
+                return;
+            }
+        }
     }
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so

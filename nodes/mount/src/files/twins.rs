@@ -1,4 +1,4 @@
-//! Shows a change of our own to the file's other nodes, which it has after an expiry.
+//! Makes one file of the several nodes that it has after an expiry.
 
 use std::sync::Arc;
 
@@ -24,6 +24,16 @@ impl Files {
                 refresh.await;
             } else {
                 tokio::spawn(refresh);
+            }
+        }
+    }
+
+    /// For `fsync`, before which the kernel writes back the mappings of `node` alone.
+    pub async fn collect_stores_of_twins(&self, node: NodeId) {
+        let twins = self.caches.ledger().twins_of(node);
+        for twin in twins.into_iter().filter(|twin| self.mappings.may_be_stored_into(*twin)) {
+            if self.caches.pages(twin, |pages| pages.may_be_mapped()) {
+                self.caches.drop_pages(twin, None).await;
             }
         }
     }

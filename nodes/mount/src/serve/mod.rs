@@ -112,6 +112,10 @@ impl FileSystem {
         file_system
     }
 
+    pub fn files(&self) -> &Arc<Files> {
+        &self.files
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }
@@ -379,7 +383,11 @@ impl FileSystem {
                     }
                 })
             }
-            Fsync { handle } => done(files.get(handle)?.file.sync().await),
+            Fsync { handle } => {
+                let open = files.get(handle)?;
+                files.collect_stores_of_twins(open.node).await;
+                done(open.file.sync().await)
+            }
             Flush { handle, lock_owner } => {
                 let open = files.get(handle)?;
                 let written = files.close(&open).await;

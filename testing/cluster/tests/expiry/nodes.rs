@@ -47,6 +47,19 @@ fn byte_at(file: &File, at: usize) -> u8 {
 }
 
 #[test]
+fn a_sync_through_a_new_descriptor_reports_a_store_into_an_old_mapping() {
+    let farm = farm();
+    let path = farm.here.join("f");
+    put(&path, b'0');
+    let old = Mapping::of(&read_write(&path));
+    expire(&farm);
+    let new = File::open(&path).unwrap();
+    new.sync_all().unwrap();
+    old.store(0, b'A');
+    assert_eio(new.sync_all());
+}
+
+#[test]
 fn old_descriptors_and_mappings_hinder_no_new_ones_and_change_nothing() {
     let farm = farm();
     let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
