@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_client_core::{Core, Handle, Ticket, Write};
 use baton_protocol::{
-    AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockMode, Op, Outcome,
+    AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
 };
 use bytes::Bytes;
 use futures::future::{Either, select};
@@ -20,6 +21,8 @@ pub struct File {
     pub(crate) id: Id,
     pub(crate) handle: Handle,
     pub(crate) readahead: Mutex<ReadaheadState>,
+    /// An `fcntl` lock has been taken through this handle.
+    pub(crate) has_locked: AtomicBool,
 }
 
 impl Drop for File {
@@ -36,7 +39,7 @@ impl std::fmt::Debug for File {
 
 impl File {
     pub(crate) fn new(client: Client, id: Id, handle: Handle) -> File {
-        File { client, id, handle, readahead: Mutex::default() }
+        File { client, id, handle, readahead: Mutex::default(), has_locked: false.into() }
     }
 
     pub fn id(&self) -> Id {
@@ -175,6 +178,9 @@ impl File {
         let mut attempt = Attempt { file: self, unanswered: Some(ticket) };
         let answer = answer.await;
         attempt.unanswered = None;
+        if answer.is_ok() && lock.kind == LockKind::Range && lock.mode != LockMode::Unlock {
+            self.has_locked.store(true, Relaxed);
+        }
         answer.map(drop)
     }
 

@@ -66,6 +66,7 @@ impl Client {
 
     /// The files that are incomplete, and then those whose writes are being kept.
     pub async fn unstored(&self) -> Vec<Unstored> {
+        self.flush(self.driver().with(|core| core.in_flight_at_expiry())).await;
         for id in self.driver().with(|core| Vec::from_iter(core.incomplete_files(None))) {
             drop(self.check_unless_removed(id).await);
         }

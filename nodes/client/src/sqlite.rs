@@ -2,8 +2,10 @@
 //!
 //! SQLite is built to survive the loss of whatever it had not synced. But it recovers by syncing its
 //! journal and its database as it finds them, and reads nothing until that has succeeded. If those
-//! syncs failed, no program on this client could ever open the database again. They hide nothing,
-//! because the descriptors that made the lost writes go on failing, and so does every other sync.
+//! syncs failed, no program on this client could ever open the database again. The descriptors that
+//! made the lost writes go on failing, and so does any other program's sync of the database.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::{Id, Name};
 
@@ -13,10 +15,11 @@ const DATABASE_HEADER: &[u8] = b"SQLite format 3\0";
 const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
 
 impl File {
-    /// Whether this is a SQLite database, or the journal of one, that this client has locked.
+    /// Whether this is a SQLite database that this handle has locked, or the journal of one that
+    /// this client has locked.
     pub(crate) async fn is_recovered_by_sqlite(&self) -> bool {
         let is_locked = |id| self.client.driver().with(|core| core.has_record_lock(id));
-        if is_locked(self.id) {
+        if self.has_locked.load(Relaxed) && is_locked(self.id) {
             self.read(0, DATABASE_HEADER.len()).await.is_ok_and(|start| start == DATABASE_HEADER)
         } else {
             self.database().await.is_some_and(is_locked)

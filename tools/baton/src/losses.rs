@@ -3,6 +3,7 @@
 //! Only the mount that made a write knows of its loss. So the command asks that mount's process, by
 //! a socket in the abstract namespace, and never touches the mount itself.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use baton_client::{Client, Unstored};
+use baton_protocol::Id;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -137,7 +139,11 @@ async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
     let below: &Path = OsStr::from_bytes(&below).as_ref();
 
     let mut files = client.unstored().await;
-    files.retain(|file| file.path.as_deref().unwrap_or("/".as_ref()).starts_with(below));
+    let by_other_names = reached_from(client, below, &files).await.unwrap_or_default();
+    files.retain(|file| {
+        by_other_names.contains(&file.id)
+            || file.path.as_deref().unwrap_or("/".as_ref()).starts_with(below)
+    });
     if acknowledge {
         let lost = files.iter().filter(|file| !file.is_kept);
         lost.clone().for_each(|it| tracing::warn!("the loss in {} is acknowledged", it.place()));
@@ -152,4 +158,15 @@ async fn answer(mut stream: UnixStream, client: &Client) -> io::Result<()> {
         why: why.to_string(),
     };
     stream.write_all(&serde_json::to_vec(&Vec::from_iter(files.into_iter().map(describe)))?).await
+}
+
+/// A file is listed by one path, and may have others. These are the ones that `path` leads to, or
+/// that would fail a rename of it.
+async fn reached_from(client: &Client, path: &Path, files: &[Unstored]) -> Option<BTreeSet<Id>> {
+    let id = client.paths().resolve(path).await.ok()?.id;
+    if !id.is_directory() {
+        return Some([id].into());
+    }
+    let parent = client.paths().resolve(path.parent()?).await.ok()?.id;
+    client.published_with(id, parent, files.iter().map(|file| file.id).collect()).await.ok()
 }

@@ -51,6 +51,11 @@ impl Core {
         self.session.losses.after(after)
     }
 
+    /// The files with a flush from before an expiry. Only its answer will say whether it is lost.
+    pub fn in_flight_at_expiry(&self) -> Vec<Id> {
+        self.files.in_flight_at_expiry()
+    }
+
     /// The incomplete files, and then those whose writes are being kept.
     pub fn unstored(&self) -> Vec<Unstored> {
         self.session.losses.list().chain(self.files.kept()).collect()

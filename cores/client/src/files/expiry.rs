@@ -3,7 +3,7 @@
 //! One hold's end is the end of all: every file loses what it has buffered, fails the changes that
 //! wait in it, and gives up its locks and its right to write, whichever shard they are at.
 
-use baton_protocol::{Release, Tick};
+use baton_protocol::{Id, Release, Tick};
 
 use super::Files;
 use super::file::{Change, File, Job};
@@ -27,6 +27,11 @@ impl Files {
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update(session, id, |_, _| {});
         }
+    }
+
+    pub fn in_flight_at_expiry(&self) -> Vec<Id> {
+        let files = self.files.values().filter(|file| file.is_abandoned && file.is_dirty());
+        files.map(|file| file.id).collect()
     }
 }
 

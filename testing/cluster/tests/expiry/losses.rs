@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 
 use baton_test_stores::Disk;
 use baton_testing::{Cluster, eventually, syncfs};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, FlockOperation};
 
 use crate::{
     Farm, Frozen, Mapping, SIZE, assert_eio, assert_holds, farm, lock, put, read_write, turn,
@@ -60,6 +60,46 @@ fn losses_are_logged_and_listed_by_path_and_end_when_they_are_acknowledged() {
     (0..2).for_each(|_| assert_eio(syncfs(&farm.here)));
     assert_eq!(losses(mount, "", &["--acknowledge"]), ["acknowledged log"]);
     syncfs(&farm.here).unwrap();
+}
+
+#[test]
+fn a_loss_is_found_by_any_name_of_its_file() {
+    let farm = farm();
+    ["shot", "other"].iter().for_each(|it| fs::create_dir(farm.here.join(it)).unwrap());
+    let file = read_write(&farm.here.join("f"));
+    fs::hard_link(farm.here.join("f"), farm.here.join("shot/linked")).unwrap();
+    std::os::unix::fs::symlink("f", farm.here.join("latest")).unwrap();
+    lose(&farm, || file.write_all_at(b"line", 0).unwrap());
+
+    let mount = (&farm.cluster, farm.here.as_path());
+    for name in ["shot/linked", "shot", "latest"] {
+        assert_eq!(losses(mount, name, &[]), ["lost f"], "{name}");
+    }
+    assert!(losses(mount, "other", &[]).is_empty());
+}
+
+#[test]
+fn a_lock_on_a_database_hides_its_loss_from_no_other_descriptor() {
+    let farm = farm();
+    let database = farm.here.join("db");
+    sql(&database, "create table t(x)");
+    let copier = read_write(&database);
+    lose(&farm, || copier.write_all_at(b"page", 4096).unwrap());
+
+    let [locked, other] = [(); 2].map(|()| read_write(&database));
+    rustix::fs::fcntl_lock(&locked, FlockOperation::NonBlockingLockShared).unwrap();
+    locked.sync_all().unwrap();
+    assert_eio(other.sync_all());
+}
+
+#[test]
+fn a_mount_that_is_told_to_stop_stores_what_its_mappings_hold() {
+    let farm = farm();
+    put(&farm.here.join("f"), b'0');
+    let mapping = Mapping::of(&read_write(&farm.here.join("f")));
+    (0..SIZE).for_each(|at| mapping.store(at, b'M'));
+    farm.cluster.terminate("mount-0");
+    assert_holds(&farm.there.join("f"), b'M');
 }
 
 #[test]

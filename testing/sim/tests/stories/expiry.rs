@@ -199,3 +199,23 @@ fn a_loss_ends_when_the_file_is_written_again_or_emptied_or_removed_by_anybody()
         });
     }
 }
+
+#[test]
+fn the_list_of_losses_waits_for_a_flush_that_was_in_flight_at_the_expiry() {
+    tell(async |stage| {
+        let (old, job) = worker(&stage).await;
+        let file = old.open(stage.file, Access::Write);
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let flushes = sent_by(&old, None, is_flush);
+        let stuck = stage.cluster.hold("fault: flush stuck", Victim::Client(old.number), flushes);
+        file.write(0..1).await.unwrap();
+        sleep(READ_LEASE).await;
+        stage.cluster.evict(&old);
+        sleep(ms(100)).await;
+        let (kind, mode, owner) = (LockKind::Flock, LockMode::Shared, old.number as u64);
+        let lock = Lock { kind, mode, owner, pid: 1, first: 0, last: u64::MAX };
+        job.lock(lock, false).await.unwrap_err();
+        let (losses, ()) = futures::join!(old.client.unstored(), stuck.lasting(ms(100)));
+        assert_eq!(Vec::from_iter(losses.iter().map(|it| it.id)), [stage.file]);
+    });
+}
