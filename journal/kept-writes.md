@@ -46,7 +46,12 @@ That is not enough for SQLite, which syncs a hot journal before it rolls it back
 | Under a lock that was lost in the same expiry, in the same directory | We built this. It also passes a renderer's log beside its lock file, which the independent check's load has |
 | **For a SQLite database and its journals, while the mount has it locked** | It names one program. Another database with a journal needs `baton losses --acknowledge` |
 
+No general rule passes both tests. LMDB takes its lock on another file and leaves its lost pages unused, so to us its next `fdatasync` is the same as that of a second job which appends to a damaged log.
+The rule at first passed any descriptor of a locked database, so one idle `sqlite3` hid a lost copy from every other program. It now passes only the descriptor that took the lock.
+
 ## Wrong guesses
+- We accepted write-backs without the right to buffer, since nobody is promised a mapping's stores before a sync. But `munmap` promises them too. A random test of two real mounts against a model
+  failed within 20 s in three of three runs with mappings and a full store: the other mount read old bytes. Its synced write could also be undone when there was room. To make such write-backs wait would hang `munmap`, so their writer now takes that right first, at the price of one request.
 - We let a refusal stand until a try had succeeded. The simulator found reads that failed 10 s after the store had recovered, behind a try that was only slow. A refusal now lapses after a try of one and a half read leases.
 - The first run with the core's invariants found a file that was dropped during an expiry while it was still listed as kept. The mount would never have buffered again.
 - We discarded the times of the writes that a truncate had cut off, and mtime went backward under a slow clock. What is left of them is now committed as an empty flush.
