@@ -22,6 +22,8 @@ pub struct Pages {
     /// Counts the transfers that filled pages, and how many of them the last drop undid.
     fills: u64,
     dropped_fills: u64,
+    /// Counts our writes that the pages have not followed.
+    missed_writes: u64,
     /// Some page may hold a write of ours, which an expired lease would take back.
     written: bool,
     trusted_until: Tick,
@@ -32,6 +34,7 @@ pub struct Pages {
 #[derive(Default)]
 pub struct Dropping {
     fills: u64,
+    missed_writes: u64,
 }
 
 impl Pages {
@@ -45,6 +48,7 @@ impl Pages {
             version: Some(inode.data_version),
             fills: 0,
             dropped_fills: 0,
+            missed_writes: 0,
             written: false,
             trusted_until: Tick(0),
             is_being_checked: false,
@@ -167,6 +171,7 @@ impl Pages {
     /// We have written to the file, and perhaps seen to it that the pages show that.
     pub fn wrote(&mut self, pages_follow: bool) {
         self.written = true;
+        self.missed_writes += u64::from(!pages_follow);
         self.version = self.version.filter(|_| pages_follow);
     }
 
@@ -191,14 +196,16 @@ impl Pages {
     }
 
     pub fn start_drop(&self) -> Dropping {
-        Dropping { fills: self.fills }
+        Dropping { fills: self.fills, missed_writes: self.missed_writes }
     }
 
-    /// `version` was current before the drop began, so whatever was read since is no older.
+    /// `version` was current before the drop began, so whatever was read since is no older. But a
+    /// write that is still buffered changes no version, and may have spoilt a page behind the drop.
     pub fn end_drop(&mut self, dropping: Dropping, version: Option<u64>) {
         self.dropped_fills = self.dropped_fills.max(dropping.fills);
         self.written &= !self.is_empty();
-        self.version = version.or(self.version);
+        let is_unspoilt = dropping.missed_writes == self.missed_writes;
+        self.version = version.filter(|_| is_unspoilt).or(self.version);
     }
 }
 
@@ -224,6 +231,16 @@ mod tests {
         pages.filled();
         pages.wrote(true);
         pages.revoked();
+        assert!(pages.is_stale(&version(1)));
+    }
+
+    #[test]
+    fn a_drop_does_not_vouch_for_a_page_that_a_write_has_spoilt_behind_it() {
+        let mut pages = Pages::new(&version(1));
+        let dropping = pages.start_drop();
+        pages.filled();
+        pages.wrote(false);
+        pages.end_drop(dropping, Some(1));
         assert!(pages.is_stale(&version(1)));
     }
 

@@ -9,19 +9,17 @@ mod signals;
 pub mod stacks;
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use baton_fuse::Caller;
+use baton_fuse::{Caller, Errno};
 use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
 pub use self::signals::{Listener, Signals, is_dying};
-
-/// How long we wait for a thread to go to sleep, before its system call counts as unknown.
-const ASLEEP_PATIENCE: Duration = Duration::from_millis(600);
 
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,11 +28,12 @@ pub struct SystemCall {
     pub arguments: [u64; 6],
 }
 
+/// The thread must be waiting for our answer, so that it is sure to fall asleep.
 pub async fn system_call(thread: u32) -> Option<SystemCall> {
     let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
     // We may have read the thread's request before it has gone to sleep.
-    let (mut call, started) = (read()?, Instant::now());
-    while call.starts_with("running") && started.elapsed() < ASLEEP_PATIENCE {
+    let mut call = read()?;
+    while call.starts_with("running") {
         tokio::time::sleep(Duration::from_millis(1)).await;
         call = read()?;
     }
@@ -53,22 +52,40 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
 }
 
-/// All that the thread is writing, if it is in a `write` or `pwrite` that begins with `piece` and
-/// has more to come, but no more than `at_most` in all.
-pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Option<Bytes> {
-    /// The memory may be a mapping of the very page that the kernel has locked for this write.
-    const PATIENCE: Duration = Duration::from_secs(1);
-    let SystemCall { number, arguments: [_, address, len, ..] } = system_call(thread).await?;
-    let is_write = number == libc::SYS_write || number == libc::SYS_pwrite64;
-    if !is_write || len <= piece.len() as u64 || len > at_most {
-        return None;
-    }
-    let read = tokio::task::spawn_blocking(move || {
-        let (memory, mut data) = (File::open(format!("/proc/{thread}/mem")), vec![0; len as usize]);
-        memory.and_then(|memory| memory.read_exact_at(&mut data, address)).ok().map(|()| data)
-    });
-    let data = tokio::time::timeout(PATIENCE, read).await.ok()?.ok()??;
-    data.starts_with(piece).then(|| data.into())
+/// All that the thread is writing, if its call begins with `piece` and has more to come, but no
+/// more than `at_most` in all.
+///
+/// The caller's memory may be a mapping of the very page that the kernel has locked for this write,
+/// and then cannot be read until we answer. That gives `EINTR`, since nothing has been written.
+pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Result<Option<Bytes>, Errno> {
+    const PATIENCE: Duration = Duration::from_secs(10);
+    let Some(call) = system_call(thread).await else { return Ok(None) };
+    let lengths = piece.len() as u64 + 1..=at_most;
+    let read = tokio::task::spawn_blocking(move || bytes_of_write(thread, call, lengths));
+    let data = tokio::time::timeout(PATIENCE, read).await.map_err(|_| Errno::INTR)?;
+    Ok(data.ok().flatten().filter(|data| data.starts_with(piece)).map(Bytes::from))
+}
+
+fn bytes_of_write(thread: u32, call: SystemCall, lengths: RangeInclusive<u64>) -> Option<Vec<u8>> {
+    const VECTORED: [i64; 3] = [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
+    let memory = File::open(format!("/proc/{thread}/mem")).ok()?;
+    let read = |&[address, len]: &[u64; 2]| {
+        let mut bytes = vec![0; len as usize];
+        memory.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+    };
+    let [_, address, count, ..] = call.arguments;
+    let words = match call.number {
+        libc::SYS_write | libc::SYS_pwrite64 => vec![address, count],
+        number if VECTORED.contains(&number) && count <= libc::UIO_MAXIOV as u64 => {
+            let vector = read(&[address, count * size_of::<libc::iovec>() as u64])?;
+            vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect()
+        }
+        _ => return None,
+    };
+    let (buffers, _) = words.as_chunks();
+    let len = buffers.iter().try_fold(0u64, |sum, [_, len]| sum.checked_add(*len));
+    len.filter(|len| lengths.contains(len))?;
+    Some(buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat())
 }
 
 /// Whether the thread is in a `pwritev2` that overrides its descriptor's `O_APPEND`, and how.

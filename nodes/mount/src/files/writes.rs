@@ -36,6 +36,17 @@ impl Piece {
     fn may_be_cut_short(&self) -> bool {
         self.data.len() < page_size() && self.bytes().end.is_multiple_of(page_size() as u64)
     }
+
+    /// What to write for it. Other mounts could write or read between the pieces of a write that
+    /// has been cut, so the first piece brings the rest along.
+    async fn whole(&self, appends: bool) -> Result<Bytes> {
+        if !self.is_cached || !self.may_be_cut_short() {
+            return Ok(self.data.clone());
+        }
+        let at_most = if appends { WHOLE_APPEND_MAX } else { page_size() as u64 };
+        let whole = caller::whole_write(self.caller.thread, &self.data, at_most).await?;
+        Ok(whole.unwrap_or_else(|| self.data.clone()))
+    }
 }
 
 impl Files {
@@ -43,8 +54,9 @@ impl Files {
         let (node, thread) = (open.node, piece.caller.thread);
         let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
         let appends = self.appends(open, &piece).await;
+        let whole = piece.whole(appends).await;
         let changing = self.caches.changing(node).await;
-        let write = self.write_piece(open, &piece, appends);
+        let write = async { self.write_piece(open, (&piece, whole?), appends).await };
         let landed = match piece.is_cached {
             true => {
                 self.mappings
@@ -70,7 +82,7 @@ impl Files {
     async fn write_piece(
         &self,
         open: &OpenFile,
-        piece: &Piece,
+        (piece, whole): (&Piece, Bytes),
         appends: bool,
     ) -> Result<Range<u64>> {
         let Piece { caller, offset, ref data, .. } = *piece;
@@ -82,13 +94,6 @@ impl Files {
         if appends && let Some(landed) = open.take_appended(caller.thread, offset, data) {
             return Ok(at(landed));
         }
-        // Other mounts could write or read between the pieces, so we make the whole write now.
-        let mut whole = None;
-        if piece.is_cached && piece.may_be_cut_short() {
-            let at_most = if appends { WHOLE_APPEND_MAX } else { page_size() as u64 };
-            whole = caller::whole_write(caller.thread, data, at_most).await;
-        }
-        let whole = whole.unwrap_or_else(|| data.clone());
         if !appends {
             open.file.write(offset, whole).await?;
             return Ok(at(offset));
