@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use self::page::{Original, PAGE, indices, pieces};
+use self::page::{Difference, Original, PAGE, indices, pieces};
 use crate::node_id::NodeId;
 
 /// In pages. A fetch may have to wait for the write-back of this many.
@@ -76,7 +76,7 @@ pub struct Stores {
     found: Serial,
     /// The stretches of the file in which every byte has been stored, in order.
     pub runs: Vec<Range<u64>>,
-    /// The pages whose stores cannot be told from their old bytes. They must be reported as lost.
+    /// The stretches in which stores cannot be told from old bytes. They must be reported as lost.
     pub unknown: Vec<Range<u64>>,
 }
 
@@ -108,6 +108,11 @@ impl File {
             Some((old, by)) => (hull(&old, &bytes), by.filter(|_| by == thread)),
             None => (bytes, thread),
         });
+    }
+
+    fn may_have_missed(&self, bytes: &Range<u64>, thread: u32) -> bool {
+        let lately = self.lately_fetched.as_ref();
+        lately.is_some_and(|(fetched, by)| overlap(fetched, bytes) && *by != Some(thread))
     }
 
     fn has_pages_of(&self, fetch: &Fetch) -> bool {
@@ -191,7 +196,8 @@ impl Originals {
         let (pages, mut contents) = (indices(&bytes), data.chunks(PAGE as usize));
         for index in pages.clone() {
             let content = contents.next().unwrap_or_default();
-            if file.originals.get(&index).is_none_or(|it| it.fetched() < began) {
+            if file.originals.get(&index).is_none_or(|it| it.fetched() < began || it.is_in_doubt())
+            {
                 file.originals.insert(index, Original::new(began, content));
             }
         }
@@ -212,30 +218,38 @@ impl Originals {
     }
 
     /// A write through the page cache has put these bytes into the kernel's pages. It needs no
-    /// fetch for a page that it fills. Returns when the write began.
-    pub fn copied_in(&mut self, node: NodeId, offset: u64, data: &[u8]) -> Serial {
+    /// fetch for a page that it fills. If the pages [may have missed it](Originals::may_have_missed),
+    /// it replaces whatever is stored into its bytes, and they must be dropped before it returns.
+    pub fn copied_in(&mut self, (node, thread): (NodeId, u32), offset: u64, data: &[u8]) {
         let serial = self.now();
-        let Some(file) = self.files.get_mut(&node) else { return serial };
+        let Some(file) = self.files.get_mut(&node) else { return };
+        let may_have_missed = file.may_have_missed(&(offset..offset + data.len() as u64), thread);
         for (index, within, piece) in pieces(offset, data) {
             if piece.len() as u64 == PAGE {
-                file.originals.insert(index, Original::new(serial, piece));
-            } else if let Some(original) = file.originals.get_mut(&index) {
-                original.set(within, piece);
+                let old = file.originals.get(&index).filter(|_| may_have_missed);
+                let original = Original::new(serial, old.map_or(piece, Original::bytes));
+                file.originals.insert(index, original);
+            }
+            match file.originals.get_mut(&index) {
+                Some(original) if may_have_missed => original.set_unless_missed(within, piece),
+                Some(original) => original.set(within, piece),
+                None => {}
             }
         }
         let pages = offset.div_ceil(PAGE)..(offset + data.len() as u64) / PAGE;
         if !pages.is_empty() {
             self.charge(node, Fetch { serial, pages });
         }
-        self.now()
     }
 
     /// A write through the page cache is about to be answered. Returns whether the kernel's pages
     /// may lack it: they are unlocked before we hear of it, so another thread can drop them and
     /// fetch the old bytes again. The inode's lock puts the last such write before this one.
     pub fn may_have_missed(&mut self, node: NodeId, bytes: &Range<u64>, thread: u32) -> bool {
-        let lately = self.files.get_mut(&node).and_then(|file| file.lately_fetched.take());
-        lately.is_some_and(|(fetched, by)| overlap(&fetched, bytes) && by != Some(thread))
+        let Some(file) = self.files.get_mut(&node) else { return false };
+        let may_have_missed = file.may_have_missed(bytes, thread);
+        file.lately_fetched = None;
+        may_have_missed
     }
 
     /// A write that `began` then has replaced these bytes, and with them whatever is stored there
@@ -253,6 +267,7 @@ impl Originals {
     }
 
     /// The write is returning although its pages have not been dropped, so all stores count again.
+    /// If a byte then comes back with the value that the write replaced, it is [`Stores::unknown`].
     pub fn not_dropped(&mut self, node: NodeId, bytes: &Range<u64>) {
         let Some(file) = self.files.get_mut(&node) else { return };
         file.originals.range_mut(indices(bytes)).for_each(|(_, original)| original.void(0..0));
@@ -267,8 +282,12 @@ impl Originals {
             let start = index * PAGE + within as u64;
             let whole = start..start + piece.len() as u64;
             match file.as_mut().and_then(|file| file.originals.get_mut(&index)) {
-                Some(original) => original.take_stores(within, piece, |run| {
-                    extend(&mut stores.runs, start + run.start as u64..start + run.end as u64)
+                Some(original) => original.take_stores(within, piece, |run, difference| {
+                    let runs = match difference {
+                        Difference::Stored => &mut stores.runs,
+                        Difference::Unexplained => &mut stores.unknown,
+                    };
+                    extend(runs, start + run.start as u64..start + run.end as u64)
                 }),
                 // It was filled by a write through the page cache, of which we have yet to hear.
                 None if is_exact => extend(&mut stores.runs, whole),

@@ -63,11 +63,45 @@ fn a_write_through_the_pages_is_no_store_and_can_be_missed_only_by_another_threa
     for (writer, may_have_missed) in [(THREAD, false), (THREAD + 1, true), (0, true)] {
         let mut originals = opened(16);
         fetch(&mut originals, NODE, 0, b"oooo");
-        originals.copied_in(NODE, 1, b"ww");
+        originals.copied_in((NODE, writer), 1, b"ww");
         assert_eq!(originals.may_have_missed(NODE, &(1..3), writer), may_have_missed);
         assert!(!originals.may_have_missed(NODE, &(1..3), writer));
-        assert_eq!(runs(&mut originals, b"owoo"), [2..3]);
+        originals.not_dropped(NODE, &(1..3));
+        let stores = originals.written_back(NODE, 0, b"owoo");
+        let expected = if may_have_missed { (vec![], vec![2..3]) } else { (vec![2..3], vec![]) };
+        assert_eq!((stores.runs, stores.unknown), expected);
     }
+}
+
+#[test]
+fn a_page_that_may_have_missed_a_write_never_undoes_it_however_slow_its_drop() {
+    for len in [2, PAGE] {
+        let written_back = |is_slow: bool, page: &[u8]| {
+            let mut originals = opened(16);
+            fetch(&mut originals, NODE, 0, b"oo");
+            originals.copied_in((NODE, THREAD + 1), 0, &vec![b'w'; len as usize]);
+            assert!(originals.may_have_missed(NODE, &(0..len), THREAD + 1));
+            if is_slow {
+                originals.not_dropped(NODE, &(0..len));
+            }
+            let stores = originals.written_back(NODE, 0, page);
+            (stores.runs, stores.unknown)
+        };
+        assert_eq!(written_back(false, b"oA"), (vec![], vec![]));
+        assert_eq!(written_back(true, b"wA"), (vec![1..2], vec![]));
+        assert_eq!(written_back(true, b"oA"), (vec![1..2], vec![0..1]));
+    }
+}
+
+#[test]
+fn a_fetch_that_is_under_way_when_a_write_arrives_is_what_its_page_holds() {
+    let mut originals = opened(16);
+    let began = originals.begin_fetch(NODE, page(0), THREAD);
+    originals.copied_in((NODE, THREAD + 1), 0, &[b'w'; PAGE as usize]);
+    originals.end_fetch((NODE, began), page(0), b"oo", THREAD);
+    originals.not_dropped(NODE, &page(0));
+    originals.check_invariants();
+    assert_eq!(runs(&mut originals, b"oA"), [1..2]);
 }
 
 #[test]

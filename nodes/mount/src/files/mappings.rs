@@ -192,7 +192,7 @@ impl Mappings {
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let bytes = offset..offset + data.len() as u64;
-        let began = self.originals.lock().copied_in(node, offset, data);
+        self.originals.lock().copied_in((node, thread), offset, data);
         self.shed();
         self.until_there_is_room(node, &bytes).await;
         let locks = self.locks(node);
@@ -200,16 +200,15 @@ impl Mappings {
         let outcome = write.await;
         self.caches.pages(node, |pages| pages.wrote(outcome.is_ok()));
         let may_have_missed = self.originals.lock().may_have_missed(node, &bytes, thread);
-        if may_have_missed && outcome.is_ok() {
-            self.originals.lock().overwritten(node, bytes.clone(), began);
-        }
         drop(turn);
         // After a failure the kernel would fetch the pages again, over the stores that they hold.
         if may_have_missed || outcome.is_err() {
-            // If it has no copy of the last page, it keeps that locked until we answer.
+            // If it has no copy of the last page, it keeps that locked until we answer, and
+            // nothing tells that from a slow drop. So we stop waiting, and trust the pages no more.
             let dropping = self.caches.drop_some_pages(node, vec![bytes.clone()]);
             if timeout(LOCK_PATIENCE, dropping).await.is_err() {
                 self.originals.lock().not_dropped(node, &bytes);
+                self.caches.pages(node, |pages| pages.wrote(false));
             }
         }
         outcome
@@ -231,7 +230,7 @@ impl Mappings {
         self.originals.lock().revise(node, &mut stores);
         let mut outcome = file.write_back_runs(offset, pages, &stores.runs).await;
         if outcome.is_ok() && !stores.unknown.is_empty() {
-            tracing::error!(?file, pages = ?stores.unknown, "a write-back came after its pages' copies were gone");
+            tracing::error!(?file, pages = ?stores.unknown, "the stores in a write-back cannot be told from old bytes");
             (outcome, stores.runs) = (Err(Error::Lost), Vec::new());
         }
         if let Err(why) = &outcome {
