@@ -42,6 +42,12 @@ impl<T> Handles<T> {
         Ok(opened)
     }
 
+    pub fn oldest_of(&self, node: NodeId) -> Option<Arc<T>> {
+        let table = self.0.lock();
+        let (_, handle) = table.by_node.range((node.0, 0)..=(node.0, u64::MAX)).next()?;
+        Some(table.open[&HandleId(*handle)].1.clone())
+    }
+
     /// Whether `test` holds for any handle of the node. It runs with the table unlocked.
     pub fn any_of(&self, node: NodeId, test: impl Fn(&T) -> bool) -> bool {
         let table = self.0.lock();

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
+use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
@@ -68,8 +69,21 @@ impl Files {
         }
     }
 
+    /// For a request through the handle, which shows that its creation is over.
     pub fn get(&self, handle: HandleId) -> Result<Arc<OpenFile>> {
-        self.handles.get(handle)
+        self.handles.get(handle).inspect(|open| *open.creation.lock() = None)
+    }
+
+    /// Returns once no answer to another thread's `CREATE` can set the node's size any more. The
+    /// caller must have no directory locked.
+    pub async fn until_created(&self, node: NodeId, thread: u32) {
+        let Some(first) = self.handles.oldest_of(node) else { return };
+        let creation = *first.creation.lock();
+        if let Some(creation) = creation.filter(|it| it.thread != thread || thread == 0) {
+            // This waits for the directory's lock.
+            self.caches.expire_names(creation.dir, Vec::new()).await;
+            *first.creation.lock() = None;
+        }
     }
 
     /// Fails if an expiry has come between the file's opening and that of the node's other users.

@@ -15,8 +15,18 @@ pub struct OpenFile {
     /// The kernel tells us of each `close`, and not only of the last.
     pub reports_close: bool,
     pub(super) mappable: Option<Mappable>,
+    /// Set until the kernel is known to have taken in the answer that created this handle.
+    pub(super) creation: Mutex<Option<Creation>>,
     flags: i32,
     appended: Mutex<Option<Appended>>,
+}
+
+/// The kernel takes over the size in the answer to `CREATE` whenever this thread next runs. Until
+/// then it has the directory locked, and not the file, so no proof about late sizes covers it.
+#[derive(Clone, Copy)]
+pub(super) struct Creation {
+    pub dir: NodeId,
+    pub thread: u32,
 }
 
 /// The rest of an append that we have made whole, and whose further pieces the kernel has yet to send.
@@ -41,13 +51,15 @@ impl OpenFile {
             is_direct: false,
             reports_close: access(flags) == Access::Write,
             mappable: None,
+            creation: Mutex::default(),
             flags,
             appended: Mutex::default(),
         }
     }
 
-    /// The file was opened under a name that has since come to lead to this node.
-    pub fn move_to(&mut self, node: NodeId) {
+    /// It answers this thread's `CREATE`, whose name may have come to lead to another node meanwhile.
+    pub fn created(&mut self, node: NodeId, dir: NodeId, thread: u32) {
+        *self.creation.get_mut() = Some(Creation { dir, thread });
         if std::mem::replace(&mut self.node, node) != node {
             self.mappable = self.mappable.take().map(|old| old.for_twin(node));
         }

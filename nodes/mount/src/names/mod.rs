@@ -203,7 +203,8 @@ impl Names {
 
     /// Another mount created the name since the kernel looked. The kernel checks no permission on
     /// what it believes to have created, so unless we are sure that it would allow this open we
-    /// answer `ESTALE`, upon which it starts the whole call again and finds the file.
+    /// answer `ESTALE`, upon which it starts the whole call again and finds the file. So we do if
+    /// the file is open here under another name, since the answer could set its size back.
     async fn open_rival(
         &self,
         mut found: Found,
@@ -217,10 +218,12 @@ impl Names {
         let is_allowed = Credentials::of(caller).surely_has(wanted, inode)
             && (flags & libc::O_NOATIME == 0 || caller.uid == inode.uid);
         let has_setid = inode.mode & (acl::SETUID | acl::SETGID) != 0;
-        if inode.kind != Kind::File || !is_allowed || has_setid {
+        let node = self.caches.node_for(inode);
+        let is_open = self.files.any_of(node, |_| true);
+        if inode.kind != Kind::File || !is_allowed || has_setid || is_open {
             return Err(Errno::STALE.into());
         }
-        let open = self.files.open(self.caches.node_for(inode), id, flags).await?;
+        let open = self.files.open(node, id, flags).await?;
         if flags & libc::O_TRUNC != 0 {
             let change = AttrChange { size: Some(0), ..AttrChange::default() };
             found.attr = self.client.setattr(id, change).await?.unwrap_or(found.attr);

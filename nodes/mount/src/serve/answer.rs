@@ -150,7 +150,7 @@ impl FileSystem {
                 let mut ledger = caches.ledger();
                 ledger.with_newest_size(context, &mut found.attr);
                 let (entry, _) = enter(&mut ledger, context, (Occasion::Change, &found), now());
-                file.move_to(entry.node);
+                file.created(entry.node, context.node, context.thread);
                 let opened = self.files.hand_out(&mut ledger, file, opener);
                 if opened.is_err() {
                     ledger.forget(entry.node, 1);

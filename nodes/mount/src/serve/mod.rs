@@ -343,7 +343,10 @@ impl FileSystem {
             StatFs => attrs.statfs().await.map(Answer::Space),
             SyncFs => done(client.sync_all().await),
 
-            Open { flags } => files.open(node, id, flags).await.map(Answer::File),
+            Open { flags } => {
+                files.until_created(node, caller.thread).await;
+                files.open(node, id, flags).await.map(Answer::File)
+            }
             Read { handle, offset, size, fills_pages } => {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {

@@ -219,3 +219,69 @@ fn appends_through_descriptors_that_could_be_mapped_land_whole() {
         log.chunks(1000).all(|it| it[..999].iter().all(|byte| *byte == it[0]) && it[999] == b'\n')
     );
 }
+
+/// Runs a Python script that has `starved(work)`. That starts a process which gets a processor only
+/// now and then, because others keep the only one that it may use busy.
+fn with_starved_callers(farm: &Farm, script: &str) -> String {
+    let prelude = r#"
+import mmap, multiprocessing, os, time
+here, there = os.environ["HERE"], os.environ["THERE"]
+processor = max(os.sched_getaffinity(0))
+def confined(work):
+    process = multiprocessing.Process(target=lambda: (os.sched_setaffinity(0, [processor]), work()), daemon=True)
+    process.start()
+    return process
+def spin(parent=os.getpid()):
+    while os.getppid() == parent: pass
+for _ in range(3): confined(spin)
+def starved(work):
+    def starve():
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        work()
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    return confined(starve)
+"#;
+    fs::write(farm.cluster.dir().join("starved.py"), [prelude, script].concat()).unwrap();
+    farm.bash("python3 $LOCAL/starved.py")
+}
+
+/// Before Linux 6.6 each of these appends is cut in two, and is joined by looking at its caller.
+#[test]
+fn the_appends_of_a_starved_caller_land_whole_and_so_do_those_of_writev() {
+    let script = r#"
+import fcntl
+ours = os.open(f"{here}/log", os.O_RDWR | os.O_CREAT)
+theirs = os.open(f"{there}/log", os.O_WRONLY | os.O_APPEND)
+fcntl.fcntl(ours, fcntl.F_SETFL, os.O_APPEND)
+os.write(theirs, b".")
+def append():
+    for _ in range(3): os.write(ours, b"w" * 4096), os.writev(ours, [b"v" * 2048] * 2)
+writer = starved(append)
+while writer.is_alive(): os.write(theirs, b".")
+import re
+log = open(f"{there}/log", "rb").read()
+print(writer.exitcode, [len(run) for run in re.findall(b"w+|v+", log)])
+"#;
+    let said = with_starved_callers(&Farm::start(), script);
+    assert_eq!(said, format!("0 {:?}\n", [4096; 6]));
+}
+
+/// The kernel takes over the size in the answer to a creation whenever that caller next runs.
+#[test]
+fn a_starved_creator_does_not_cut_off_what_is_stored_under_another_name_of_its_file() {
+    let script = r#"
+os.mkdir(f"{here}/a"), os.mkdir(f"{here}/b")
+kept = []
+for n in range(4):
+    creator = starved(lambda: os.open(f"{there}/a/{n}", os.O_RDWR | os.O_CREAT))
+    while not os.path.exists(f"{here}/a/{n}"): time.sleep(0.002)
+    os.link(f"{here}/a/{n}", f"{here}/b/{n}"), os.truncate(f"{here}/b/{n}", 4096)
+    file = os.open(f"{there}/b/{n}", os.O_RDWR)
+    mapping = mmap.mmap(file, 4096)
+    mapping[0] = 1
+    creator.join(), os.fsync(file)
+    kept.append(open(f"{here}/b/{n}", "rb").read(1)[0])
+print(kept)
+"#;
+    assert_eq!(with_starved_callers(&Farm::start(), script), "[1, 1, 1, 1]\n");
+}
