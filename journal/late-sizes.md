@@ -20,6 +20,13 @@ A `stat` waits only a second for the mark. So a thread that is kept from a proce
 
 `cores/kernel-cache/tests/sizes.rs` runs the bounds against a model in which any thread stalls at any step. It found three mistakes in our first version, each within its first 700 seeds, that no test on a real kernel had shown.
 
+## The answer to a creation
+The kernel takes over the size in the answer to `CREATE` in the same way, but with the directory locked and not the file, so the second proof was unsound for it. It was no theory. With a creator that was starved
+of its processor, and a second name from another mount, a mapping lost its store in 7 runs of 10.
+
+Rather than teach the bounds a second kind of late answer, we keep such answers away from open files. An open by another thread first passes the directory's lock, unless the created handle has been used.
+That costs one notice. And a `CREATE` that finds a file which is open here under another name gets `ESTALE`, upon which the kernel looks the name up and opens it as usual.
+
 ## The padded page
 A reader finds the last page, and looks at the size a few instructions later. If we drop that page and raise the size in between, it copies the padding. Watching threads never covered this, because a reader that finds the page cached
 sends no request. Nothing can. What we could remove is the long form of it: the notice that raises the size leaves an empty page, which a reader fetches by itself and holds while it sleeps. We now drop that page, so

@@ -67,11 +67,30 @@ There a descriptor that bypasses the page cache cannot be mapped shared, and we 
 
 - **A write changes the page before we hear of it,** so it changes the original too. But the page is unlocked in between, and another thread can drop it and fetch the old bytes. The
   original would then be wrong whichever we assumed. So if another thread has fetched those pages since the last write, they are voided and dropped. We wait only 50 ms for that, since the kernel
-  keeps the last page locked if it has no copy of it. A drop that is slower for another reason leaves that race open.
+  keeps the last page locked if it has no copy of it. At first a drop that was merely slow let the old bytes count as stores and undo the write. Now the original keeps both versions. A byte that matches
+  neither is a store, and one that comes back with its old value is reported as lost, since nothing tells a missed write from a store of that value.
 - **A write is cut at the end of a page that is not cached,** and nothing marks a piece as the last. Holding the first piece back would need a timer, and would report its failure too late. So
-  we read the length of the call from `/proc`, and its bytes from the caller's memory, and make the whole write at once.
+  we read the length of the call from `/proc`, and its bytes from the caller's memory, and make the whole write at once. That first gave up after 0.6 s if the caller had not gone to sleep,
+  or 1 s if its memory had not been read, and wrote the pieces apart. It also left out `writev`. Now the first wait has no limit, and the second ends in an error.
 - **`a+` cannot be mapped.** Putting such descriptors through the cache would allow it, but would tear the appends of callers that we cannot see. An error for a rare mapping is better.
 - **Without a loop device** such writes never had other mounts catch up. Now they do.
+
+## A store that Linux 6.1 loses
+Under 6.1 on a loaded machine, a counter in a mapping went back. With the guest's six processors confined to four of the host's, it did in 8 runs of 8, each time by one. We suspected the originals, and logged
+the counter in each write-back and fetch. Every fetch that we saw had returned what the write-back before it had brought, and the missing value had never reached us.
+
+`zap_pte_range` in 6.1 marks a page as unmapped before it has flushed the other processors' TLBs. A write-back that starts just then sees nothing to protect, cleans the page and copies it, while the
+storing thread can still write. The page is then dropped as clean. Linux 6.2 delays the one until after the other (`delay_rmap`). The gap lasts until the storing processor answers an interrupt, which is long if its host has taken it away.
+
+To be sure, we left batonfs out. On ext4 in such a guest, one thread counted in a mapping, one called `MADV_DONTNEED` on it, and one `sync_file_range` and `POSIX_FADV_DONTNEED`. The counter went back 51 times in 25 s.
+
+| Way round | Why not |
+|---|---|
+| Send one drop at a time | The kernel drops pages by itself when a `stat` finds a new mtime, and `fsync`, a punch and its flusher write them back unasked |
+| Drop in a way that locks each page first | `invalidate_inode_pages2_range` unmaps its whole range without the lock, at the first mapped page |
+| Retrieve the page after each write-back, and compare again | The page is clean, so the drop has already freed it |
+
+So it is [a limit](../docs/limits.md#before-linux-62), and the test stays as it is.
 
 ## The stall of two truncates
 A truncate waits for other mounts to drop their pages, and its own kernel drops no dirty page until it is answered. We knew that, and gave up after 0.25 s if the file was mapped. But we asked whether it
