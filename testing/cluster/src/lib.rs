@@ -259,10 +259,12 @@ impl Cluster {
         self.end(process, Signal::TERM);
     }
 
-    /// Returns once all its threads have stopped.
+    /// Returns once all its threads have stopped. A mount's thread may be waiting in the kernel for
+    /// that very mount, and then stops only when its call ends, before it runs any more of our code.
     pub fn pause(&self, process: &str) {
         let pid = self.signal(process, Signal::STOP);
-        eventually(&format!("{process} stops"), || all_threads_are(pid, "TZX"));
+        let states = if process.starts_with("mount") { "TZXD" } else { "TZX" };
+        eventually(&format!("{process} stops"), || all_threads_are(pid, states));
     }
 
     pub fn resume(&self, process: &str) {
