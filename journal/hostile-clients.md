@@ -56,14 +56,19 @@ Our first test of a client that never reads passed on the old build too. Its own
 ## What an attack costs others
 `cargo run --release -p baton-testing --example attacks` gives the p99 in milliseconds of a polite client with another credential, on the same shard. Quiet spells and attacks alternate, three times 1.5 s each.
 
-| Attack | Reads, quiet | Attacked | Syncs, quiet | Attacked | Server's peak, MiB | Load on 32 cores |
-|---|---|---|---|---|---|---|
-| Does not flush another file | 1.4 | 0.8 | 6.2 | 5.2 | 49 | 65 |
-| Parks requests, 40 sessions | 0.9 | 2.3 | 3.5 | 4.9 | 312 | 69 |
-| Shared locks, 4 sessions | 2.8 | 6.0 | 12.3 | 26.6 | 63 | 77 |
-| Reads, 200 sessions | 2.0 | 5.9 | 15.5 | 19.0 | 82 | 91 |
-| Changes, 200 sessions | 5.0 | 14.7 | 16.4 | 41.0 | 136 | 112 |
-| The fuzzer's requests, 8 sessions | 4.2 | 4.3 | 20.3 | 17.0 | 61 | 144 |
+The builds from before and after this work ran side by side, once, with a load of 61 to 66 on 32 cores.
 
-This is one run on a machine so busy that the quiet figures differ fivefold. **We aimed for at most twice the quiet p99, and floods miss that**, at up to three times. A polite request waits for the end of
-the turn that it arrives in, and for its answers to be sent. Only keeping the shard idle could avoid that, which would slow a farm whenever a workstation is connected.
+| Attack | Reads, quiet | Attacked | Attacked, before | Syncs, quiet | Attacked | Attacked, before | Server's peak, MiB |
+|---|---|---|---|---|---|---|---|
+| Does not flush another file | 1.1 | 1.6 | 2.1 | 8.7 | 9.7 | 9.7 | 58 |
+| Parks requests, 40 sessions | 2.2 | 5.5 | 8.3 | 12.4 | 13.8 | 22.9 | 311 |
+| Shared locks, 4 sessions | 2.2 | 6.3 | 29.4 | 10.5 | 24.5 | 157.1 | 63 |
+| Reads, 200 sessions | 3.1 | 7.4 | 13.4 | 13.8 | 23.8 | 29.7 | 82 |
+| Changes, 200 sessions | 2.0 | 8.7 | 23.6 | 10.6 | 27.7 | 41.5 | 117 |
+| Never listens, 100 sessions | 2.2 | 76.3 | 15.7 | 13.8 | 80.0 | 49.1 | 1272 |
+| The fuzzer's requests, 8 sessions | 2.3 | 5.8 | 6.5 | 13.4 | 17.0 | 18.2 | 60 |
+
+**We aimed for at most twice the quiet p99, and floods miss that.** Reads take two to four and a half times as long, and syncs up to 2.6 times. An earlier run, with a load of 65 to 144, gave up to three times.
+We guess that it is the wait for the end of the turn in which a polite request arrives. To keep the shard idle instead would slow a farm whenever a workstation is connected.
+
+The client that never listens costs far more, and in this run more than before. We have not found out why. A spell ends before its links are closed, which takes 10 s.
