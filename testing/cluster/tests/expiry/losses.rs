@@ -204,6 +204,24 @@ fn a_full_store_loses_nothing_and_another_mount_can_remove_and_truncate_what_is_
 }
 
 #[test]
+fn fsck_does_not_take_a_file_with_kept_writes_for_one_without_a_name() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (cluster, here, _) = on(&disk);
+    put(&here.join("frame"), b'0');
+    let mut grep = Command::new("grep");
+    grep.args(["-rq", "frame"]).arg(disk.path().join("dir"));
+    eventually("its inode is in a page", || grep.output().unwrap().status.success());
+    let file = read_write(&here.join("frame"));
+    fill(&disk, &here);
+    file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
+    assert_no_space(file.sync_all());
+
+    let report = cluster.command(&["fsck", "--json"]).output().unwrap().stdout;
+    let report = String::from_utf8(report).unwrap();
+    assert!(report.contains("unreadable") && !report.contains("nameless"), "{report}");
+}
+
+#[test]
 fn an_unmount_names_what_it_could_not_store() {
     let (_turn, disk) = (turn(), Disk::new(96));
     let (cluster, here, there) = on(&disk);

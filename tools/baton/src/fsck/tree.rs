@@ -9,7 +9,7 @@ use baton_protocol::store::{StoreOp, StoreReply};
 use baton_protocol::{Entry, Error, Extent, Id, Ino, Inode, Kind, Source, Timestamp, block};
 use baton_store::Store;
 use indicatif::ProgressBar;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Counts, Fault, Problem};
 use crate::walk::{self, Named, Visitor};
@@ -29,6 +29,8 @@ pub struct Found {
     pub problems: Vec<Problem>,
     /// The only thing that is kept for every file.
     pub links: FxHashMap<Ino, Links>,
+    /// What has a name, and could not be read.
+    pub unreadable: FxHashSet<Ino>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,14 +76,18 @@ impl Visitor for Tree<'_> {
             Error::Stale | Error::NotFound => {
                 self.report(Fault::DanglingName, named, "the name leads to no inode".into());
             }
-            why => self.report(Fault::Unreadable, named, why.to_string()),
+            why => {
+                self.found.borrow_mut().unreadable.insert(named.entry.ino);
+                self.report(Fault::Unreadable, named, why.to_string());
+            }
         }
     }
 }
 
 impl Tree<'_> {
     pub fn has_met(&self, ino: Ino) -> bool {
-        self.found.borrow().links.contains_key(&ino)
+        let found = self.found.borrow();
+        found.links.contains_key(&ino) || found.unreadable.contains(&ino)
     }
 
     fn report(&self, fault: Fault, named: &Named, detail: String) {
