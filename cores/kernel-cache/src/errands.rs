@@ -56,10 +56,6 @@ impl Errands {
         self.0.remove(&thread);
     }
 
-    pub fn has(&self, thread: u32) -> bool {
-        self.0.contains_key(&thread)
-    }
-
     /// Whether the thread is let through the gate, if it is on an errand.
     pub(crate) fn lets_through(&mut self, thread: u32, gate: NodeId) -> Option<bool> {
         let progress = self.0.get_mut(&thread)?;

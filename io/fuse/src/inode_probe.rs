@@ -4,7 +4,9 @@
 //! its file handle, which takes the privilege of root, and hold nothing open between calls, which
 //! would keep the mount busy.
 
+use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, SeekFrom, StatxFlags, statx};
@@ -40,7 +42,7 @@ impl InodeProbe {
         })
     }
 
-    /// Fails if the mount has left its mount point. The kernel expires the name of what is visited.
+    /// Fails if the mount is nowhere in our mount namespace. The kernel expires the name of what is visited.
     pub fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
         sys::open_node(&self.open_root()?, hidden_root::for_kernel(node, self.root), OFlags::PATH)
             .map(Visited)
@@ -56,14 +58,39 @@ impl InodeProbe {
         is_right.then_some(Visited(reached)).ok_or(Errno::NOENT)
     }
 
+    /// Any mount of the file system will do. The first may have been moved, or outlived by a bind mount.
     pub(crate) fn open_root(&self) -> Result<OwnedFd, Errno> {
-        let root =
-            rustix::fs::open(&self.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        self.open_mount(&self.mountpoint).or_else(|error| {
+            let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+            mountpoints(&mounts, self.device).find_map(|at| self.open_mount(&at).ok()).ok_or(error)
+        })
+    }
+
+    fn open_mount(&self, at: &Path) -> Result<OwnedFd, Errno> {
+        let root = rustix::fs::open(at, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         if device_of(&root, "")? != self.device {
             return Err(Errno::XDEV);
         }
         Ok(root)
     }
+}
+
+/// Where a device is mounted, by the lines of `mountinfo`.
+fn mountpoints(mounts: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = PathBuf> {
+    let device = format!("{major}:{minor}");
+    mounts.split(|&byte| byte == b'\n').filter_map(move |line| {
+        let mut fields = line.split(|&byte| byte == b' ');
+        fields.nth(2).filter(|it| *it == device.as_bytes())?;
+        // A backslash and three octal digits stand for a byte.
+        let mut pieces = fields.nth(1)?.split(|&byte| byte == b'\\');
+        let mut path = pieces.next()?.to_vec();
+        for piece in pieces {
+            let (digits, rest) = piece.split_at_checked(3)?;
+            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+            path.extend(rest);
+        }
+        Some(OsString::from_vec(path).into())
+    })
 }
 
 impl Visited {

@@ -25,6 +25,13 @@ pub struct Caller {
     pub thread: u32,
 }
 
+impl Caller {
+    /// Whether the mount is making this call on itself.
+    pub fn is_the_mount(&self) -> bool {
+        self.thread != 0 && crate::sys::is_our_thread(self.thread)
+    }
+}
+
 /// Where the kernel took the bytes of a write from.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WriteSource {

@@ -1,5 +1,5 @@
 //! What no safe wrapper offers: loop devices, mount namespaces, file handles, a thread's own
-//! descriptors, a write that faults, and a process that outlives us.
+//! descriptors, whose a thread is, a write that faults, and a process that outlives us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -19,6 +19,12 @@ struct LoopConfig {
     before_flags: [u32; 13],
     flags: u32,
     after_flags: [u32; 60],
+}
+
+/// Whether the thread is one of this process's. It needs no `/proc`.
+pub fn is_our_thread(thread: u32) -> bool {
+    // SAFETY: it takes no pointer, and signal zero is only checked, never sent.
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread, 0) == 0 }
 }
 
 /// An empty file that lives in memory.

@@ -51,7 +51,7 @@ impl Squash {
         use Operation::*;
         let found_in = |node| self.caches.ledger().found_in(node);
         let (only_reads, searched) = match *operation {
-            OpenDir if self.caches.ledger().errands().has(caller.thread) => return Ok(None),
+            OpenDir if caller.is_the_mount() => return Ok(None),
             OpenDir => (true, [found_in(node), None]),
             Open { flags } => (flags & libc::O_ACCMODE == libc::O_RDONLY, [found_in(node), None]),
             GetXattr { ref name, .. } if name.starts_with(b"user.") => {

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -260,6 +260,33 @@ fn the_users_that_a_credential_lists_work_as_ever_and_others_change_nothing() {
     for stranger in [0, 2000] {
         assert_refused(stranger, &farm, &["touch tmp/new", "echo 3 >> tmp/tool", "rm -f show/out"]);
     }
+}
+
+/// Each write makes the kernel ignore the size that a reader is waiting for. The mount then sets
+/// that size right by a call of its own, which begins by opening its root.
+#[test]
+fn a_squashed_mount_reads_nothing_that_was_cut_off_although_nobody_cannot_list_its_root() {
+    const FAR: u64 = 76_800;
+    let cluster = secure_cluster();
+    run_as(0, &cluster.mount(0), "touch f; chmod 666 f; chmod 751 .").unwrap();
+    let farm = mount_as(&cluster, "root-squashed");
+    let reader = File::open(farm.join("f")).unwrap();
+    let [cutter, writer] =
+        [cluster.mount(0), farm].map(|at| File::options().write(true).open(at.join("f")).unwrap());
+    let read_far = || reader.read_at(&mut [0; 3], FAR).unwrap();
+    std::thread::scope(|scope| {
+        let cutting = scope.spawn(|| {
+            for round in 0..300 {
+                cutter.write_all_at(b"far", FAR).unwrap();
+                assert_eq!(read_far(), 3);
+                cutter.set_len(0).unwrap();
+                assert_eq!(read_far(), 0, "in round {round}");
+            }
+        });
+        while !cutting.is_finished() {
+            writer.write_all_at(b"near", 0).unwrap();
+        }
+    });
 }
 
 #[test]

@@ -69,8 +69,8 @@ impl Trial {
 impl Caches {
     /// Tries the kernel, and from then on gives it the longest names that both it and `allowed` permit.
     /// It blocks, and others must be serving requests.
-    pub fn choose_naming(&self, allowed: Naming) -> Naming {
-        let reads_stacks = self.stacks_show_who_has_the_lock();
+    pub fn choose_naming(&self, allowed: Naming, sees_callers: bool) -> Naming {
+        let reads_stacks = sees_callers && self.stacks_show_who_has_the_lock();
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         let naming = match allowed {
             _ if !self.notices_find_absent_names() => Naming::Loose,

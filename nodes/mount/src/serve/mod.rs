@@ -128,11 +128,12 @@ impl FileSystem {
     pub fn choose_naming(&self, abilities: Abilities) -> Naming {
         // Long names need every caller's stack.
         let sees_everybody = abilities.sees_callers && abilities.numbers_every_caller;
-        self.caches.choose_naming(match self.long_names && sees_everybody {
+        let allowed = match self.long_names && sees_everybody {
             _ if !abilities.expires_names => Naming::Loose,
             true => Naming::Long,
             false => Naming::Short,
-        })
+        };
+        self.caches.choose_naming(allowed, abilities.sees_callers)
     }
 
     /// Does the work that no request asks for. Never returns.
@@ -162,8 +163,9 @@ impl FileSystem {
             _ => tracing::trace!("{operation:?}"),
         }
         self.arrivals.note(caller.thread);
-        if !self.sees_callers {
-            // Under this number, `/proc` would tell us of some other thread.
+        if !self.sees_callers && !caller.is_the_mount() {
+            // Under this number, `/proc` would tell us of some other thread. Our own threads keep
+            // theirs, by which we know the trial and the errands.
             caller.thread = 0;
         }
         let node = match operation {

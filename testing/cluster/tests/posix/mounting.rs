@@ -50,6 +50,23 @@ fn fstab_mounts_and_plain_umount_flushes_and_ends_the_process() {
     );
 }
 
+/// It moves a directory, as it checks a size, by a call on itself.
+#[test]
+fn a_mount_still_reaches_itself_when_only_a_bind_mount_of_it_is_left() {
+    let farm = Farm::start();
+    let said = farm.with_fstab(
+        "defaults",
+        r#"bound="$LOCAL/a volume"; mkdir -p "$bound" a/shot b
+           mount --bind $EXTRA/work "$bound"; umount $EXTRA; trap 'umount -l "$bound"' EXIT
+           cd "$bound/a/shot"; mv $THERE/a/shot $THERE/b
+           for _ in {1..100}; do
+               test -d "$bound/b/shot"; [ "$(/bin/pwd)" != "$bound/b/shot" ] || break
+           done
+           /bin/pwd"#,
+    );
+    assert!(said.ends_with("/a volume/b/shot\n"), "{said}");
+}
+
 #[test]
 fn an_unmount_gives_its_leases_back_and_nobody_waits_them_out() {
     let lease = Duration::from_secs(20);

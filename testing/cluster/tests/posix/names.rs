@@ -156,6 +156,16 @@ fn a_directory_in_use_can_be_renamed_after_another_mount_has_given_it_a_new_pare
     }
 }
 
+#[test]
+fn no_change_of_attributes_fails_on_a_name_that_another_mount_keeps_replacing() {
+    let farm = Farm::start();
+    farm.bash(
+        "touch f; (cd $THERE; for _ in {1..200}; do touch new; mv new f; done) & replacing=$!
+         while kill -0 $replacing 2> /dev/null; do chmod 600 f; touch -c f; truncate -cs 1 f; done
+         wait $replacing",
+    );
+}
+
 /// The kernel gives the last step of a `mkdir` no second try.
 #[test]
 fn making_a_name_that_a_moved_directory_has_taken_says_so_while_its_old_parent_is_locked() {
@@ -187,6 +197,21 @@ fn a_moved_directory_fails_no_caller_whom_the_mount_cannot_see() {
         assert_eq!(fs::create_dir(&b).unwrap_err().kind(), ErrorKind::AlreadyExists);
         fs::rename(&b, &a).unwrap();
     }
+}
+
+/// Such a mount takes every caller for thread zero, but must know the calls that it makes on itself.
+#[test]
+fn a_mount_with_another_pid_namespaces_proc_leaves_no_trial_behind_and_moves_directories() {
+    let farm = Farm::on(Cluster::builder().mounts_in_pid_namespaces().start());
+    // The kernel takes the new name from the mount's own thread, which may run late.
+    let said = farm.bash(
+        "mkdir -p a/shot b; cd a/shot; mv $THERE/a/shot $THERE/b
+         for _ in {1..100}; do
+             test -d $HERE/b/shot; [ \"$(/bin/pwd)\" != $HERE/b/shot ] || break
+         done
+         /bin/pwd; ls -A $THERE/..",
+    );
+    assert_eq!(said, format!("{}/b/shot\nwork\n", farm.here.display()));
 }
 
 #[test]
