@@ -46,3 +46,18 @@ Our first version lost a synced append in the independent check. We had asked wh
 ruled out only by an answer whose thread had the lock before, or by our passing the lock since. We found that by reading, and the model now shows it; 1,500 tries on a real kernel did not.
 
 `ftruncate` asks for `security.capability` first and the rollback does not, which tempted us. But in a pid namespace nothing ties that request to the truncate that follows.
+
+## Sizes that are too great
+One thread made random calls on two mounts by turns, and compared each answer with a plain array. It and some cases by hand found these:
+
+| What was wrong | Why | Remedy |
+|---|---|---|
+| `splice` and `copy_file_range` gave zeros beyond another mount's truncate, within three tries | A catch-up only raised the size. We had trusted the short read to lower it, which any write makes the kernel ignore | A catch-up and an `open` lower it too |
+| So did `read`, on a squashed mount whose root `nobody` cannot list | The mount refused its own probe, which opens the root | It knows its own threads, by `tgkill` |
+| The probe failed once only a bind mount was left | It knew one path | It looks in `mountinfo` for another |
+| An unseen `ftruncate` up to the file's old size gave `EAGAIN`, and without a probe for ever | Nothing lowered the kernel's size, so every try could be a rollback | Raise that size by one byte instead, unless that could mislead a reader whom we can keep right |
+
+Lowering a size costs about 4 requests at an `open`, and 9 at a catch-up, only after another mount has shortened the file. Our first version kept trying while a truncate of
+our own made the kernel deaf, and two mounts that truncated one file fell from 3,150 truncates each in 5 s to 47. It now leaves the size to that truncate's answer, and they made 2,100, on a machine whose load varied.
+
+We also found that a `read` into a shared mapping loses its bytes if the page is dropped while it is pinned. Nothing tells us of the pin, and the kernel itself drops pages in `mmap`, so that is [a limit](../docs/limits.md#reads-writes-and-mappings).

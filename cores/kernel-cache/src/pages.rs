@@ -13,6 +13,8 @@ pub struct Pages {
     handles: u32,
     /// Requests under way that keep the kernel from dropping some page until we answer them.
     transfers: u32,
+    /// Those of them that are truncates.
+    truncates: u32,
     /// Notices under way, which may be waiting for one of those.
     notices: u32,
     /// Somebody has asked this mount for an `fcntl` lock on the file.
@@ -43,6 +45,7 @@ impl Pages {
             size: Size::new(inode),
             handles: 0,
             transfers: 0,
+            truncates: 0,
             notices: 0,
             was_locked: false,
             version: Some(inode.data_version),
@@ -81,9 +84,19 @@ impl Pages {
     /// A truncate has arrived. Until it is answered the kernel writes no page back, and so drops no dirty one.
     pub fn start_truncate(&mut self) {
         self.transfers += 1;
+        self.truncates += 1;
     }
 
-    /// Ends a truncate too.
+    pub fn end_truncate(&mut self) {
+        self.truncates = self.truncates.saturating_sub(1);
+        self.end_transfer();
+    }
+
+    /// Meanwhile the kernel takes in no smaller size, but for the one in the truncate's answer.
+    pub fn is_being_truncated(&self) -> bool {
+        self.truncates > 0
+    }
+
     pub fn end_transfer(&mut self) {
         self.transfers = self.transfers.saturating_sub(1);
     }

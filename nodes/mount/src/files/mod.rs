@@ -155,7 +155,7 @@ impl Files {
                 open.file.watch().await;
                 attr = fetch().await?;
             }
-            self.caches.show_new_bytes(node, &attr.value).await;
+            self.caches.show_file(node, &attr.value).await;
         }
         if open.is_writable() {
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
@@ -170,7 +170,7 @@ impl Files {
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
     pub async fn catch_up(&self, node: NodeId, id: Id) {
         if let Ok(attr) = self.client.getattr(id).await {
-            self.caches.show_new_bytes(node, &attr.value).await;
+            self.caches.show_file(node, &attr.value).await;
         }
         if self.any_of(node, OpenFile::is_writable) {
             self.caches.rule_out_old_sizes(node, Duration::ZERO).await;

@@ -13,6 +13,7 @@ use crate::convert::Result;
 use crate::kernel::Transfer;
 
 const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
+const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {
     pub async fn setattr(
@@ -54,19 +55,29 @@ impl Files {
         if attr.value.size == size {
             return Ok(attr);
         }
-        // We set the kernel's size right, so that the next try cannot be a rollback. It hears of a
-        // smaller size only after we have answered, and so it is if a dirty page is in the way.
+        // Once the kernel believes another size, the next try cannot be a rollback. It hears of a
+        // smaller one only after we have answered, and only through the probe. A greater one serves
+        // as well, but could show zeros to a reader, so it is for files that we cannot keep right
+        // anyway, or that nobody is reading.
         let (caches, inode, has_grown) =
             (self.caches.clone(), attr.value.clone(), attr.value.size > size);
+        let shortens =
+            !has_grown && caches.inode_probe().is_some() && caches.pages(node, |it| it.is_open());
         let correcting = tokio::spawn(async move {
             if has_grown {
-                caches.show_new_bytes(node, &inode).await;
-            } else {
+                // Any other answer about the file keeps a notice from counting.
+                for _ in 0..RAISING_ATTEMPTS {
+                    caches.show_new_bytes(node, &inode).await;
+                }
+            } else if shortens {
                 caches.prepare_to_read(node, &inode).await;
                 caches.rule_out_old_sizes(node, Duration::ZERO).await;
+            } else {
+                caches.overshoot(node, size).await;
             }
         });
-        if has_grown {
+        // A dirty page in the way stays until we have answered.
+        if !shortens {
             let _ = timeout(CORRECTION_PATIENCE, correcting).await;
         }
         let may_recur = self.caches.size(node, |believed| {

@@ -19,17 +19,17 @@ use crate::convert::Result;
 const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
 
 /// A request during which the kernel cannot drop pages that it will then keep.
-pub struct Transfer<'a>(&'a Caches, NodeId);
+pub struct Transfer<'a>(&'a Caches, NodeId, fn(&mut Pages));
 
 impl<'a> Transfer<'a> {
     pub fn start(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.pages(node, Pages::start_transfer);
-        Transfer(caches, node)
+        Transfer(caches, node, Pages::end_transfer)
     }
 
     pub fn truncate(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.pages(node, Pages::start_truncate);
-        Transfer(caches, node)
+        Transfer(caches, node, Pages::end_truncate)
     }
 
     /// Waits for other mounts to catch up, for which they drop their pages. One of them may have a
@@ -52,7 +52,7 @@ impl<'a> Transfer<'a> {
 
 impl Drop for Transfer<'_> {
     fn drop(&mut self) {
-        self.0.pages(self.1, Pages::end_transfer);
+        self.0.pages(self.1, self.2);
     }
 }
 

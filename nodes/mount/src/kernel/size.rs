@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId, Notice};
-use baton_kernel_cache::Size;
+use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -118,19 +118,35 @@ impl Caches {
     /// It ignores the attributes that it is waiting for if any notice, write or other reply comes
     /// first, and carries on with its old size and pages. So we set both right by other means.
     pub async fn prepare_to_read(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        self.set_right(node, inode, |_| false).await;
+    }
+
+    /// Sets size and pages right for the calls that read without asking us. A size that is too great
+    /// would give them zeros, since the kernel ignores a short read as it does attributes.
+    pub async fn show_file(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        self.until_settled(node, inode).await;
+        // Our own truncate will set the size, and may be waiting for the mount that waits for us.
+        self.set_right(node, inode, Pages::is_being_truncated).await;
+    }
+
+    async fn set_right(
+        self: &Arc<Self>,
+        node: NodeId,
+        inode: &Inode,
+        gives_way: fn(&Pages) -> bool,
+    ) {
         let has_shrunk = self.size(node, |size| {
             size.rely_on(inode);
             size.may_seem_longer_than(inode.size)
         });
-        if has_shrunk {
-            let caches = self.clone();
-            let _ = spawn_blocking(move || caches.shorten(node)).await;
+        if has_shrunk && self.inode_probe.is_some() {
+            // The kernel drops pages when it takes the size in.
+            self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way)).await;
         }
         self.drop_and_lengthen(node, inode).await;
     }
 
-    /// Drops the pages that are older than this inode, and makes the file at least as long, for the
-    /// calls that use them without asking us.
+    /// As `show_file`, but never shortens it, which the kernel ignores while it waits for a change.
     pub async fn show_new_bytes(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         self.until_settled(node, inode).await;
         self.drop_and_lengthen(node, inode).await;
@@ -144,6 +160,13 @@ impl Caches {
             let wanted = (inode.data_version, inode.size);
             self.notify_of_pages(node, move |caches| caches.lengthen(node, wanted)).await;
         }
+    }
+
+    /// Makes the kernel believe a greater size than this, whatever the file's is, until it next asks.
+    pub async fn overshoot(self: &Arc<Self>, node: NodeId, size: u64) {
+        self.notify_of_pages(node, move |caches| caches.lengthen(node, (u64::MAX, size + 1))).await;
+        // The last page is padded with zeros. If it is dirty, it stays until the caller has answered.
+        self.try_to_drop_pages(node, Duration::ZERO).await;
     }
 
     fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
@@ -165,7 +188,7 @@ impl Caches {
     }
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
-    fn shorten(&self, node: NodeId) {
+    fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
         let Some(inode_probe) = &self.inode_probe else { return };
         self.size(node, Size::start_look);
         let seen = inode_probe.visit(node).and_then(|file| {
@@ -177,6 +200,8 @@ impl Caches {
                 }
                 if believed <= size {
                     return Ok(believed);
+                } else if self.pages(node, |pages| gives_way(pages)) {
+                    break;
                 }
             }
             Err(Errno::AGAIN)

@@ -262,6 +262,63 @@ fn a_failed_asynchronous_write_leaves_another_mounts_data_alone() {
     }
 }
 
+/// The standard library makes the call again after `EINTR`, and not after `EAGAIN`.
+#[test]
+fn a_caller_whom_the_mount_cannot_see_lengthens_a_file_that_another_mount_has_cut() {
+    let farm = Farm::on(Cluster::builder().mounts_in_pid_namespaces().start());
+    for reads in [false, true] {
+        let [here, there] = farm.both(&reads.to_string());
+        let theirs = read_write(&there);
+        let ours = File::options().read(reads).write(true).open(here).unwrap();
+        ours.set_len(50_000).unwrap();
+        for size in [50_000, 50_000, 1234, 1234] {
+            theirs.set_len(0).unwrap();
+            assert_eq!(ours.metadata().unwrap().len(), 0);
+            ours.set_len(size).unwrap();
+            assert_eq!([&ours, &theirs].map(|it| it.metadata().unwrap().len()), [size; 2]);
+        }
+    }
+}
+
+/// Each write makes the kernel ignore the short read by which it would find the end.
+#[test]
+fn no_way_to_read_goes_beyond_a_truncate_while_its_mount_keeps_writing() {
+    const FAR: u64 = 76_800;
+    let farm = Farm::start();
+    let [here, there] = farm.both("f");
+    let (cutter, writer) = (read_write(&there), read_write(&here));
+    let (reader, sink) = (File::open(&here).unwrap(), read_write(&farm.cluster.dir().join("sink")));
+    let send_far = || sendfile(&sink, &reader, Some(&mut { FAR }), 3).unwrap();
+    std::thread::scope(|scope| {
+        let cutting = scope.spawn(|| {
+            for round in 0..size(200) {
+                cutter.write_all_at(b"far", FAR).unwrap();
+                cutter.sync_all().unwrap();
+                assert_eq!(send_far(), 3, "in round {round}");
+                cutter.set_len(10).unwrap();
+                assert_eq!(send_far(), 0, "in round {round}");
+            }
+        });
+        while !cutting.is_finished() {
+            writer.write_all_at(b"near", 0).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_failed_asynchronous_write_does_not_undo_another_mounts_truncate() {
+    let farm = Farm::start();
+    for engine in Engine::all() {
+        let [ours, theirs] = farm.both(&format!("{engine:?}")).map(|path| read_write(&path));
+        ours.write_all_at(b"ours, and long", 0).unwrap();
+        theirs.set_len(4).unwrap();
+        assert!(engine.run(true, &ours, (4096 as *mut u8, 1), 100) < 0);
+        let copy = read_write(&farm.cluster.dir().join(format!("{engine:?}")));
+        assert_eq!(sendfile(&copy, &ours, Some(&mut 0), 100), Ok(4), "{engine:?}");
+        assert_eq!([&ours, &theirs].map(|it| it.metadata().unwrap().len()), [4; 2]);
+    }
+}
+
 #[test]
 fn io_uring_truncates() {
     let farm = Farm::start();
