@@ -72,6 +72,8 @@ There a descriptor that bypasses the page cache cannot be mapped shared, and we 
 - **A write is cut at the end of a page that is not cached,** and nothing marks a piece as the last. Holding the first piece back would need a timer, and would report its failure too late. So
   we read the length of the call from `/proc`, and its bytes from the caller's memory, and make the whole write at once. That first gave up after 0.6 s if the caller had not gone to sleep,
   or 1 s if its memory had not been read, and wrote the pieces apart. It also left out `writev`. Now the first wait has no limit, and the second ends in an error.
+  We take one of those two waits for the cause of a torn record that we saw once on a loaded 6.1, but could make only `writev` tear again.
+  Reading also found that a drop could vouch for a page which a misplaced append had spoilt behind it. That would have looked the same, and is mended too.
 - **`a+` cannot be mapped.** Putting such descriptors through the cache would allow it, but would tear the appends of callers that we cannot see. An error for a rare mapping is better.
 - **Without a loop device** such writes never had other mounts catch up. Now they do.
 
@@ -82,7 +84,8 @@ the counter in each write-back and fetch. Every fetch that we saw had returned w
 `zap_pte_range` in 6.1 marks a page as unmapped before it has flushed the other processors' TLBs. A write-back that starts just then sees nothing to protect, cleans the page and copies it, while the
 storing thread can still write. The page is then dropped as clean. Linux 6.2 delays the one until after the other (`delay_rmap`). The gap lasts until the storing processor answers an interrupt, which is long if its host has taken it away.
 
-To be sure, we left batonfs out. On ext4 in such a guest, one thread counted in a mapping, one called `MADV_DONTNEED` on it, and one `sync_file_range` and `POSIX_FADV_DONTNEED`. The counter went back 51 times in 25 s.
+To be sure, we left batonfs out. On ext4 in a guest on the same loaded host, one thread counted in a mapping, one called `MADV_DONTNEED` on it, and one `sync_file_range` and `POSIX_FADV_DONTNEED`. The counter went back 51 times in 25 s.
+Under 6.12, on the four processors, it never did, and our own test passed in 6 runs of 6.
 
 | Way round | Why not |
 |---|---|
