@@ -29,6 +29,15 @@ pub enum Needs {
 }
 
 impl Op {
+    /// Whether it only looks at names, attributes or extents, and so can be answered without a log.
+    pub fn only_looks(&self) -> bool {
+        use Op::{GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
+        matches!(
+            self,
+            Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. } | OpenForWriting { .. }
+        )
+    }
+
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
     ///
     /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets

@@ -40,6 +40,7 @@ defences! {
     LossesAreKept,
     RefusedWritesAreKept,
     TruncatesCutKeptWrites,
+    StoredReadsConfirmTheClaim,
     PublishingChecksForLosses,
     BothWitnessesHold,
     NewWitnessesWaitForTheLog,

@@ -229,7 +229,9 @@ impl Shard {
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
-            ToShard::Keeping { id, is_full } => clients.callbacks.keeping(cx, id, session, is_full),
+            ToShard::Keeping { id, is_full } => {
+                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full));
+            }
             ToShard::Flushing { id } => clients.callbacks.debts().excuse(cx, id, session),
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
@@ -287,6 +289,11 @@ impl Shard {
                 routing.hear(cx, from, subtrees);
             }
             Message::Goodbye(session) => clients.goodbye(cx, session),
+            // Its region can be read here even before the import is stored.
+            Message::Bundle(bundle) if cx.now() < cx.log.lease_until() => {
+                importer.import(cx, (routing, clients, transactions), from, bundle)
+            }
+            Message::Bundle(_) => {}
             _ if !cx.is_serving() => {}
             Message::Txn { to, txn_message, hops } => {
                 transactions.deliver(cx, (routing, &clients.sessions), to, txn_message, hops)
@@ -297,9 +304,6 @@ impl Shard {
             Message::Withdraw { dir } => importer.withdrawn(cx, routing, from, dir),
             Message::PrecopyChunk { dir, cursor, dirty } => {
                 importer.precopy(cx, routing, (from, dir), (cursor, dirty))
-            }
-            Message::Bundle(bundle) => {
-                importer.import(cx, (routing, clients, transactions), from, bundle)
             }
             Message::Accept { dir } => {
                 if exporter.accepted(cx, from, dir) {
@@ -386,6 +390,7 @@ impl Shard {
             self.write_back_some();
         }
         self.cx.waiting.wake(Wait::Log);
+        self.cx.waiting.wake(Wait::Claim);
     }
 
     fn recovered(&mut self, recovered: Recovered) {
@@ -452,6 +457,9 @@ impl Shard {
     /// Tries everything that is ready, and whatever that makes ready, as far as the turn's budget
     /// goes.
     fn run(&mut self) {
+        for region in self.cx.review_stored_state() {
+            self.forget_pages(&region);
+        }
         self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
         while !self.cx.io.stopped
             && (!self.cx.waiting.ready.is_empty()
@@ -510,9 +518,13 @@ impl Shard {
 
     fn do_job(&mut self, job: MaintenanceJob) -> Result<(), Wait> {
         let Shard { cx, cache, write_back, routing, clients, exporter, compaction, .. } = self;
+        // Reads of the stored state wait for this one, and it logs nothing.
+        let serves_reads =
+            matches!(job, MaintenanceJob::ExplainAbsence(_)) && cx.stored_state_since().is_some();
+        let is_ours = cx.owns(job.subject()) || cx.is_leaving(job.subject());
         let done = match job {
-            _ if !cx.owns(job.subject()) => Ok(()),
-            _ if !cx.is_serving() => Err(Wait::Log.into()),
+            _ if !is_ours => Ok(()),
+            _ if !cx.is_serving() && !serves_reads => Err(Wait::Log.into()),
             _ if cx.quarantine.begin(job.task()).is_err() => {
                 if let MaintenanceJob::ExplainAbsence(home) = job {
                     cache.explain(home, Err(IN_DOUBT), &cx.state.own.dirty, &mut cx.io);
@@ -527,7 +539,9 @@ impl Shard {
                     exporter.offer_back(cx, cache, routing, home);
                 }
             }),
-            MaintenanceJob::ExplainAbsence(home) => explain_absence(cx, cache, home),
+            MaintenanceJob::ExplainAbsence(home) => {
+                cx.in_stored_state(|cx| explain_absence(cx, cache, home))
+            }
             MaintenanceJob::Expire(id, session) => expire_hold(cx, cache, clients, id, session),
             MaintenanceJob::Reap(id) => {
                 reap_orphan(cx, (cache, write_back), clients, (routing, exporter), id)
@@ -560,12 +574,19 @@ impl Shard {
         }
     }
 
+    /// Another shard may be about to change the region's pages.
+    fn forget_pages(&mut self, region: &Region) {
+        self.cx.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
+        self.cache.export(region);
+    }
+
     /// Has every component let go of a region, and commits its move. The pattern names every field,
     /// so that a new component does not compile until it has been considered here.
     fn export(&mut self, to: ShardId, region: Region) {
+        self.forget_pages(&region);
         let Shard {
             cx,
-            cache,
+            cache: _,
             write_back,
             clients,
             transactions,
@@ -583,8 +604,6 @@ impl Shard {
             next_tick: _,
             ticks: _,
         } = self;
-        cx.io.cancel(|purpose| purpose.subject().is_some_and(|id| region.contains(&id)));
-        cache.export(&region);
         write_back.export(&region);
         compaction.export(&region);
         clients.export(&region);

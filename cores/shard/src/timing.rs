@@ -98,6 +98,12 @@ impl Timing {
         self.0.read
     }
 
+    /// How long a read waits for a writer or for a bundle while the store refuses the log. It is long
+    /// enough for a dead writer to fall silent.
+    pub fn refused_read_wait(self) -> Duration {
+        self.writer_silence() + self.0.read / 8
+    }
+
     /// How much longer than for its claim a takeover waits for the anchor.
     pub fn anchor_patience(self) -> Duration {
         self.0.read / 4

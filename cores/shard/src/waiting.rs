@@ -30,6 +30,8 @@ pub enum Wait {
     File(Id),
     /// For the log to take more, or to renew the shard's own lease.
     Log,
+    /// For a read of the shard's claim.
+    Claim,
     /// For a move to begin or end, or for news of who owns what.
     Move,
     /// For the leases that a predecessor may have given to run out.

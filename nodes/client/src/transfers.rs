@@ -31,11 +31,23 @@ pub(crate) struct UploadQueue {
     under_way: Semaphore,
     /// Those that have met a gateway's limit, and wait until their batch is their file's next.
     parked: Mutex<BTreeMap<(Id, BlockId), oneshot::Sender<()>>>,
+    /// The first and the last of a run of refusals, with no upload stored in between.
+    refusals: Mutex<Option<(Tick, Tick)>>,
 }
 
 impl Default for UploadQueue {
     fn default() -> UploadQueue {
-        UploadQueue { under_way: Semaphore::new(UPLOADS_UNDER_WAY), parked: Mutex::default() }
+        let (parked, refusals) = Default::default();
+        UploadQueue { under_way: Semaphore::new(UPLOADS_UNDER_WAY), parked, refusals }
+    }
+}
+
+impl UploadQueue {
+    /// Returns since when uploads have been refused, so that no block waits to find that out again.
+    fn refused(&self, now: Tick, memory: Duration) -> Tick {
+        let refusals = &mut *self.refusals.lock();
+        let first = refusals.filter(|(_, last)| now - *last < memory).map_or(now, |it| it.0);
+        refusals.insert((first, now)).0
     }
 }
 
@@ -90,8 +102,15 @@ impl Driver {
             let place = self.uploads.under_way.acquire().await;
             let result = self.host.upload(upload.clone()).await;
             drop(place);
+            if let Err(StoreError::Refused(_)) = result {
+                let since = self.uploads.refused(self.host.now(), self.host.leases().read);
+                attempts.refused_since.get_or_insert(since);
+            }
             match result {
-                Ok(Uploaded::Stored) => return Ok(Some(())),
+                Ok(Uploaded::Stored) => {
+                    *self.uploads.refusals.lock() = None;
+                    return Ok(Some(()));
+                }
                 Ok(Uploaded::OverLimit) if upload.overdraft.is_none() => {
                     upload.overdraft = self.park(file, block).await?;
                     match upload.overdraft {

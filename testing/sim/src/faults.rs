@@ -223,6 +223,8 @@ impl Cluster {
         world().store.refusing.set(Some(refusing));
         let (cluster, index) = (self.clone(), self.history.borrow().store_refused.len());
         self.history.borrow_mut().store_refused.push(now()..NEVER);
+        self.history.borrow_mut().store_refused_reads |=
+            matches!(refusing, Refusing::Blocks | Refusing::Everything);
         self.fault("fault: store refuses", Victim::Store, move || {
             world().store.refusing.set(None);
             cluster.history.borrow_mut().store_refused[index].end = now();

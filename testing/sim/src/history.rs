@@ -130,6 +130,7 @@ pub struct History {
     pub evicted: BTreeSet<usize>,
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
+    pub buffers_names: bool,
     pub early_answers: Vec<EarlyAnswer>,
     /// Each blind fence: when it was reported, and the last edit that it kept.
     pub blind_fences: Vec<(Duration, ShardId, LogMark)>,
@@ -137,6 +138,8 @@ pub struct History {
     pub outages: Vec<(usize, Range<Duration>)>,
     /// When the store denied requests, as opposed to being slow, silent or full.
     pub store_refused: Vec<Range<Duration>>,
+    /// Whether it has ever denied reads too.
+    pub store_refused_reads: bool,
     /// The calls that failed with [`Error::OutcomeUnknown`], as their callers saw them. In `calls`
     /// they have no end, because they may take effect until [`History::over_by`].
     pub unknown_outcomes: Vec<Call>,

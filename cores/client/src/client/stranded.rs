@@ -32,7 +32,11 @@ impl Core {
         }
         let was_withdrawn = pending.withdrawn.replace(why).is_some();
         let is_void = fate == Fate::Void && pending.went_only_by(link);
-        if is_void || !pending.op.is_change() {
+        // Its reply was waiting for the log. Asked again, the shard answers from its stored state.
+        let is_worth_repeating = pending.op.only_looks() && fate == Fate::Unknown && !was_withdrawn;
+        if is_worth_repeating {
+            session.requests.dispatch(turn, links, seq);
+        } else if is_void || !pending.op.is_change() {
             let (outcome, facts, lease) = (Err(Refusal::Withdrawn), Vec::new(), Default::default());
             self.replied(link, Reply { seq, outcome, facts, lease, early: None });
             if is_void {

@@ -69,6 +69,7 @@ impl File {
             *cancelled |= lock.mode != LockMode::Unlock;
             turn.done(*ticket, Err(why.unknown_outcome()));
         }
+        self.stop_waiting_for_hold(session);
         self.refused(session, Step::Log, why.error());
     }
 }

@@ -57,6 +57,13 @@ impl File {
         }
     }
 
+    /// The hold cannot be logged, and reading must go on without it.
+    pub fn stop_waiting_for_hold(&mut self, session: &mut Session) {
+        let overdue = session.turn.now.earlier_by(session.config.leases.read / 2);
+        self.watch.wanted_since.iter_mut().for_each(|since| *since = overdue.min(*since));
+        self.watch.callers.drain(..).for_each(|it| session.turn.done(it, Ok(Answer::at(0))));
+    }
+
     /// For when the file may have lost its cover without any revocation.
     pub fn watch_unless_cached(&mut self, session: &mut Session) {
         if !session.cache.has_inode(self.id) {

@@ -76,6 +76,8 @@ pub struct Facts<'a> {
     client: ClientId,
     session: SessionId,
     now: Tick,
+    /// Nothing that is read from the stored state may be cached, so nothing is told of it unasked.
+    pub may_grant: bool,
     told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
     left_out: Option<Vec<u64>>,
@@ -90,7 +92,8 @@ impl<'a> Facts<'a> {
     ) -> Facts<'a> {
         let (view, now) = (Draft::of(cx, cache), cx.now());
         let (client, session) = (admitted.client, admitted.session);
-        Facts { view, caps, listings, client, session, now, told: Vec::new(), left_out: None }
+        let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
+        Facts { view, caps, listings, client, session, now, may_grant, told, left_out: None }
     }
 
     /// Whether somebody else may have writes to `id` that the shard has not seen. A writer that has yet
@@ -110,6 +113,7 @@ impl<'a> Facts<'a> {
 
     pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
         let granted = worth_it
+            && self.may_grant
             && !self.is_buffered_elsewhere(dir)
             && (entry.is_some() || !self.caps.is_busy(dir, self.now))
             && self.caps.may_grant(Cap::Name(dir, name.hashed()), self.now);
@@ -125,7 +129,7 @@ impl<'a> Facts<'a> {
 
     /// Tells the inode, unless that would take a page, a flush request or a wait.
     pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
-        if is_owned && !self.is_buffered_elsewhere(id) {
+        if is_owned && self.may_grant && !self.is_buffered_elsewhere(id) {
             _ = self.inode(id);
         }
     }
@@ -133,6 +137,7 @@ impl<'a> Facts<'a> {
     pub fn known_inode(&mut self, id: Id, inode: Inode, layout: Option<Layout>) {
         let (cap, now) = (Cap::Inode(id), self.now);
         let granted = match self.view.own.buffering(id) {
+            _ if !self.may_grant => false,
             Some((writer, _)) => writer == self.session && !self.caps.is_wanted(cap, now),
             // A client that caches an open file takes no hold on it, and this one would need to.
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
@@ -149,6 +154,7 @@ impl<'a> Facts<'a> {
 
     fn may_list(&self, dir: Id) -> Result<bool, Halt> {
         Ok(dir.is_directory()
+            && self.may_grant
             && self.caps.is_quiet(dir, self.now)
             && !self.is_buffered_elsewhere(dir)
             && self.view.own.intents_on(dir).next().is_none()

@@ -4,6 +4,7 @@
 //! only way to change what the state says. The few things that may be dropped from the state without
 //! an edit are listed in [`unlogged`].
 
+mod stored;
 mod unlogged;
 
 use std::ops::Deref;
@@ -13,6 +14,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::witness::FromWitness;
 use baton_protocol::{Id, Now, Op, ShardId, Tick, Timestamp};
 
+use self::stored::Unstored;
 use crate::budget::Budget;
 use crate::format::Key;
 use crate::interface::{Config, Event, Limits};
@@ -62,6 +64,7 @@ pub struct Context {
     grace_until: Tick,
     read_barrier: Lsn,
     txn_barrier: Lsn,
+    unstored: Unstored,
 }
 
 impl Context {
@@ -85,6 +88,7 @@ impl Context {
             grace_until: Tick(0),
             read_barrier: Lsn::default(),
             txn_barrier: Lsn::default(),
+            unstored: Unstored::default(),
         }
     }
 
@@ -127,11 +131,7 @@ impl Context {
     /// While the store refuses appends, reading the claim still shows that no successor has changed
     /// anything. That is enough to answer a question about names, attributes or extents.
     pub fn may_answer(&self, op: &Op) -> bool {
-        let only_reads = matches!(
-            op,
-            Op::Lookup { .. } | Op::GetAttr { .. } | Op::ReadDir { .. } | Op::Layout { .. }
-        );
-        self.is_serving() || (only_reads && self.now.tick < self.log.lease_until())
+        self.is_serving() || (op.only_looks() && self.now.tick < self.log.lease_until())
     }
 
     /// Why the log cannot go on, if that is because the store says no.
@@ -189,12 +189,18 @@ impl Context {
         if let Edit::Transaction { .. } | Edit::Intent { .. } | Edit::Import { .. } = edit {
             self.txn_barrier = lsn;
         }
+        self.unstored.record(lsn, &edit, &self.state);
         self.state.0.apply(edit, lsn, self.served);
     }
 
     /// Something waits for the store to have the edits up to `lsn`, so their append is not put off.
     pub fn need_store(&mut self, lsn: Lsn) {
         self.log.0.need(lsn);
+    }
+
+    /// Whether a read of the claim that began after `then` has found it ours. If not, one is begun.
+    pub fn confirm_claim_after(&mut self, then: Tick) -> bool {
+        self.log.0.confirm_claim_after(then)
     }
 
     /// A reply waits for the witnesses, or else the store, to have the edits up to `lsn`.
@@ -239,6 +245,9 @@ impl Context {
         if self.is_serving() {
             self.served.0 +=
                 (now.tick - before).min(self.timing().longest_step()).as_nanos() as u64;
+        }
+        if now.tick - before > self.timing().longest_step() || self.log.lease_until() <= now.tick {
+            self.unstored.note_break(now.tick);
         }
         if before < self.grace_until && self.grace_until <= now.tick {
             self.waiting.wake(Wait::Grace);

@@ -135,6 +135,10 @@ pub struct Log {
     pub promised_until: Tick,
     /// How far leases may reach on the strength of the last read of the claim that found it ours.
     unclaimed_until: Tick,
+    /// When that read began.
+    claim_confirmed: Tick,
+    /// A request waits for a later one.
+    wants_claim: bool,
     pub warned_until: Tick,
     /// The date of the last record. Dates never go back.
     dated: Tick,
@@ -179,6 +183,11 @@ impl Log {
 
     pub fn need(&mut self, lsn: Lsn) {
         self.needed = self.needed.max(lsn);
+    }
+
+    pub fn confirm_claim_after(&mut self, then: Tick) -> bool {
+        self.wants_claim |= self.claim_confirmed <= then;
+        then < self.claim_confirmed
     }
 
     /// Whether another start of the shard has the claim.
@@ -311,7 +320,8 @@ impl Log {
         if self.is_deposed() {
             self.count_appends(config);
         } else {
-            let awaits_claim = self.in_flight.front().is_some_and(|first| first.won.is_some());
+            let awaits_claim = std::mem::take(&mut self.wants_claim)
+                || self.in_flight.front().is_some_and(|first| first.won.is_some());
             self.checkpoints.poll(now, (self.stalled_for(now), awaits_claim), config, io);
             self.anchor.poll(now, (self.position, self.durable), config, io);
         }
@@ -400,6 +410,7 @@ impl Log {
             (LogIo::WriteAnchor, _) => self.anchor.written(),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
+                    self.claim_confirmed = asked;
                     self.unclaimed_until = asked + config.timing().claim_lease();
                 }
             }

@@ -84,14 +84,16 @@ impl Handler<'_> {
         if !client.has_room_for_replies() && !admitted.request.op.is_urgent() {
             return Err(Wait::Ack(admitted.client));
         }
+        let Request { seq, ref op, .. } = admitted.request;
+        let is_ours = self.cx.owns(op.target()) || self.cx.is_leaving(op.target());
+        let is_refused = self.cx.stored_state_since().is_some();
         // Past its own lease the shard may have been deposed, and a successor be changing things.
-        if !self.cx.may_answer(&admitted.request.op) {
+        if !self.cx.may_answer(op) && (is_ours || !is_refused) {
             return Err(Wait::Log);
         }
-        let Request { seq, ref op, .. } = admitted.request;
-        if !self.cx.owns(op.target()) {
-            if self.is_caught_in_a_move(admitted) {
-                return Err(Wait::Move);
+        if !is_ours {
+            if self.is_caught_in_a_move(op.target()) {
+                return Err(Wait::Log);
             }
             let (subtree, shard) = self.routing.direct(self.cx, admitted).ok_or(Wait::Move)?;
             let client = self.clients.sessions.get_mut(admitted.client).expect("it is linked");
@@ -113,13 +115,10 @@ impl Handler<'_> {
         let answer = match admitted.is_allowed() {
             Err(error) => Err(error.into()),
             Ok(()) if op.is_change() => self.change(admitted),
+            Ok(()) if is_refused => self.read_while_refused(admitted),
             Ok(()) => self.read(admitted),
         };
-        let Response { outcome, facts, after } = match answer {
-            Ok(answer) => answer,
-            Err(Halt::Refuse(error)) => self.after_all_edits(Err(error)),
-            Err(Halt::Wait(wait)) => return Err(wait),
-        };
+        let Response { outcome, facts, after } = self.response_to(answer)?;
         let reply = Reply { seq, outcome, facts, lease: Duration::ZERO, early: None };
         let keeper = if op.may_be_answered_early() { Keeper::Witnesses } else { Keeper::Store };
         if keeper == Keeper::Witnesses
@@ -148,6 +147,14 @@ impl Handler<'_> {
             // This is how a change of names reports that its directory is gone.
             Err(Halt::Refuse(Error::Stale)) if op.changes_names() => Err(Error::NotFound.into()),
             judged => judged,
+        }
+    }
+
+    fn response_to(&self, answer: Result<Response, Halt>) -> Result<Response, Wait> {
+        match answer {
+            Ok(response) => Ok(response),
+            Err(Halt::Refuse(error)) => Ok(self.after_all_edits(Err(error))),
+            Err(Halt::Wait(wait)) => Err(wait),
         }
     }
 

@@ -251,7 +251,8 @@ fn read_dir(
     let (names, more) = facts.view.names(dir, after, NAMES_PER_REPLY)?;
     let settled = Timestamp(facts.view.wall.0.saturating_sub(SETTLING_NANOS));
     for (name, entry) in names.iter().filter(|(_, entry)| ownership.owns(entry.id)) {
-        if facts.view.own.holds_on(entry.id).next().is_none()
+        if facts.may_grant
+            && facts.view.own.holds_on(entry.id).next().is_none()
             && let Ok(inode) = facts.view.inode(entry.id)
             && inode.ctime < settled
             && inode.xattrs.iter().map(|it| 4 + it.0.len() + it.1.len()).sum::<usize>() <= 1024

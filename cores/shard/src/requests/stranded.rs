@@ -1,27 +1,53 @@
 //! Requests that wait for something that the store refuses.
 //!
-//! An ordinary refusal is logged, so that no other copy of the request can succeed later. Without a
+//! A read is answered from the stored state if it can be. Of a change, an ordinary refusal is logged, so that no other copy of the request can succeed later. Without a
 //! log the shard can only drop the request and say what it knows. The client decides the rest.
 
-use baton_protocol::Error;
 use baton_protocol::message::Fate;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Error, Id};
 
-use super::Handler;
+use super::{Handler, Response};
 use crate::io::{Purpose, StoreRefusal};
 use crate::state::{Completion, Edit, Progress};
-use crate::waiting::{Admitted, Wait};
+use crate::waiting::{Admitted, Halt, Wait};
 
 impl Handler<'_> {
+    /// Answers from the shard's own state where the store has all that matters, since that answer
+    /// may be cached, and otherwise from the stored state.
+    pub(super) fn read_while_refused(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
+        if self.cx.owns(admitted.request.op.target()) {
+            let answer = self.read(admitted);
+            match self.response_to(answer) {
+                Ok(response) if response.after <= self.cx.log.durable => return Ok(response),
+                Ok(_) | Err(Wait::File(_)) => {}
+                Err(wait) => return Err(wait.into()),
+            }
+        }
+        let Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction } =
+            self;
+        let answer = cx.in_stored_state(|cx| {
+            Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction }
+                .read(admitted)
+        });
+        let response = self.response_to(answer)?;
+        if !is_off(Defence::StoredReadsConfirmTheClaim)
+            && !self.cx.confirm_claim_after(admitted.since)
+        {
+            return Err(Wait::Claim.into());
+        }
+        Ok(Response { after: response.after.min(self.cx.last_shown()), ..response })
+    }
+
     /// Returns whether the request has been dropped, because the store is why it must `wait`.
     pub(super) fn drop_if_stranded(&mut self, admitted: &Admitted, wait: Wait) -> bool {
         let Some(cause) = self.refusal_behind(wait) else { return false };
         let fate = if admitted.request.op.is_change() {
             self.fate_of_change(admitted)
-        } else if self.cx.now() - admitted.since >= self.cx.timing().refusal_patience() / 4 {
-            Fate::Unmade
-        } else {
-            // A read may need no more than a word from a writer that has nothing to flush.
+        } else if self.may_yet_be_read(admitted, wait) {
             return false;
+        } else {
+            Fate::Unmade
         };
         if fate == Fate::Void {
             self.queue_refusal(admitted);
@@ -31,13 +57,25 @@ impl Handler<'_> {
         true
     }
 
-    /// A move that the store keeps from ending leaves its region with no shard to serve it, and the
-    /// two would send a request to and fro for as long.
-    pub(super) fn is_caught_in_a_move(&self, admitted: &Admitted) -> bool {
-        let (request, mut moves) = (&admitted.request, self.cx.state.outbox.values());
-        request.age > 0
-            && self.cx.log_refusal().is_some()
-            && moves.any(|(_, it)| it.region.contains(&request.op.target()))
+    /// Whether a read waits for something that needs no log: news of a move, or a word from a writer,
+    /// which says at once if it cannot flush and is silent after a read lease.
+    fn may_yet_be_read(&mut self, admitted: &Admitted, wait: Wait) -> bool {
+        let since = self.cx.stored_state_since().filter(|_| admitted.request.op.only_looks());
+        let Some(since) = since.map(|since| since.max(admitted.since)) else { return false };
+        let needs_no_log = match wait {
+            Wait::Move => true,
+            Wait::File(id) => self.cx.in_stored_state(|cx| {
+                cx.state.own.buffering(id).is_some() && cx.state.own.intents_on(id).next().is_none()
+            }),
+            _ => false,
+        };
+        needs_no_log && self.cx.now() - since < self.cx.timing().refused_read_wait()
+    }
+
+    /// While an export waits for the store, its importer could only send requests back.
+    pub(super) fn is_caught_in_a_move(&self, id: Id) -> bool {
+        self.cx.log.stalled_for(self.cx.now()) >= self.cx.timing().healthy_append()
+            && self.cx.unstored_exports().any(|region| region.contains(&id))
     }
 
     /// Guards against a network that repeats an old copy. The queue is bounded, and beyond that only
@@ -55,8 +93,10 @@ impl Handler<'_> {
         let cx = &*self.cx;
         let has_no_room = cx.writable_bytes() >= cx.config.limits.dirty_bytes;
         match wait {
-            // Only a shard that is serving decides what it means that a head is missing.
-            Wait::Page(page) if self.cache.is_unexplained(page.home) => cx.log_refusal(),
+            // It takes another page to say what it means that a head is missing.
+            Wait::Page(page) if self.cache.is_unexplained(page.home) => {
+                cx.io.refusal_of(|it| it.loads().is_some())
+            }
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if has_no_room => cx.log_refusal().or_else(|| {
@@ -64,7 +104,9 @@ impl Handler<'_> {
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
             }),
             Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
-            Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried | Wait::Share => None,
+            Wait::Claim | Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried | Wait::Share => {
+                None
+            }
         }
     }
 

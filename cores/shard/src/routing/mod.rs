@@ -102,7 +102,9 @@ impl Routing {
     pub fn subtrees(&mut self, cx: &Context) -> Subtrees {
         self.announcements += 1;
         let version = (cx.log.term, self.announcements);
-        Subtrees { version, roots: cx.state.ownership.roots() }
+        // If the store never takes an export, the region is still read here.
+        let leaving = cx.unstored_exports().map(|region| region.root);
+        Subtrees { version, roots: cx.state.ownership.roots().into_iter().chain(leaving).collect() }
     }
 
     pub fn announce_soon(&mut self) {

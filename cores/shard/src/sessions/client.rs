@@ -29,6 +29,8 @@ pub struct ClientSession {
     pub(super) rights: Rights,
     pub(super) link: Link,
     pub(super) heard: ServiceTime,
+    /// The same by the clock, which runs on while the store refuses the log.
+    pub(super) heard_at: Tick,
     pub(super) lease_until: Tick,
     /// The nonce of a renewal that came when the shard could promise nothing.
     pub(super) owed_renewal: Option<u64>,
@@ -55,6 +57,7 @@ impl ClientSession {
             rights: Rights::READ_ONLY,
             link: Link::Awaited(Vec::new()),
             heard: ServiceTime::default(),
+            heard_at: Tick(0),
             lease_until: Tick(0),
             owed_renewal: None,
             is_visiting: false,
@@ -199,6 +202,10 @@ impl ClientSession {
     pub fn drop_request(&mut self, seq: Seq, cause: StoreRefusal, fate: Fate, io: &mut Io) {
         self.window.complete(seq);
         self.send(ToClient::StoreRefuses { seq, is_full: cause == StoreRefusal::Full, fate }, io);
+    }
+
+    pub fn heard_at(&self) -> Tick {
+        self.heard_at
     }
 
     pub fn mark_visiting(&mut self) {

@@ -105,7 +105,8 @@ impl Sessions {
     ) -> Option<ClientId> {
         self.close(cx, session);
         let (id, client) = self.find_or_add(session);
-        (client.name, client.rights, client.heard) = (name, rights, cx.served());
+        (client.name, client.rights) = (name, rights);
+        (client.heard, client.heard_at) = (cx.served(), cx.now());
         let earlier = std::mem::replace(&mut client.link, Link::Up(link));
         self.by_link.insert(link, id);
         cx.io.send(link, greeting);
@@ -121,7 +122,7 @@ impl Sessions {
     pub fn hear(&mut self, cx: &Context, link: LinkId) -> Option<(ClientId, &mut ClientSession)> {
         let id = *self.by_link.get(&link)?;
         let client = self.all.get_mut(&id)?;
-        client.heard = cx.served();
+        (client.heard, client.heard_at) = (cx.served(), cx.now());
         Some((id, client))
     }
 

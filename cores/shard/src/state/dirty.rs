@@ -134,6 +134,23 @@ impl Dirty {
         self.bytes = self.bytes + added - removed;
     }
 
+    /// The key is once more as its page has it.
+    pub(super) fn take_back(&mut self, home: Id, key: Key) {
+        let Some(dirty) = self.homes.get_mut(&home) else { return };
+        let freed = dirty.entries.remove(&key).map_or(0, |entry| entry.cost());
+        dirty.bytes -= freed;
+        self.bytes -= freed;
+    }
+
+    /// Keys that are newer than `through` came with an import, and so their exporter has stored them.
+    pub(super) fn depend_on_nothing_after(&mut self, through: Lsn) {
+        for dirty in self.homes.values_mut() {
+            let imported = dirty.entries.values_mut().filter(|entry| entry.lsn > through);
+            imported.for_each(|entry| entry.lsn = Lsn::default());
+            dirty.latest = through;
+        }
+    }
+
     /// These keys are now in the home's pages, as they were at LSN `as_of`.
     pub fn written(&mut self, home: Id, keys: Range<Key>, as_of: Lsn, now: ServiceTime) {
         let Some(dirty) = self.homes.get_mut(&home) else { return };

@@ -42,6 +42,10 @@ impl Hold {
         }
     }
 
+    pub(super) fn without_locks(&self) -> Hold {
+        Hold { locks: Vec::new(), ..*self }
+    }
+
     pub fn renew(&mut self, heard: ServiceTime) {
         self.heard = self.heard.max(heard);
     }

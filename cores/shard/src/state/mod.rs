@@ -14,6 +14,7 @@ mod ownership;
 mod precopy;
 mod terms;
 mod txn;
+mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use self::precopy::PrecopyCursor;
 use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
 pub use self::txn::{Intent, Step, Transaction};
+pub use self::undo::Undo;
 use crate::format::{Key, Stored, are_counts};
 
 /// Counts the edits made since this start of the shard. No reply that depends on an edit leaves

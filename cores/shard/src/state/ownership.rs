@@ -6,7 +6,7 @@ use baton_protocol::{Id, Region, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Only the prefixes where ownership flips, so a subtree that comes home leaves no trace.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ownership(BTreeMap<Id, bool>);
 
 impl Ownership {

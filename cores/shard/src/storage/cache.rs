@@ -74,7 +74,8 @@ impl Cache {
         let heads = self.heads.values().map(|it| it.bytes);
         assert_eq!(self.bytes, heads.chain(self.leaves.values().map(|it| it.bytes)).sum::<usize>());
         assert!(self.loading.len() <= LOADS_IN_FLIGHT);
-        assert!(self.heads.keys().all(|home| cx.owns(*home)), "a head may be changed by its owner");
+        let is_ours = |home: &Id| cx.owns(*home) || cx.is_leaving(*home);
+        assert!(self.heads.keys().all(is_ours), "a head may be changed by its owner");
     }
 
     pub fn bytes(&self) -> usize {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::ToClient;
-use baton_protocol::{Error, Id, SessionId};
+use baton_protocol::{Error, Id, SessionId, Tick};
 
 use super::debts::{Debts, Owed};
 use super::liveness::Liveness;
@@ -23,7 +23,7 @@ struct FlushRequest {
     /// The highest nonce that the writer has answered.
     answered: u64,
     /// The nonce in flight, and when it was last sent.
-    asked: Option<(u64, ServiceTime)>,
+    asked: Option<(u64, Tick)>,
     /// When the writer last said that it is keeping its writes, and whether the store is full.
     keeping: Option<(u64, bool)>,
 }
@@ -83,11 +83,11 @@ impl Callbacks {
             return Ok(());
         }
         self.debts.incur(cx, id, writer, Owed::Flush(read.arrived));
-        let is_overdue = |(_, sent)| cx.served().since(sent) >= cx.timing().callback_resend();
+        let is_overdue = |(_, sent)| cx.now() - sent >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
         {
-            request.asked = Some((self.arrivals, cx.served()));
+            request.asked = Some((self.arrivals, cx.now()));
             client.send(ToClient::FlushRequest { id, nonce: self.arrivals }, &mut cx.io);
         }
         Err(Wait::File(id))

@@ -33,7 +33,8 @@ pub struct Liveness {
 impl Liveness {
     /// Whether readers of `id` may stop waiting for the session that has the right to buffer it.
     pub fn is_silent(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
-        self.is_unheard(cx, sessions, id, writer)
+        (self.is_unheard(cx, sessions, id, writer)
+            || is_unheard_while_refused(cx, sessions, id, writer))
             && !self.unnotified.iter().any(|it| it.writers.contains(&writer))
     }
 
@@ -174,6 +175,14 @@ impl Liveness {
         assert!(cx.state.own.holds.values().all(|hold| hold.heard <= cx.served()));
         assert!(self.unnotified.iter().all(|it| it.since <= cx.served() && !it.writers.is_empty()));
     }
+}
+
+/// Service time stands still while the store refuses the log, but the shard still listens. The
+/// writers of a region that is leaving may have been sent to its importer, and so do not count.
+fn is_unheard_while_refused(cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
+    let heard = sessions.of(writer).map(ClientSession::heard_at).unwrap_or_default();
+    let since = cx.stored_state_since().filter(|_| cx.is_in_stored_state() && !cx.is_leaving(id));
+    since.is_some_and(|since| cx.now() - since.max(heard) >= cx.timing().writer_silence())
 }
 
 #[cfg(test)]

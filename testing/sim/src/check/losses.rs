@@ -1,12 +1,13 @@
 //! A call on a file fails only for a reason that the promises allow, and only while that lasts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_client::Error;
-use baton_protocol::Error as Refusal;
+use baton_protocol::{Error as Refusal, Id, Name};
 
 use super::{Verdict, violation};
-use crate::history::{Ask, Call, History, Told};
+use crate::history::{Ask, Call, History, Told, Victim};
 
 pub(super) fn check(history: &History) -> Verdict {
     a_lost_handle_stays_lost(history)?;
@@ -15,6 +16,9 @@ pub(super) fn check(history: &History) -> Verdict {
         let expired = || history.may_have_expired(call.client, call.end);
         let on_open_file = call.ask.handle().is_some() || call.ask.is_sync();
         let (allowed, what) = match error {
+            _ if error.is_refusal_by_the_store() && needs_nothing_unstored(history, call) => {
+                (false, "the store failed a read that needed none of the changes that it refused")
+            }
             Error::Lost => (expired(), "a client that was reachable lost its write lease"),
             Error::Refused(Refusal::Stale) if on_open_file => (
                 expired() || was_freed_with_kept_writes(history, call),
@@ -48,6 +52,44 @@ pub(super) fn check(history: &History) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether the call is a read that must go on while the store takes no writes. It need not if a shard
+/// may have wanted a successor, or if a change of what it reads may have been under way.
+fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
+    let is_read = |ask: &Ask| {
+        matches!(ask, Ask::Read { .. } | Ask::Stat { .. } | Ask::Lookup { .. } | Ask::List { .. })
+    };
+    let has_lost_a_server = !history.troubled(Victim::Service, Duration::ZERO..read.end).is_zero();
+    if !is_read(&read.ask) || has_lost_a_server || history.store_refused_reads {
+        return false;
+    }
+    let of_the_store =
+        history.troubles.iter().filter(|it| matches!(it.victim, Victim::Store | Victim::Room));
+    let onset = of_the_store.map(|it| it.during.start).min().unwrap_or_default();
+    let is_in = |dir: &Id| match &read.ask {
+        Ask::Lookup { dir: read, .. } | Ask::List { dir: read } => read == dir,
+        _ => false,
+    };
+    // A change of names that spans shards hides its names and its inodes until it has its verdict.
+    let hides = |(dir, name): (&Id, &Name)| match &read.ask {
+        Ask::Lookup { name: read, .. } => is_in(dir) && read == name,
+        Ask::List { .. } => is_in(dir),
+        _ => true,
+    };
+    let concerns = |change: &Call| match &change.ask {
+        Ask::Create { dir, .. } => {
+            history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
+        }
+        Ask::Link { dir, name, .. } | Ask::Remove { dir, name, .. } => hides((dir, name)),
+        Ask::Rename { from, to, .. } => hides((&from.0, &from.1)) || hides((&to.0, &to.1)),
+        ask => {
+            !is_read(ask) && ask.file().is_some_and(|it| read.ask.file() == Some(it) || is_in(&it))
+        }
+    };
+    let is_recent =
+        |it: &&Call| it.start < read.end && onset.saturating_sub(history.leases.write) < it.end;
+    !history.calls.iter().filter(is_recent).any(concerns)
 }
 
 /// A file that is removed while its writes are kept is freed unless another client holds it, and a

@@ -118,7 +118,11 @@ impl Cluster {
             .apply(Machine::Director, &baton_shard::format(Timestamp(0)))
             .expect("an empty store");
         let cluster = Cluster(Rc::new(Shared {
-            history: RefCell::new(History { leases: settings.leases, ..History::default() }),
+            history: RefCell::new(History {
+                leases: settings.leases,
+                buffers_names: settings.buffer_names,
+                ..History::default()
+            }),
             events: RefCell::default(),
             servers: RefCell::new(vec![None; settings.servers]),
             running: RefCell::default(),

@@ -4,12 +4,19 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use baton_client::{Access, Error};
-use baton_protocol::Kind;
 use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
-use baton_sim::nodes::name;
-use baton_sim::world::{Refusing, Room, Rule, Traffic, ms, secs, sleep, within};
+use baton_protocol::sabotage::Defence;
+use baton_protocol::store::StoreOp;
+use baton_protocol::{Kind, Timestamp};
+use baton_sim::faults::both_ways;
+use baton_sim::history::Victim;
+use baton_sim::nodes::{Actor, Settings, name};
+use baton_sim::world::{
+    Gate, Machine, Refusing, Room, Rule, Traffic, ms, secs, sleep, within, world,
+};
 use futures::future::join_all;
 
+use crate::defences::needs_with;
 use crate::stage::*;
 
 async fn failure_of<T>(call: impl Future<Output = Result<T, Error>>) -> Error {
@@ -88,5 +95,169 @@ fn a_store_that_is_only_silent_fails_nothing() {
         let stalled = stage.cluster.stall_store(2 * WRITE_LEASE);
         file.write(0..1).await.and(file.sync().await).unwrap();
         stalled.heal();
+    });
+}
+
+/// Looks at everything in the shot, and fails if any of that fails or is late.
+async fn look_around(stage: &Stage, reader: &Actor) {
+    let look = async {
+        reader.stat(stage.shot).await.unwrap();
+        assert_eq!(reader.list(stage.shot).await.unwrap().len(), 1);
+        assert!(reader.lookup(stage.shot, &name("file")).await.unwrap().is_some());
+        reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
+    };
+    within(ms(3200), look).await.expect("the reads are still waiting");
+}
+
+#[test]
+fn reads_go_on_past_changes_that_are_not_stored() {
+    for witnesses in [false, true] {
+        tell_with(Settings { witnesses, ..Settings::default() }, async move |stage| {
+            let (maker, reader) = (stage.bystander().await, stage.cluster.client());
+            maker.utimens(stage.file, Timestamp(1)).await.unwrap();
+            let full = stage.cluster.fill_store(Room::None);
+            // Nothing after a move is answered early.
+            let mover = stage.cluster.client();
+            let anchor = stage.anchors[1];
+            drop(mover.spawn(async move |it| it.client.move_dir(anchor, B).await));
+            sleep(ms(50)).await;
+            let (shot, file) = (stage.shot, stage.file);
+            drop(maker.spawn(async move |it| it.create(shot, &name("new"), Kind::Directory).await));
+            drop(maker.spawn(async move |it| it.truncate(file, 1).await));
+            sleep(ms(50)).await;
+            reader.stat(shot).await.unwrap();
+            assert_eq!(reader.list(shot).await.unwrap().len(), 1);
+            if !witnesses {
+                look_around(&stage, &reader).await;
+            }
+            full.heal();
+            sleep(READ_LEASE).await;
+            assert_eq!(reader.list(shot).await.unwrap().len(), 2, "the stored state was cached");
+        });
+    }
+}
+
+fn is_append_of(shard: &'static str) -> impl Fn(Traffic) -> bool {
+    move |traffic| {
+        matches!(traffic, Traffic::Stored { op: StoreOp::Put { key, body, .. }, .. }
+            if key.starts_with(shard) && body.len() > HEARTBEAT_BYTES)
+    }
+}
+
+const HEARTBEAT_BYTES: usize = 26;
+
+#[test]
+fn a_subtree_is_read_wherever_the_store_has_stopped_its_move() {
+    // The export is refused, or the import is, or the bundle comes only when the importer knows that.
+    for (is_exported, delay) in [(false, ms(0)), (true, ms(0)), (true, ms(2600))] {
+        tell(async move |stage| {
+            let (reader, newcomer) = (stage.reader().await, stage.cluster.client());
+            stage.operator.utimens(stage.file, Timestamp(1)).await.unwrap();
+            let (shot, stored, bundle) = (stage.shot, Gate::default(), Gate::default());
+            let export = is_exported.then(|| Rule::hold(&stored, is_append_of("log/1/")));
+            let mut full = (!is_exported).then(|| stage.cluster.fill_store(Room::None));
+            drop(stage.operator.spawn(async move |it| it.client.move_dir(shot, B).await));
+            if is_exported {
+                stored.reached().await;
+                full = Some(stage.cluster.fill_store(Room::None));
+            }
+            let late = Rule::hold(&bundle, move |it| {
+                is_exported && matches!(it, Traffic::Peer { from: A, to: B })
+            });
+            drop(export);
+            stored.open();
+            sleep(delay).await;
+            drop(late);
+            bundle.open();
+            for _ in 0..3 {
+                join_all([&reader, &newcomer].map(|it| look_around(&stage, it))).await;
+                sleep(READ_LEASE).await;
+            }
+            assert_eq!(stage.cluster.host(B).status().subtrees.contains(&shot), is_exported);
+            full.unwrap().heal();
+            sleep(READ_LEASE).await;
+            // The exporter must not keep the pages that it has read meanwhile.
+            stage.publish().await;
+            sleep(WRITE_LEASE).await;
+            stage.move_to(A).await;
+            look_around(&stage, &newcomer).await;
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_dies_while_the_log_is_refused_falls_silent() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(2 * READ_LEASE).await;
+        look_around(&stage, &stage.operator).await;
+        stage.cluster.kill_client(&writer);
+        look_around(&stage, &stage.operator).await;
+        full.heal();
+    });
+}
+
+#[test]
+fn a_refusal_that_is_known_is_not_waited_for_again() {
+    for refusing in [Refusing::Blocks, Refusing::Writes] {
+        tell(async move |stage| {
+            let (writer, file) = stage.writer();
+            let other = writer.create_open(stage.shot, &name("other")).await.unwrap();
+            file.write(0..40).await.and(other.write(0..40).await).unwrap();
+            let refusing = stage.cluster.make_store_refuse(refusing);
+            failure_of(file.sync()).await;
+            let reader = stage.operator.open(stage.file, Access::Read);
+            let took = timed(async {
+                for _ in 0..2 {
+                    failure_of(reader.read(0..1)).await;
+                    failure_of(other.sync()).await;
+                    failure_of(file.sync()).await;
+                }
+            });
+            let took = took.await;
+            assert!(took < READ_LEASE, "{took:?}");
+            refusing.heal();
+        });
+    }
+}
+
+/// An append was stored although its writer was told otherwise, so a successor shows it at once.
+#[test]
+fn the_stored_state_is_not_shown_once_a_successor_may_show_more() {
+    let settings = Settings { rumour: secs(60), ..Settings::default() };
+    needs_with(settings, Defence::StoredReadsConfirmTheClaim, "went back", async |stage| {
+        let (reader, old) = (stage.bystander().await, Machine::Server(stage.server_of(A)));
+        let full = stage.cluster.fill_store(Room::None);
+        failure_of(stage.operator.create(stage.shot, &name("new"), Kind::File)).await;
+        let appends = Rc::new(RefCell::new(Vec::new()));
+        let (record, gate) = (appends.clone(), Gate::default());
+        let recorder = Rule::watch(move |traffic| match traffic {
+            Traffic::Store { op, .. } if op.key().starts_with("log/1/") => {
+                record.borrow_mut().push(op.clone());
+            }
+            _ => {}
+        });
+        sleep(READ_LEASE / 2).await;
+        drop(recorder);
+        assert_eq!(reader.list(stage.shot).await.unwrap().len(), 1);
+
+        let deaf =
+            Rule::hold(&gate, move |it| matches!(it, Traffic::Store { by, .. } if by == old));
+        let ways = both_ways(old, stage.cluster.servers().filter(|other| *other != old));
+        let cut = stage.cluster.cut("fault: server cut from peers", Victim::Service, ways);
+        full.heal();
+        appends.take().iter().for_each(|append| drop(world().store.apply(old, append)));
+        stage.cluster.start_rival(A, stage.server_of(B));
+        sleep(ms(200)).await;
+        assert!(stage.cluster.hosts(A).iter().any(|it| it.status().serving));
+        if let Some(Ok(names)) = within(READ_LEASE, reader.list(stage.shot)).await {
+            assert_eq!(names.len(), 2, "the directory went back");
+        }
+        drop(deaf);
+        gate.open();
+        cut.heal();
+        stage.cluster.break_client_links(&reader, anything);
     });
 }
