@@ -1,6 +1,6 @@
 //! What has been asked and not yet answered. A request is sent until its outcome is certain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Request, ToShard};
@@ -51,6 +51,8 @@ pub(crate) struct Pending {
     pub withdrawn: Option<StoreRefusal>,
     /// Its caller has been given an error, and will not hear whether the change was made.
     pub is_abandoned: bool,
+    /// It has been sent ahead of its time, because a call has come to wait behind it.
+    pub is_hurried: bool,
     /// The link that it went by, if there has been just one.
     only_link: Option<LinkId>,
     /// `None` while it rests after a redirect.
@@ -76,6 +78,8 @@ pub(crate) struct Requests {
     handled: BTreeMap<Cap, u32>,
     /// The permit of each handle that has one. It goes with every request about its file.
     permits: BTreeMap<(Id, Handle), Permit>,
+    /// The requests that rest because the store refuses their shard, by target.
+    stranded: BTreeSet<(Id, Seq)>,
     last: Seq,
     /// Some change has been taken as refused on a shard's word alone, without a stored record.
     has_voided: bool,
@@ -90,6 +94,7 @@ impl Requests {
             lanes: BTreeMap::new(),
             handled: BTreeMap::new(),
             permits: BTreeMap::new(),
+            stranded: BTreeSet::new(),
             last: Seq(0),
             has_voided: false,
             read_lease,
@@ -108,6 +113,7 @@ impl Requests {
             trusted: true,
             withdrawn: None,
             is_abandoned: false,
+            is_hurried: false,
             only_link: None,
             lane: None,
             due: Tick(0),
@@ -157,6 +163,7 @@ impl Requests {
     /// Sends it to its probable owner, as soon as there is a link with room.
     pub fn dispatch(&mut self, turn: &mut Turn, links: &mut Links, seq: Seq) {
         let Some(pending) = self.pending.get_mut(&seq) else { return };
+        self.stranded.remove(&(pending.op.target(), seq));
         let shard = self.map.owner(pending.op.target());
         let left = pending.lane.replace(shard).filter(|left| *left != shard);
         pending.due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
@@ -249,6 +256,7 @@ impl Requests {
         self.pending.get(&seq)?.first_sent?;
         let left = self.leave_lane(seq);
         let pending = self.pending.remove(&seq)?;
+        self.stranded.remove(&(pending.op.target(), seq));
         for cap in &pending.handled {
             match self.handled.get_mut(cap) {
                 Some(count @ 2..) => *count -= 1,
@@ -313,9 +321,21 @@ impl Requests {
         pending.first_sent?;
         pending.due = turn.now + self.read_lease / 4;
         turn.wake_by(pending.due);
+        self.stranded.insert((pending.op.target(), seq));
         self.leave_lane(seq);
         self.pump(turn, links, by.shard);
         self.pending.get_mut(&seq)
+    }
+
+    /// A call is about to wait for the file. If it would wait for a request that [rests](Self::rest),
+    /// that is sent now, so that a refusal which is known already costs one round trip.
+    pub fn hurry(&mut self, turn: &mut Turn, links: &mut Links, id: Id) {
+        let about = |id| self.stranded.range((id, Seq(0))..=(id, Seq(u64::MAX))).next();
+        let any = || self.stranded.first().filter(|_| turn.write_lease.is_in_doubt(turn.now));
+        if let Some(&(_, seq)) = about(id).or_else(|| about(id.home())).or_else(any) {
+            self.pending.get_mut(&seq).expect("it rests").is_hurried = true;
+            self.dispatch(turn, links, seq);
+        }
     }
 
     /// Sends the watermark, so that no stray copy of a void change passes for a new one. A successor
@@ -385,6 +405,7 @@ impl Requests {
     pub fn check_invariants(&self) {
         let handled = self.pending.values().map(|pending| pending.handled.len()).sum::<usize>();
         assert_eq!(handled, self.handled.values().sum::<u32>() as usize);
+        assert!(self.stranded.iter().all(|(_, seq)| self.pending[seq].lane.is_none()));
         assert!(self.pending.last_key_value().is_none_or(|(seq, _)| *seq <= self.last));
     }
 }

@@ -23,9 +23,14 @@ impl Core {
         let (turn, links) = (&mut session.turn, &mut session.links);
         let Some(pending) = session.requests.rest(turn, links, (link, seq)) else { return };
         let (id, purpose) = (pending.op.target(), pending.purpose);
+        let is_hurried = std::mem::take(&mut pending.is_hurried);
         if purpose.caller().is_none() {
             self.stranded.insert(id, why);
-            turn.wake_by(turn.now + session.config.leases.read / 16);
+            turn.wake_by(if is_hurried {
+                turn.now
+            } else {
+                turn.now + session.config.leases.read / 16
+            });
         }
         if !has_caller(&self.files, purpose) {
             return;

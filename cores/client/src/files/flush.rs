@@ -237,6 +237,7 @@ impl File {
     /// Tells `waiter` when all that has been written so far is committed, lost or kept.
     pub fn flush_and_wait(&mut self, session: &mut Session, waiter: Waiter) {
         let Some(waiter) = self.answer_if_kept(session, waiter) else { return };
+        session.requests.hurry(&mut session.turn, &mut session.links, self.id);
         self.seal(session);
         match self.batches.back_mut() {
             _ if self.unregistered > 0 => self.after_async_creates.push(waiter),

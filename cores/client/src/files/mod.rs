@@ -167,6 +167,7 @@ impl Files {
 
     fn submit(&mut self, session: &mut Session, id: Id, job: Job) {
         self.entry(session, id);
+        session.requests.hurry(&mut session.turn, &mut session.links, id);
         self.update(session, id, |file, session| {
             // It will wait for kept writes, or behind a job that does, until the store has answered.
             if !job.is_write_back() && (!job.overtakes_kept_writes() || !file.jobs.is_empty()) {

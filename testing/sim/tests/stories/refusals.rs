@@ -214,10 +214,11 @@ fn a_refusal_that_is_known_is_not_waited_for_again() {
                     failure_of(reader.read(0..1)).await;
                     failure_of(other.sync()).await;
                     failure_of(file.sync()).await;
+                    failure_of(file.write(0..40)).await;
                 }
             });
             let took = took.await;
-            assert!(took < READ_LEASE, "{took:?}");
+            assert!(took < READ_LEASE / 4, "{took:?}");
             refusing.heal();
         });
     }
