@@ -16,6 +16,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Old nodes](old-nodes.md) | Telling what came before an expiry, and who has been killed, without watching threads |
 | [Lost writes](lost-writes.md) | Which calls report a loss, and for how long |
 | [Kept writes](kept-writes.md) | Why a full store drops nothing, how truncates and removals overtake what is kept, and how a loss ends |
+| [Reading while the log is refused](stored-reads.md) | Why a shard looks back past its unstored edits, who serves a subtree whose move has stopped, and why a refusal is paid for once |
 | [The handoff](handoff.md) | A move that waits for no client, and what a review found in it |
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |

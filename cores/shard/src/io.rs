@@ -238,6 +238,11 @@ impl Io {
         self.refused.iter().find(|(purpose, _)| needed(*purpose)).map(|(_, cause)| *cause)
     }
 
+    pub fn has_just_refused(&self, needed: impl Fn(Purpose) -> bool) -> bool {
+        let mut all = self.pending.values().chain(self.backing_off.iter().map(|(_, it)| it));
+        all.any(|pending| pending.refusal.is_some() && needed(pending.purpose))
+    }
+
     pub fn retry(&mut self, now: Tick) {
         let due: Vec<_> = self.backing_off.extract_if(.., |(at, _)| *at <= now).collect();
         for (_, pending) in due {

@@ -4,6 +4,8 @@
 //! that leaves on purpose can tell its successor. The shard goes on serving, but extends no lease
 //! beyond the latest that it has given already. When that has run out it stops serving, and says so
 //! in the log.
+//!
+//! No successor can start while the store refuses writes, so a resignation waits for that to end.
 
 use baton_protocol::Tick;
 use baton_protocol::sabotage::{Defence, is_off};
@@ -38,6 +40,11 @@ impl Resignation {
     }
 
     pub fn advance(&mut self, cx: &mut Context, clients: &mut Clients) {
+        if matches!(self, Resignation::Asked | Resignation::Lapsing(_)) && cx.is_append_refused() {
+            cx.promise_again();
+            *self = Resignation::Asked;
+            return;
+        }
         if *self == Resignation::Asked {
             let until = last_lease(cx, &clients.sessions);
             cx.promise_no_more_than(until);

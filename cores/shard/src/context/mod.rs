@@ -144,6 +144,11 @@ impl Context {
         })
     }
 
+    /// Whether the store has said no to the last try of an append, however briefly.
+    pub fn is_append_refused(&self) -> bool {
+        self.io.has_just_refused(|purpose| matches!(purpose, Purpose::Log(LogIo::Append(_))))
+    }
+
     /// How many pages the store has room to hold twice, as it must while they are written back.
     pub fn pages_to_copy(&self) -> usize {
         (self.share_of_room / self.config.limits.page_bytes).max(1)
@@ -321,5 +326,10 @@ impl Context {
     /// Caps the shard's own lease, and with it all its clients' leases.
     pub fn promise_no_more_than(&mut self, until: Tick) {
         self.log.0.promise_no_more_than(until);
+    }
+
+    /// Lifts that cap. No successor may have been told of it.
+    pub fn promise_again(&mut self) {
+        self.log.0.promise_again();
     }
 }

@@ -260,6 +260,10 @@ impl Log {
         (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
     }
 
+    pub fn promise_again(&mut self) {
+        self.last_promise.take_if(|_| !self.is_winding_up);
+    }
+
     /// How far a client's lease may reach.
     pub fn lease_until(&self) -> Tick {
         let until = self.promised_until.max(self.unclaimed_until);

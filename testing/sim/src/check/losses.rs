@@ -60,7 +60,9 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
     let is_read = |ask: &Ask| {
         matches!(ask, Ask::Read { .. } | Ask::Stat { .. } | Ask::Lookup { .. } | Ask::List { .. })
     };
-    let has_lost_a_server = !history.troubled(Victim::Service, Duration::ZERO..read.end).is_zero();
+    let has_lost_a_server = [Victim::Service, Victim::AllClients]
+        .into_iter()
+        .any(|it| !history.troubled(it, Duration::ZERO..read.end).is_zero());
     if !is_read(&read.ask) || has_lost_a_server || history.store_refused_reads {
         return false;
     }

@@ -8,6 +8,7 @@ use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
 use baton_protocol::{Kind, Timestamp};
+use baton_shard::Input;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Actor, Settings, name};
@@ -195,6 +196,19 @@ fn a_writer_that_dies_while_the_log_is_refused_falls_silent() {
         look_around(&stage, &stage.operator).await;
         stage.cluster.kill_client(&writer);
         look_around(&stage, &stage.operator).await;
+        full.heal();
+    });
+}
+
+#[test]
+fn a_shard_that_was_resigning_reads_on() {
+    tell(async |stage| {
+        let reader = stage.reader().await;
+        stage.cluster.host(A).tell(Input::Resign);
+        sleep(ms(100)).await;
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(2 * READ_LEASE).await;
+        look_around(&stage, &reader).await;
         full.heal();
     });
 }

@@ -1,0 +1,44 @@
+# Reading while the store refuses the log
+
+## The problem
+With the reserve gone, or the store read-only, the independent check found whole subtrees unreadable for as long as that lasted: 936 failed reads in one run and 267 in its short run, of files that nobody had written.
+
+We first blamed moves, since a region whose export or import is not stored had no shard to serve it. That was true, but it was the smaller part. In the short run the library read every file, and only the mounts failed.
+A mount asks for the attributes of each directory on a path. One `mkdir` that a shard had accepted in the first two seconds, and could not store, made those attributes unshowable, and so closed everything below.
+
+## The options
+| While the log is refused | Why not |
+|---|---|
+| Show the shard's own state | A crash would take back what readers had seen |
+| Undo the unstored edits for good | A refused append may have been stored, or may be by its next try |
+| Keep a second copy of the state that follows the store | Every change would be applied twice, and all dirty keys held twice, for the sake of a rare fault |
+| Replay the log into a second copy when it is needed | That takes as long as a takeover, and lacks the early answers |
+| Let the importer serve a bundle, and do nothing else | It leaves the directories closed |
+| **Keep what each unstored edit has replaced, and work the stored state out when it is needed** | Each changed key costs one more lookup and a place in a queue |
+
+Moves then need two rules and no new message: an unstored export is taken back, and an import is not. [protocol.md](../docs/protocol.md#while-the-store-refuses-the-log) has the argument.
+An answer that depends on no unstored edit is given as before, and may be cached. The others are not cached, and each costs a read of the claim, which those that wait together share.
+
+The claim's lease is not enough for them. It keeps a successor from *changing* anything, but the successor answers reads at once, and may have found a record that its predecessor believes refused.
+`StoredReadsConfirmTheClaim` shows a directory going back without that read.
+
+## Paying for a refusal once
+Calls took up to 4.7 s to fail, against a bound of 4 s, because their steps each waited.
+
+| Wait | Now |
+|---|---|
+| Every read waited a quarter of a read lease before it was dropped, in case a writer answered | It waits only for a writer, or for a bundle |
+| A call waited for the next repeat of its file's stranded request, up to 0.6 s | That request is sent at once |
+| Each upload took a read lease to believe a refusal | The client's uploads share what they have found out |
+| An `open` waited half a read lease for a hold that could not be logged | It waits for the shard's word |
+
+The first refusal still takes a read lease to confirm, since keys may be being replaced.
+
+## What the simulator found
+Its checker now fails a read that the store refuses although no change of what it reads was under way. That found a shard which had begun to resign just before the refusal. It had capped its leases, could not log its leaving, and served nobody.
+A resignation now waits for the store.
+
+A listing also failed because it carried, unasked, the inode of a file with an unstored truncate. Answers from the stored state carry only what was asked for.
+
+## What is left
+A transaction between shards hides its names and inodes until its verdict is logged. The other shard may have shown its half already, so those reads still fail.
