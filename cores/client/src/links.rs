@@ -84,6 +84,10 @@ impl Links {
         Some(self.peers.get(&shard)?.link.as_ref()?.id)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = LinkId> {
+        self.peers.keys().filter_map(|shard| self.current(*shard))
+    }
+
     pub fn lease_until(&self, link: LinkId) -> Tick {
         let current = self.peers.get(&link.shard).and_then(|peer| peer.link.as_ref());
         current.filter(|current| current.id == link).map_or(Tick(0), |link| link.lease_until)

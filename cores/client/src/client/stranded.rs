@@ -15,6 +15,7 @@ use crate::LinkId;
 use crate::error::StoreRefusal;
 use crate::files::Files;
 use crate::requests::Purpose;
+use crate::session::Session;
 
 impl Core {
     /// The shard has dropped a request.
@@ -45,7 +46,9 @@ impl Core {
             let (outcome, facts, lease) = (Err(Refusal::Withdrawn), Vec::new(), Default::default());
             self.replied(link, Reply { seq, outcome, facts, lease, early: None });
             if is_void {
-                self.session.requests.tell_of_voided(&mut self.session.turn, link);
+                // Its target may be on its way to any other shard.
+                let Session { turn, links, requests, .. } = &mut self.session;
+                links.all().for_each(|link| requests.tell_of_voided(turn, link));
             }
         } else if fate != Fate::Unmade {
             pending.is_abandoned = true;

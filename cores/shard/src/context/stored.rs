@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use baton_protocol::{Id, Region, Tick};
 
 use super::Context;
-use crate::state::{Edit, Lsn, State, Undo};
+use crate::state::{Edit, ExportedState, Lsn, State, Undo};
 
 #[derive(Default)]
 pub(super) struct Unstored {
@@ -55,8 +55,8 @@ impl Context {
         self.log.durable.max(self.log.witnesses.witnessed())
     }
 
-    /// The regions whose export is not known to be stored, so that no bundle has left.
-    pub fn unstored_exports(&self) -> impl Iterator<Item = &Region> {
+    /// The exports that are not known to be stored, so that their bundles have not left.
+    pub fn unstored_exports(&self) -> impl Iterator<Item = &ExportedState> {
         let undos = self.unstored.undos.iter().take_while(|_| !self.state.outbox.is_empty());
         let unstored = undos.filter(|(lsn, _)| *lsn > self.log.durable);
         unstored.filter_map(|(_, undo)| undo.exported(&self.state))
@@ -71,7 +71,8 @@ impl Context {
         if is_needed && self.unstored.view.is_none() {
             let undos = self.unstored.undos.iter().rev().map(|(_, undo)| undo);
             let state = self.state.as_of(through, undos);
-            let (leaving, since) = (self.unstored_exports().cloned().collect(), self.now());
+            let (leaving, since) =
+                (self.unstored_exports().map(|it| it.region.clone()).collect(), self.now());
             self.unstored.view = Some(View { state, through: Some(through), leaving, since });
         }
         old.map_or_else(Vec::new, |view| view.leaving)

@@ -49,7 +49,7 @@ impl Handler<'_> {
         } else {
             Fate::Unmade
         };
-        if fate == Fate::Void {
+        if fate == Fate::Void && self.cx.owns(admitted.request.op.target()) {
             self.queue_refusal(admitted);
         }
         let client = self.clients.sessions.get_mut(admitted.client).expect("it is linked");
@@ -75,7 +75,7 @@ impl Handler<'_> {
     /// While an export waits for the store, its importer could only send requests back.
     pub(super) fn is_caught_in_a_move(&self, id: Id) -> bool {
         self.cx.log.stalled_for(self.cx.now()) >= self.cx.timing().healthy_append()
-            && self.cx.unstored_exports().any(|region| region.contains(&id))
+            && self.cx.unstored_exports().any(|it| it.region.contains(&id))
     }
 
     /// Guards against a network that repeats an old copy. The queue is bounded, and beyond that only
@@ -111,12 +111,20 @@ impl Handler<'_> {
     }
 
     fn fate_of_change(&self, admitted: &Admitted) -> Fate {
-        let (request, own) = (&admitted.request, &self.cx.state.own);
+        let (request, state) = (&admitted.request, &self.cx.state);
         let (id, call) = (request.op.target(), admitted.call());
-        // What is known of a change moves with its target.
-        let is_unmade = self.cx.owns(id)
-            && matches!(own.progress(call, None, request.answered_below), Progress::New)
-            && !own.transactions.contains_key(&(id, call));
+        // What is known of a change moves with its target, but no further than the outbox until the
+        // export is stored.
+        let known = match self.cx.owns(id) {
+            true => Some(&state.own),
+            false => {
+                self.cx.unstored_exports().find(|it| it.region.contains(&id)).map(|it| &it.subtree)
+            }
+        };
+        let is_unmade = known.is_some_and(|known| {
+            matches!(known.progress(call, None, request.answered_below), Progress::New)
+                && !known.transactions.contains_key(&(id, call))
+        });
         match is_unmade {
             true if request.is_withdrawn() => Fate::Void,
             true => Fate::Unmade,

@@ -103,7 +103,7 @@ impl Routing {
         self.announcements += 1;
         let version = (cx.log.term, self.announcements);
         // If the store never takes an export, the region is still read here.
-        let leaving = cx.unstored_exports().map(|region| region.root);
+        let leaving = cx.unstored_exports().map(|it| it.region.root);
         Subtrees { version, roots: cx.state.ownership.roots().into_iter().chain(leaving).collect() }
     }
 

@@ -2,10 +2,12 @@
 //!
 //! Only what a read looks at can be taken back: keys, holds, backlogs, intents and ownership.
 
-use baton_protocol::{Id, Region, SessionId, ShardId};
+use baton_protocol::{Id, SessionId, ShardId};
 
 use super::dirty::Entry;
-use super::{Backlog, Call, Edit, Hold, Intent, Lsn, ServiceTime, State, SubtreeState, set};
+use super::{
+    Backlog, Call, Edit, ExportedState, Hold, Intent, Lsn, ServiceTime, State, SubtreeState, set,
+};
 use crate::format::Key;
 
 /// What one edit has replaced.
@@ -38,10 +40,10 @@ impl Undo {
         })
     }
 
-    /// The region that the edit has given away.
-    pub fn exported<'a>(&self, state: &'a State) -> Option<&'a Region> {
+    /// What the edit has given away.
+    pub fn exported<'a>(&self, state: &'a State) -> Option<&'a ExportedState> {
         let Undo::Export(to) = self else { return None };
-        Some(&state.outbox[to].1.region)
+        Some(&state.outbox[to].1)
     }
 }
 

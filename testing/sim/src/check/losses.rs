@@ -1,7 +1,6 @@
 //! A call on a file fails only for a reason that the promises allow, and only while that lasts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use baton_client::Error;
 use baton_protocol::{Error as Refusal, Id, Name};
@@ -60,9 +59,9 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
     let is_read = |ask: &Ask| {
         matches!(ask, Ask::Read { .. } | Ask::Stat { .. } | Ask::Lookup { .. } | Ask::List { .. })
     };
-    let has_lost_a_server = [Victim::Service, Victim::AllClients]
-        .into_iter()
-        .any(|it| !history.troubled(it, Duration::ZERO..read.end).is_zero());
+    let mut earlier = history.troubles.iter().filter(|it| it.during.start < read.end);
+    let has_lost_a_server =
+        earlier.any(|it| matches!(it.victim, Victim::Service | Victim::AllClients));
     if !is_read(&read.ask) || has_lost_a_server || history.store_refused_reads {
         return false;
     }

@@ -174,6 +174,11 @@ fn a_subtree_is_read_wherever_the_store_has_stopped_its_move() {
                 join_all([&reader, &newcomer].map(|it| look_around(&stage, it))).await;
                 sleep(READ_LEASE).await;
             }
+            let late = name("late");
+            assert_eq!(
+                failure_of(newcomer.create(shot, &late, Kind::File)).await,
+                Error::StoreFull
+            );
             assert_eq!(stage.cluster.host(B).status().subtrees.contains(&shot), is_exported);
             full.unwrap().heal();
             sleep(READ_LEASE).await;
