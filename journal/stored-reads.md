@@ -40,5 +40,9 @@ A resignation now waits for the store.
 
 A listing also failed because it carried, unasked, the inode of a file with an unstored truncate. Answers from the stored state carry only what was asked for.
 
+Changes in a region whose export was stuck all ended as "outcome unknown", 145 of them in one run, until the checker of names could no longer search their orders. The exporter has the region's completion records in its outbox, so it now refuses them for good.
+
+On real mounts, the one without a loop device still failed. It declines early answers, and the last of those are never stored. It cannot be shown an older state than others have seen, so its reads may now be early while the log is refused.
+
 ## What is left
 A transaction between shards hides its names and inodes until its verdict is logged. The other shard may have shown its half already, so those reads still fail.

@@ -152,7 +152,7 @@ pub enum ToShard {
     Deadline(Deadline),
     /// Asks the shard to store the edits up to this mark now. Answered by [`ToClient::Settled`].
     Settle(LogMark),
-    /// First on a link, from a session that wants no early replies.
+    /// First on a link, from a session that wants no early replies, except to reads that would fail.
     WaitForStore,
     /// The answer to `Overdue`, from a client that is doing what it can.
     Flushing {

@@ -98,6 +98,9 @@ impl Handler<'_> {
                     (Err(Halt::Refuse(Error::Kept { is_full })), Op::GetAttr { .. }) => {
                         outcome = Outcome::Kept { is_full };
                     }
+                    // A delegation lets its holder add names, and never take one away.
+                    (Err(Halt::Refuse(Error::Kept { .. })), Op::Lookup { name, .. })
+                        if self.draft().name(id, name.hashed())?.is_some() => {}
                     (seen, _) => seen?,
                 }
             }

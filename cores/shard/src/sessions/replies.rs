@@ -43,7 +43,9 @@ impl Sessions {
         let shows_contents = reply.facts.iter().any(|fact| self.shows_unstored_contents(fact));
         let Some(client) = self.all.get_mut(&id) else { return };
         client.window.reply_made(reply.bulk_bytes());
-        let keeper = if client.early.is_refused || shows_contents { Keeper::Store } else { keeper };
+        // While the store refuses the log, an early answer to a read is the only one that there can be.
+        let declines = client.early.is_refused && cx.stored_state_since().is_none();
+        let keeper = if declines || shows_contents { Keeper::Store } else { keeper };
         if may_reveal(cx, (keeper, after)) {
             return send(cx, client, reply, after);
         }

@@ -114,7 +114,8 @@ async fn look_around(stage: &Stage, reader: &Actor) {
 fn reads_go_on_past_changes_that_are_not_stored() {
     for witnesses in [false, true] {
         tell_with(Settings { witnesses, ..Settings::default() }, async move |stage| {
-            let (maker, reader) = (stage.bystander().await, stage.cluster.client());
+            let maker = stage.bystander().await;
+            let reader = stage.cluster.client_with(0, |options| options.dirsync = true);
             maker.utimens(stage.file, Timestamp(1)).await.unwrap();
             let full = stage.cluster.fill_store(Room::None);
             // Nothing after a move is answered early.
@@ -201,6 +202,20 @@ fn a_writer_that_dies_while_the_log_is_refused_falls_silent() {
         look_around(&stage, &stage.operator).await;
         stage.cluster.kill_client(&writer);
         look_around(&stage, &stage.operator).await;
+        full.heal();
+    });
+}
+
+#[test]
+fn names_that_exist_are_found_beside_creates_that_are_kept() {
+    tell_with(Settings { buffer_names: true, ..Settings::default() }, async |stage| {
+        let maker = stage.cluster.client();
+        let dir = maker.create(stage.shot, &name("frames"), Kind::Directory).await.unwrap().id;
+        maker.create(dir, &name("old"), Kind::File).await.and(maker.sync_all().await).unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        maker.create(dir, &name("new"), Kind::File).await.unwrap();
+        assert!(stage.operator.lookup(dir, &name("old")).await.unwrap().is_some());
+        assert_eq!(failure_of(stage.operator.lookup(dir, &name("new"))).await, Error::StoreFull);
         full.heal();
     });
 }
