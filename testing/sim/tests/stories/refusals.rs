@@ -235,11 +235,12 @@ fn a_shard_that_was_resigning_reads_on() {
 
 #[test]
 fn a_refusal_that_is_known_is_not_waited_for_again() {
-    for refusing in [Refusing::Blocks, Refusing::Writes] {
+    // A write of one cell travels in its flush, and so meets only the log's refusal.
+    for (refusing, cells) in [(Refusing::Blocks, 40), (Refusing::Writes, 1)] {
         tell(async move |stage| {
             let (writer, file) = stage.writer();
             let other = writer.create_open(stage.shot, &name("other")).await.unwrap();
-            file.write(0..40).await.and(other.write(0..40).await).unwrap();
+            file.write(0..cells).await.and(other.write(0..cells).await).unwrap();
             let refusing = stage.cluster.make_store_refuse(refusing);
             failure_of(file.sync()).await;
             let reader = stage.operator.open(stage.file, Access::Read);
@@ -248,7 +249,7 @@ fn a_refusal_that_is_known_is_not_waited_for_again() {
                     failure_of(reader.read(0..1)).await;
                     failure_of(other.sync()).await;
                     failure_of(file.sync()).await;
-                    failure_of(file.write(0..40)).await;
+                    failure_of(file.write(0..cells)).await;
                 }
             });
             let took = took.await;
