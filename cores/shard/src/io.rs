@@ -224,6 +224,12 @@ impl Io {
     /// Finds the operations that the store has refused for `patience` on end, and still does. A
     /// store that is merely silent has refused nothing.
     pub fn review_refusals(&mut self, now: Tick, patience: Duration) {
+        // Calls wait for the try that decides, so it is not put off.
+        for (due, pending) in &mut self.backing_off {
+            if let Some(refusal) = pending.refusal.filter(|it| it.last - it.first < patience) {
+                *due = (refusal.first + patience).min(*due);
+            }
+        }
         let all = self.pending.values().chain(self.backing_off.iter().map(|(_, it)| it));
         let refused = all.filter_map(|pending| {
             let Refusal { first, last, cause } = pending.refusal?;

@@ -234,6 +234,19 @@ fn a_shard_that_was_resigning_reads_on() {
 }
 
 #[test]
+fn a_refusal_is_believed_as_soon_as_it_has_lasted_a_read_lease() {
+    tell(async |stage| {
+        let (_writer, file) = stage.writer();
+        file.write(0..1).await.and(file.sync().await).unwrap();
+        let full = stage.cluster.fill_store(Room::None);
+        let took =
+            timed(failure_of(stage.operator.create(stage.shot, &name("new"), Kind::File))).await;
+        assert!((READ_LEASE - ms(20)..READ_LEASE + ms(100)).contains(&took), "{took:?}");
+        full.heal();
+    });
+}
+
+#[test]
 fn a_refusal_that_is_known_is_not_waited_for_again() {
     // A write of one cell travels in its flush, and so meets only the log's refusal.
     for (refusing, cells) in [(Refusing::Blocks, 40), (Refusing::Writes, 1)] {
