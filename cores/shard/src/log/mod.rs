@@ -260,6 +260,11 @@ impl Log {
         (self.last_promise, self.promised_until) = (Some(until), self.promised_until.min(until));
     }
 
+    /// Whether the next read of the claim can be expected to give the shard a lease.
+    pub fn may_regain_lease(&self) -> bool {
+        self.term > 0 && self.last_promise.is_none() && self.claim_damage().is_none()
+    }
+
     pub fn promise_again(&mut self) {
         self.last_promise.take_if(|_| !self.is_winding_up);
     }

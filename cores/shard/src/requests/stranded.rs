@@ -8,7 +8,7 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id};
 
 use super::{Handler, Response};
-use crate::io::{Purpose, StoreRefusal};
+use crate::io::{LogIo, Purpose, StoreRefusal};
 use crate::state::{Completion, Edit, Progress};
 use crate::waiting::{Admitted, Halt, Wait};
 
@@ -60,8 +60,14 @@ impl Handler<'_> {
     /// Whether a read waits for something that needs no log: news of a move, or a word from a writer,
     /// which says at once if it cannot flush and is silent after a read lease.
     fn may_yet_be_read(&mut self, admitted: &Admitted, wait: Wait) -> bool {
-        let since = self.cx.stored_state_since().filter(|_| admitted.request.op.only_looks());
-        let Some(since) = since.map(|since| since.max(admitted.since)) else { return false };
+        if !admitted.request.op.only_looks() {
+            return false;
+        }
+        let Some(since) = self.cx.stored_state_since().map(|it| it.max(admitted.since)) else {
+            // A store that is slow to show the claim only costs time.
+            let is_refused = self.cx.io.refusal_of(|it| it == Purpose::Log(LogIo::ReadClaim));
+            return wait == Wait::Log && self.cx.log.may_regain_lease() && is_refused.is_none();
+        };
         let needs_no_log = match wait {
             Wait::Move => true,
             Wait::File(id) => self.cx.in_stored_state(|cx| {

@@ -221,6 +221,19 @@ fn names_that_exist_are_found_beside_creates_that_are_kept() {
 }
 
 #[test]
+fn a_full_store_that_falls_silent_makes_reads_wait() {
+    tell(async |stage| {
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(2 * READ_LEASE).await;
+        let stalled = stage.cluster.stall_store(READ_LEASE);
+        sleep(READ_LEASE * 3 / 4).await;
+        look_around(&stage, &stage.operator).await;
+        stalled.heal();
+        full.heal();
+    });
+}
+
+#[test]
 fn a_shard_that_was_resigning_reads_on() {
     tell(async |stage| {
         let reader = stage.reader().await;
