@@ -32,7 +32,8 @@ Calls took up to 4.7 s to fail, against a bound of 4 s, because their steps each
 | Each upload took a read lease to believe a refusal | The client's uploads share what they have found out |
 | An `open` waited half a read lease for a hold that could not be logged | It waits for the shard's word |
 
-The first refusal still takes a read lease to confirm, since keys may be being replaced.
+The first refusal still takes a read lease to confirm, since keys may be being replaced. The slowest refused step in four later runs of the check took 2.5, 2.6, 3.2 and 4.03 s. The last began 1.1 s before the store was full.
+The try that confirms a refusal could come 0.3 s late, so it is now made on time.
 
 ## What the simulator found
 Its checker now fails a read that the store refuses although no change of what it reads was under way. That found a shard which had begun to resign just before the refusal. It had capped its leases, could not log its leaving, and served nobody.
