@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use super::fates::Fate;
 use super::latest::{Latest, Owed};
-use super::{Case, Verdict};
-use crate::history::{Call, File, Key, NEVER, Op, Reply, Stamp, Time};
+use super::{Case, MIXED_WITH_A_STORE, Verdict};
+use crate::history::{Call, File, Key, NEVER, Op, Reply, SECOND, Stamp, Time};
 use crate::promise::Promise;
 
 /// One write, with the reads that saw it.
@@ -77,6 +77,20 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
 }
 
+/// A store into a mapping and another client's write, within a second of each other, that no other
+/// write had replaced before the read. They only explain a wrong read, and do not excuse it.
+fn store_beside_a_write<'h>(writes: &[&'h Op], read: &Op) -> Option<[&'h Op; 2]> {
+    let earlier = || writes.iter().copied().filter(|op| op.begin <= read.end);
+    let write =
+        earlier().filter(|op| matches!(op.call, Call::Write(..))).max_by_key(|op| op.begin)?;
+    let store = earlier().find(|op| {
+        let is_near = op.begin <= write.end.saturating_add(SECOND)
+            && write.begin <= op.end.saturating_add(SECOND);
+        matches!(op.call, Call::Store(_)) && op.client() != write.client() && is_near
+    })?;
+    Some([store, write])
+}
+
 fn check_register<'h>(
     case: &Case<'h>,
     file: Option<File>,
@@ -105,11 +119,16 @@ fn check_register<'h>(
             if saved {
                 verdict.broken(Promise::Reported, "a file was published without its data", &[read]);
             } else if !(stamp == Stamp::GARBAGE && file.is_some() && writes.iter().any(races)) {
-                verdict.broken(
-                    Promise::Intact,
-                    "a read returned what nobody had written there",
-                    &[read],
-                );
+                match store_beside_a_write(&writes, read).filter(|_| stamp == Stamp::GARBAGE) {
+                    Some([store, write]) => {
+                        verdict.broken(Promise::Intact, MIXED_WITH_A_STORE, &[store, write, read])
+                    }
+                    None => verdict.broken(
+                        Promise::Intact,
+                        "a read returned what nobody had written there",
+                        &[read],
+                    ),
+                }
             }
             return false;
         };
