@@ -68,6 +68,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Deposits](deposits.md) | Why a successor that is cut off from its witnesses asks the store, and not a majority |
 | [Separate machines](scale.md) | What broke with 4,300 clients on a network |
 | [The options together](second-round-figures.md) | Every run of the night and of everyday work against `cb817b4`, and what is still slow |
+| [The price of the fixes](price-of-the-fixes.md) | The night before and after the mount stopped guessing, with gateways and without |
 
 ## Evidence
 | | |

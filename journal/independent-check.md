@@ -299,3 +299,16 @@ a mount in a pid namespace failed honest truncates with `EAGAIN`. And once in 1.
 Once full stores kept their writes, nothing was lost or stale under one, but whole subtrees could not be read while the log was refused, and a few calls were late by less than a second. Two rules of my own were wrong,
 and I corrected them: a truncate that was refused may wait at its server, where it fails reads of its file, and a page fault cannot say `ENOSPC`. In one round, a store into a mapping and another mount's simultaneous write of the same
 bytes left a mixture of the two. semantics.md allows that, and the judge does not.
+
+## The first full run with real programs
+`scripts/check-promises` on 6d6921f took 17 minutes: 8,459,714 calls in 21 rounds, with 3,135 moves and 235 faults. **It failed in 13 rounds.** Builds and other tests shared the machine, at a load of 300 to 380 on 32 cores,
+so its late calls prove little either way. Nothing synced was lost, no `read` was stale, and SQLite, git, tar, rsync and the mapped counter were right in all 65,095 of their checks.
+
+| Broken | Times | What it was |
+|---|---:|---|
+| bounded, no hang, prompt names, locks | 21, 147, 60, 2 | Late calls, the worst of those shown 10.5 s against 4. We did not trace them |
+| full store | 443 | Reads that needed no kept write failed while the log was refused. Mended by 9346a03 |
+| intact | 10 | [A store into a mapping was mixed with another mount's write](mapped-pages.md#a-mixture-that-the-check-finds). Open |
+| coherent | 1 | `sendfile` missed an append that its writer was keeping for a full store. Open |
+| no failure | 1 | `ftruncate` gave `EAGAIN` in a pid namespace. One cause is mended in d9fbbd4, and a race remains |
+| sound | 1 | `fsck` called a file with kept writes nameless, because it could not read it. Mended in 38f29af |

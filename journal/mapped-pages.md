@@ -100,3 +100,17 @@ A truncate waits for other mounts to drop their pages, and its own kernel drops 
 had pages when the truncate *began*. The last truncate had just dropped them, and a store during the call dirtied one again. Both mounts then waited until the shard's own patience of a read lease ran out.
 
 A mapping that stores without pause never showed it, because it always has a page. One that stores every 10 ms did: 2.12 s, twice in 1,100 rounds. Now a truncate waits for as long as it takes, unless a drop on its own mount is waiting too.
+
+## A mixture that the check finds
+Writing only the bytes that differ has a price that we had taken for a curiosity. One mount stores 512 bytes, of which about two happen to equal the old ones. Another mount writes the same 512 bytes, and its write lands first.
+The write-back then leaves two bytes of the write inside the store, which is neither of them. The independent check met this in five of its 21 rounds on 6d6921f. Whole pages had never shown it.
+
+We first read it as two calls at the very same time, which a local disk can mix too. But in three of the four histories that we looked at, a store had come 0.06 to 0.7 s before the write. By our reading, a mapping takes no grant until its write-back,
+so the other mount's grant can go first.
+
+| Option, none of them built | Verdict |
+|---|---|
+| Join stores across short gaps again | It undoes another mount's write into such a gap, which is what we set out to end |
+| Let the write win wherever the two overlap | The mapping would go back to bytes that it had overwritten. And the edges of a store are unknown for the same reason as its gaps |
+| Let the judge allow the mixture | A program cannot tell it from damage, and the old code did not do it |
+| Give the kernel a page that may be stored into only under a capability, and a grant to write | Every other mount's write then has the page written back and dropped first, so no dirty page is ever stale. Each such write waits for that, and the shard must grant a contended file. This is the one to try. It might also make most originals needless |

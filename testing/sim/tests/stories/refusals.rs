@@ -262,7 +262,8 @@ fn a_refusal_is_believed_as_soon_as_it_has_lasted_a_read_lease() {
 #[test]
 fn a_refusal_that_is_known_is_not_waited_for_again() {
     // A write of one cell travels in its flush, and so meets only the log's refusal.
-    for (refusing, cells) in [(Refusing::Blocks, 40), (Refusing::Writes, 1)] {
+    for (refusing, cells) in [(Refusing::Blocks, 40), (Refusing::Writes, 40), (Refusing::Writes, 1)]
+    {
         tell(async move |stage| {
             let (writer, file) = stage.writer();
             let other = writer.create_open(stage.shot, &name("other")).await.unwrap();
