@@ -35,7 +35,7 @@ We allow it: `fchmodat(fd, ".")` and `unlinkat(fd, …)` always worked.
 ## Which call is it?
 A call by path is several requests, and only the last says what it wants. We now fail any of them that waited through the expiry, and never ask about the thread. A call that has
 no request with us or in the queue at that moment counts as new. **This has two prices.** Renames that waited behind a directory's lock, which `/proc` used to catch, now take
-effect. And a `stat` or a read-only `open` that waited through the expiry fails. We saw that at once, in a test that opened a file just after waking its mount.
+effect. And a `stat` or a read-only `open` that waited through the expiry fails. We saw that at once, in a test that opened a file just after waking its mount. We first accepted it, and had that test wait. Then a second test met it, in which an operator evicts a mount and reads a file there. So a request that is about to be failed now has its blocked caller's system call read, which dates nothing and is no guess, and is spared if that only looks.
 
 - A lookup fails with `ENOMEM`. On any other error but `EINTR`, which programs answer by trying again, Linux drops the name, detaches what is mounted there and asks anew.
 - `truncate` and `chown` ask for `security.capability`, and go on if that fails. So such a failure makes the file's node old until the kernel forgets it.

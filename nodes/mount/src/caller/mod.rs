@@ -42,11 +42,24 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
     for argument in &mut arguments {
         *argument = u64::from_str_radix(words.next()?.get(2..)?, 16).ok()?;
     }
-    Some(SystemCall { number, arguments })
+    // A worker of io_uring shows the call of the thread that started it, but no stack of its own.
+    (words.next()? != "0x0").then_some(SystemCall { number, arguments })
 }
 
-/// Whether the thread is known to be in an `ftruncate` to this size. A worker of io_uring shows
-/// the last system call of the thread that started it, hence the size.
+/// Whether the thread is known to be in a call by path that changes nothing.
+pub async fn only_looks(thread: u32) -> bool {
+    const CHANGING: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
+    system_call(thread).await.is_some_and(|call| match call.number {
+        libc::SYS_openat => call.arguments[2] & CHANGING == 0,
+        libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_readlinkat => true,
+        libc::SYS_faccessat | libc::SYS_faccessat2 | libc::SYS_execve | libc::SYS_chdir => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_access | libc::SYS_readlink => true,
+        _ => false,
+    })
+}
+
+/// Whether the thread is known to be in an `ftruncate` to this size.
 pub async fn truncates_to(thread: u32, size: u64) -> bool {
     let call = system_call(thread).await;
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)

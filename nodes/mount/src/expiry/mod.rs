@@ -8,8 +8,8 @@
 //! - which descriptor or mapping is behind a request that names none. Its node says so, because
 //!   the ledger gives a file a new one for all that is opened after an expiry.
 //!
-//! We never ask which system call a thread is in. So a call is new unless one of its requests has
-//! waited through the expiry, in the kernel's queue or with us.
+//! A call is new unless one of its requests has waited through the expiry, in the kernel's queue or
+//! with us. Such a call fails, unless we can see that it only looks.
 
 mod arrivals;
 
@@ -23,6 +23,7 @@ use baton_protocol::Tick;
 use parking_lot::Mutex;
 
 pub use self::arrivals::Arrivals;
+use crate::caller;
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile, access};
 use crate::kernel::Caches;
@@ -50,6 +51,7 @@ enum Stake {
 /// A request that has been let in, and whose answer must pass [`Expiry::review`].
 pub struct Admitted {
     node: NodeId,
+    thread: u32,
     began: Generation,
     arrived: Tick,
     stake: Stake,
@@ -78,7 +80,7 @@ impl Expiry {
     /// could not tell. Only a call that reached its file by no name can still be on an old node.
     pub async fn admit(
         &self,
-        node: NodeId,
+        (node, thread): (NodeId, u32),
         operation: &Operation,
         began: Generation,
     ) -> Result<Admitted> {
@@ -103,7 +105,7 @@ impl Expiry {
             self.catch_up().await;
             return Err(Error::Lost.into());
         }
-        Ok(Admitted { node, began, arrived: now(), stake })
+        Ok(Admitted { node, thread, began, arrived: now(), stake })
     }
 
     /// Fails a request whose system call would otherwise outlive the expiry.
@@ -114,6 +116,10 @@ impl Expiry {
             // After `ESTALE` the kernel makes the whole call again.
             Stake::None if errno != Some(Errno::STALE) => None,
             _ if !self.has_outlived_its_generation(&request).await => None,
+            Stake::Lookup | Stake::Step if caller::only_looks(request.thread).await => {
+                self.catch_up().await;
+                None
+            }
             Stake::Lookup => Some(Errno::NOMEM),
             // Whatever the call goes on to change there is refused, and so an old `fstat` works.
             Stake::Step | Stake::CapabilityCheck if self.caches.ledger().keep_old(node) => None,

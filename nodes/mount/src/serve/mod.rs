@@ -195,7 +195,7 @@ impl FileSystem {
         let listener = (wait == Wait::Lock).then(listen);
         let (this, for_a_lock) = (self.clone(), listener.clone());
         let mut answer = Box::pin(Client::began_in(began, async move {
-            let admitted = this.expiry.admit(node, &operation, began).await?;
+            let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
             let rewritten = this.rewritten_by(node, &operation);
             let who = match &this.squash {
                 Some(squash) => squash.admit(node, caller, &operation).await?,

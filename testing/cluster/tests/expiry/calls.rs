@@ -139,3 +139,17 @@ fn a_doubt_that_lasts_holds_up_no_lookup() {
     assert_holds(&farm.here.join("texture"), b'0');
     filler.set_len(0).unwrap();
 }
+
+#[test]
+fn a_call_that_only_looks_is_answered_although_it_waited_through_an_expiry() {
+    let farm = farm();
+    put(&farm.there.join("scene"), b'0');
+    let _held = lock(&farm.here);
+    let (scene, frozen) = (farm.here.join("scene"), Frozen::new(&farm));
+    std::thread::scope(|scope| {
+        let (read, stat) = (scope.spawn(|| fs::read(&scene)), scope.spawn(|| fs::metadata(&scene)));
+        drop((lock(&farm.there), frozen));
+        assert_eq!(read.join().unwrap().unwrap(), fs::read(farm.there.join("scene")).unwrap());
+        stat.join().unwrap().unwrap();
+    });
+}
