@@ -312,3 +312,6 @@ so its late calls prove little either way. Nothing synced was lost, no `read` wa
 | coherent | 1 | `sendfile` missed an append that its writer was keeping for a full store. Open |
 | no failure | 1 | `ftruncate` gave `EAGAIN` in a pid namespace. One cause is mended in d9fbbd4, and a race remains |
 | sound | 1 | `fsck` called a file with kept writes nameless, because it could not read it. Mended in 38f29af |
+
+We then repeated four of the rounds that had failed on 79548f0, with the same seeds, two at a time beside `make test`: `directory-alone-0` to `-2` and `directory-combined-2`. They made 10,746,191 calls under 78 faults.
+No call was late. Three rounds kept every promise, and one met the mixture twice. The whole script has not been run on that commit.
