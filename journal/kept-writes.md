@@ -48,6 +48,7 @@ That is not enough for SQLite, which syncs a hot journal before it rolls it back
 
 No general rule passes both tests. LMDB takes its lock on another file and leaves its lost pages unused, so to us its next `fdatasync` is the same as that of a second job which appends to a damaged log.
 The rule at first passed any descriptor of a locked database, so one idle `sqlite3` hid a lost copy from every other program. It now passes only the descriptor that took the lock.
+It also passed SQLite's own sync of a database that an unsynced `cp` had left with a hole, which SQLite cannot repair. So a loss now remembers whether its file was in use with record locks, and only then is it passed over.
 
 ## Wrong guesses
 - We accepted write-backs without the right to buffer, since nobody is promised a mapping's stores before a sync. But `munmap` promises them too. A random test of two real mounts against a model

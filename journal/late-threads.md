@@ -38,6 +38,8 @@ and we refuse *it* with `ESTALE`. Its second try trusts no name, so it drops or 
 
 **A directory with a new parent** is moved by the mount's own thread, under a made-up name, while the caller's lookup waits. The caller's part is then a move
 within one parent, which cannot fail. After 100 ms it gets a stand-in instead. This replaced the table of system calls by which we guessed who could afford a failure.
+`getcwd` can show the made-up name between the two moves. We counted that as a defect of ours, but it lies wholly within the time in which `getcwd` gives the old path, which Linux forces.
+The real name cannot be used, since the waiting lookup has it in hand, and to answer that lookup first would put every `chdir` into a stand-in.
 
 ## Attributes
 The kernel ignores attributes that a notice has overtaken, with three exceptions:

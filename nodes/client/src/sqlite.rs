@@ -3,7 +3,8 @@
 //! SQLite is built to survive the loss of whatever it had not synced. But it recovers by syncing its
 //! journal and its database as it finds them, and reads nothing until that has succeeded. If those
 //! syncs failed, no program on this client could ever open the database again. The descriptors that
-//! made the lost writes go on failing, and so does any other program's sync of the database.
+//! made the lost writes go on failing, and so does any other program's sync of the database. SQLite's
+//! own fails too if the lost writes were not made under its locks, as by `cp`.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,7 +21,8 @@ impl File {
     pub(crate) async fn is_recovered_by_sqlite(&self) -> bool {
         let is_locked = |id| self.client.driver().with(|core| core.has_record_lock(id));
         if self.has_locked.load(Relaxed) && is_locked(self.id) {
-            self.read(0, DATABASE_HEADER.len()).await.is_ok_and(|start| start == DATABASE_HEADER)
+            self.client.driver().with(|core| core.lacks_only_lockers_writes(self.id))
+                && self.read(0, DATABASE_HEADER.len()).await.is_ok_and(|it| it == DATABASE_HEADER)
         } else {
             self.database().await.is_some_and(is_locked)
         }

@@ -4,19 +4,30 @@ use std::sync::Arc;
 
 use baton_client::{Attr, Client, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime, Space};
+use baton_protocol::acl::{self, Acl};
 use baton_protocol::{AttrChange, Id, Inode, XattrMode};
 use bytes::Bytes;
 
-use crate::caller::Credentials;
+use crate::caller::{self, Credentials};
 use crate::convert::{self, Result};
 use crate::kernel::Caches;
-use baton_protocol::acl::{self, Acl};
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
 const SETID: u16 = acl::SETUID | acl::SETGID;
 /// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
 const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
+
+/// Whether a request that asks for nothing is a `chown` with neither a user nor a group. That still costs a
+/// file its setuid bit, and so is for its owner. The kernel sends the same ahead of some writes, which take
+/// the bit themselves unless the writer is privileged. In doubt it is safer gone.
+async fn is_idle_chown(caller: Caller, inode: &Inode) -> Result<bool> {
+    let is_owner = caller.uid == 0 || caller.uid == inode.uid;
+    match caller::changes_owner(caller.thread).await {
+        Some(true) if !is_owner => Err(Errno::PERM.into()),
+        is_chown => Ok(is_owner && is_chown != Some(false)),
+    }
+}
 
 #[derive(Clone)]
 pub struct Attrs {
@@ -43,14 +54,17 @@ impl Attrs {
             mtime: asked.mtime.filter(|_| asked.size.is_none()).map(convert::timestamp),
             xattr: None,
         };
-        if change.mode.is_some() || asked.size.is_some() || asked.drop_setid {
+        let is_empty = *asked == SetAttr::default() && !id.is_directory();
+        if change.mode.is_some() || asked.size.is_some() || asked.drop_setid || is_empty {
             let inode = self.client.getattr(id).await?.value;
             if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
                 let acl = acl.with_permissions(mode).beyond_the_mode();
                 change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));
             }
             let mode = change.mode.unwrap_or(inode.mode);
-            if asked.drop_setid && mode & SETID != 0 {
+            if mode & SETID != 0
+                && (asked.drop_setid || is_empty && is_idle_chown(caller, &inode).await?)
+            {
                 let less = Credentials::of(caller).without_setid(mode, inode.gid);
                 change.mode = change.mode.map(|_| less).or((less != mode).then_some(less));
             }

@@ -36,6 +36,11 @@ impl Core {
         self.session.losses.check(id)
     }
 
+    /// Whether all that the file lacks was lost while it was used with record locks.
+    pub fn lacks_only_lockers_writes(&self, id: Id) -> bool {
+        self.session.losses.is_of_lockers(id)
+    }
+
     /// Fails if the client has lost track of which files are incomplete.
     pub fn check_losses_are_known(&self) -> Result<(), Error> {
         self.session.losses.has_overflowed()

@@ -66,6 +66,8 @@ pub(super) struct File {
     pub watch: Watch,
     pub guard: OpenFileGuard,
     pub locks: Locks,
+    /// It has had a record lock since it was last closed with all of its writes committed.
+    pub was_locked: bool,
     /// The ticket of the lock that was granted last, and the steps that would take it back.
     pub last_lock: Option<(Ticket, Vec<Lock>)>,
     pub buffer: Buffer,
@@ -107,6 +109,7 @@ impl File {
             watch: Watch::new(session),
             guard: OpenFileGuard::new(session.turn.now),
             locks: Locks::default(),
+            was_locked: false,
             last_lock: None,
             buffer: Buffer::default(),
             rests_until: Tick(0),
@@ -123,6 +126,7 @@ impl File {
     }
 
     pub fn opened(&mut self, session: &mut Session, handle: Handle, is_writer: bool) {
+        self.was_locked &= self.handles > 0 || self.has_unflushed();
         self.handles += 1;
         self.writers.extend(is_writer.then_some(handle));
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
@@ -334,6 +338,7 @@ impl File {
                     let undoable = ticket.filter(|_| lock.mode != LockMode::Unlock);
                     self.last_lock = undoable.map(|ticket| (ticket, self.locks.undoing(lock)));
                     self.locks.apply(lock);
+                    self.was_locked |= self.locks.has_record_lock();
                 }
                 if let Some(ticket) = ticket {
                     session.turn.done(ticket, answer);

@@ -391,7 +391,11 @@ impl File {
     pub fn drop_batches(&mut self, session: &mut Session, from: usize, error: Error) {
         if self.is_dirty() {
             self.loss = Some(error.clone()).filter(|_| !self.is_abandoned);
+            let is_of_lockers = self.was_locked && session.losses.is_of_lockers(self.id);
             session.lose(self.id, &error, self.missing_without(from));
+            if is_of_lockers {
+                session.losses.blame_locker(self.id);
+            }
             session.withdraw_from_upper_cache(self.id);
             // After an expiry, the only writes left are newer than the gap, and through new handles.
             if !self.is_abandoned {

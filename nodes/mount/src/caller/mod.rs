@@ -65,6 +65,16 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
 }
 
+/// Whether the thread is in one of the `chown` calls, if we can see it.
+pub async fn changes_owner(thread: u32) -> Option<bool> {
+    Some(match system_call(thread).await?.number {
+        libc::SYS_fchown | libc::SYS_fchownat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_chown | libc::SYS_lchown => true,
+        _ => false,
+    })
+}
+
 /// All that the thread is writing, if its call begins with `piece` and has more to come, but no
 /// more than `at_most` in all.
 ///

@@ -83,13 +83,28 @@ fn a_lock_on_a_database_hides_its_loss_from_no_other_descriptor() {
     let farm = farm();
     let database = farm.here.join("db");
     sql(&database, "create table t(x)");
-    let copier = read_write(&database);
-    lose(&farm, || copier.write_all_at(b"page", 4096).unwrap());
+    let old = with_shared_lock(&database);
+    lose(&farm, || old.write_all_at(b"page", 4096).unwrap());
 
-    let [locked, other] = [(); 2].map(|()| read_write(&database));
-    rustix::fs::fcntl_lock(&locked, FlockOperation::NonBlockingLockShared).unwrap();
+    let (locked, other) = (with_shared_lock(&database), read_write(&database));
     locked.sync_all().unwrap();
     assert_eio(other.sync_all());
+}
+
+#[test]
+fn sqlite_is_told_of_a_loss_that_it_did_not_cause() {
+    let farm = farm();
+    let database = farm.here.join("db");
+    sql(&database, "create table t(x)");
+    let copier = read_write(&database);
+    lose(&farm, || copier.write_all_at(b"page", 4096).unwrap());
+    assert_eio(with_shared_lock(&database).sync_all());
+}
+
+fn with_shared_lock(path: &Path) -> File {
+    let file = read_write(path);
+    rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockShared).unwrap();
+    file
 }
 
 #[test]

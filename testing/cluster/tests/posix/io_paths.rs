@@ -443,3 +443,15 @@ fn a_change_by_somebody_outside_the_group_costs_a_file_its_setgid_bit() {
     );
     assert_eq!(said, "666\n2666\n".repeat(4));
 }
+
+#[test]
+fn a_chown_that_names_nobody_costs_a_file_its_setuid_bit_if_its_owner_makes_it() {
+    let said = Farm::start().bash(
+        "for user in 0 1000 2000; do
+             echo data > f; chown 1000:50 f; chmod 6755 f
+             setpriv --reuid $user --regid 50 --clear-groups chown : f 2>/dev/null || true
+             stat -c %a $THERE/f
+         done",
+    );
+    assert_eq!(said, "755\n755\n6755\n");
+}
