@@ -231,6 +231,24 @@ pub struct Rename {
     pub ancestry: Vec<(Id, Id)>,
 }
 
+impl Rename {
+    /// One to a name that is free, which gives no directory a new parent.
+    pub fn plain(from: (Id, Name), entry: Entry, to: (Id, Name)) -> Rename {
+        let ((from_dir, from_name), (to_dir, to_name)) = (from, to);
+        Rename {
+            from_dir,
+            from_name,
+            entry,
+            to_dir,
+            to_name,
+            replaced: None,
+            exchange: false,
+            into_sticky: false,
+            ancestry: Vec::new(),
+        }
+    }
+}
+
 /// A file or symlink that a client has created by itself, under its hold on `dir`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AsyncCreate {

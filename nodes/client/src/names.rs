@@ -201,19 +201,7 @@ impl Client {
         {
             // In a directory that many are filling, nobody may cache that a name is absent. It
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
-            let (from_name, to_name, ancestry) = (from.clone(), to.clone(), Vec::new());
-            let (replaced, exchange, into_sticky) = (None, false, false);
-            let rename = Rename {
-                from_dir,
-                from_name,
-                entry,
-                to_dir,
-                to_name,
-                replaced,
-                exchange,
-                into_sticky,
-                ancestry,
-            };
+            let rename = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
             let attempt = async {
                 self.prepare_to_publish(entry.id, from_dir).await?;
                 turn.ask(rename).await
@@ -269,19 +257,8 @@ impl Client {
             self.prepare_to_publish(other.id, to_dir).await?;
         }
         let into_sticky = replaced.is_some() && self.finds_sticky(to_dir).await?;
-        let (from_name, to_name) = (from.clone(), to.clone());
-        let rename = Rename {
-            from_dir,
-            from_name,
-            entry,
-            to_dir,
-            to_name,
-            replaced,
-            exchange,
-            into_sticky,
-            ancestry,
-        };
-        turn.ask(rename).await?;
+        let plain = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
+        turn.ask(Rename { replaced, exchange, into_sticky, ancestry, ..plain }).await?;
         if let Some(other) = replaced {
             drop(self.check_unless_removed(other.id).await);
         }

@@ -94,17 +94,8 @@ impl Teller {
         to: (Entry, &str),
         ancestry: &[(Id, Id)],
     ) {
-        self.ask(Op::Rename(Box::new(Rename {
-            from_dir: from.0.id,
-            from_name: name(from.1),
-            entry,
-            to_dir: to.0.id,
-            to_name: name(to.1),
-            replaced: None,
-            exchange: false,
-            into_sticky: false,
-            ancestry: ancestry.to_vec(),
-        })));
+        let plain = Rename::plain((from.0.id, name(from.1)), entry, (to.0.id, name(to.1)));
+        self.ask(Op::Rename(Box::new(Rename { ancestry: ancestry.to_vec(), ..plain })));
     }
 }
 

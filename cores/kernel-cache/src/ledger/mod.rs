@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client_core::{Attr, Generation, Leased, Stale};
-use baton_protocol::{Entry, Id, Ino, Inode, Kind, NameHash, Tick};
+use baton_protocol::{Entry, Id, Ino, Inode, Kind, NameHash, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -93,7 +93,7 @@ impl Node {
             attrs_until: Tick(0),
             introduced_until: Tick(0),
             revoked_attrs_until: Tick(0),
-            acl: access_acl(inode).cloned(),
+            acl: acl::xattr(inode, acl::ACCESS).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
             is_unleased: false,
             attrs_withheld: 0,
@@ -112,11 +112,6 @@ impl Node {
         recall.attrs.insert(node, self.introduced_until);
         recall.pages.extend(self.pages.revoked().then_some(node));
     }
-}
-
-fn access_acl(inode: &Inode) -> Option<&Bytes> {
-    let mut xattrs = inode.xattrs.iter();
-    xattrs.find(|(name, _)| &name[..] == b"system.posix_acl_access").map(|(_, value)| value)
 }
 
 pub struct Ledger {
@@ -348,7 +343,7 @@ impl Ledger {
         let until = self.until(context, &Stale::Inode(id), valid_for);
         let is_old_or_twin = self.is_old_or_twin(node);
         let known = self.nodes.get_mut(&node).expect("it has an id");
-        let acl = access_acl(inode);
+        let acl = acl::xattr(inode, acl::ACCESS);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {

@@ -9,17 +9,8 @@ const READER: Client = Client(1);
 const WRITER: Client = Client(2);
 
 fn rename(from: (Id, &str), entry: Entry, to: (Id, &str), ancestry: Vec<(Id, Id)>) -> Op {
-    Op::Rename(Box::new(Rename {
-        from_dir: from.0,
-        from_name: name(from.1),
-        entry,
-        to_dir: to.0,
-        to_name: name(to.1),
-        replaced: None,
-        exchange: false,
-        into_sticky: false,
-        ancestry,
-    }))
+    let plain = Rename::plain((from.0, name(from.1)), entry, (to.0, name(to.1)));
+    Op::Rename(Box::new(Rename { ancestry, ..plain }))
 }
 
 #[test]
