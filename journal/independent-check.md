@@ -315,3 +315,30 @@ so its late calls prove little either way. Nothing synced was lost, no `read` wa
 
 We then repeated four of the rounds that had failed on 79548f0, with the same seeds, two at a time beside `make test`: `directory-alone-0` to `-2` and `directory-combined-2`. They made 10,746,191 calls under 78 faults.
 No call was late. Three rounds kept every promise, and one met the mixture twice. The whole script has not been run on that commit.
+
+## A sixth reading
+**No mount of those runs had long names.** The check made itself process 1 of a pid namespace, so that the kernel would end all that it had started. Since 5a30370 a mount
+takes long names only in the first pid namespace. Each mount warned of that in its log and carried on, and we noticed only while reading a log for another reason. For the same cause, every mount had behaved as if it could not see all of its callers.
+
+| To keep the mounts in the first pid namespace | Why not |
+|---|---|
+| Start only them outside the check's namespace | A process cannot enter its parent's, so a second supervisor would have to start, signal and reap them |
+| A cgroup | It outlives a check that is killed, and changes the machine |
+| **A UTS namespace as a mark, and a janitor that kills whatever has it once its pipe from the check closes** | The janitor can itself be killed, and then leaves the cluster running |
+
+The script now fails a round in which no mount says that it has long names.
+
+A review had found the judge wider than the promises in three places.
+
+| Was excused | Now |
+|---|---|
+| Any read of names, once the log was refused | Only one of a name, or of a listing, that somebody had changed since a second before the refusal |
+| A truncate, `chmod` or `close` on a full store | The first two only once the reserve is gone, and a `close` only if it is a sync |
+| After `umount`, a mount that had ever been frozen could finish its work, and any word of a loss excused all of its files | It is heard out only if it may have expired since its last `syncfs`, and vouches for each file that it does not name. Two new extremes unmount after an expiry and on a full store |
+| After three servers died, any client could fail calls and lose writes | Only one that had made a call since its last `syncfs`, and whose next did not succeed. It loses writes only if that call was a change |
+| `EINTR` from `ftruncate`, which Rust's `set_len` hides | Only on the mount that cannot see its callers |
+
+The fourth rule is weaker than it looks. We wanted to demand an unsynced *open*, but the first write through a descriptor takes its hold early too, and under this load every client has just written. So it is the `syncfs` that tells the clients apart.
+
+Two rules were wrong. A lock whose release had failed was held to be free a write lease later, although its client had been revoked and all servers then stood still for 29 s, in which no lease runs. And the trial of a long append took a short read for
+a short file, although a read of several megabytes that meets an expiry halfway returns what it has, and leaves the error to the next one.

@@ -138,7 +138,7 @@ fn judge(
 }
 
 fn run(options: &faults::Options) -> Result<bool> {
-    faults::enter()?;
+    faults::enter(&options.dir)?;
     let mut left = options.seconds;
     for seed in options.seed.. {
         let (dir, length) = (options.dir.join(format!("seed-{seed}")), left.min(options.round));

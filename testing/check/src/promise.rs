@@ -100,8 +100,8 @@ impl Promise {
             Promise::FullStore => (
                 "full store",
                 "A store that is full or refuses drops no write, and fails a call within the bound, only while \
-                 it lasts. A read fails only if it needs writes that are being kept, and a removal \
-                 or a lock only if the reserve is gone.",
+                 it lasts. A read fails only if it needs changes that are being kept, and a removal, \
+                 a truncate or a lock only if the reserve is gone. An unmount names what it loses.",
             ),
             Promise::Contained => (
                 "contained",

@@ -97,7 +97,7 @@ pub const FAULTS: &[Fault] = {
             s.kill_client(s.a_mount(), damage)
         }),
         // Alone, because `umount` cannot report what another fault lost.
-        Fault { target: Everything, ..on_mount("unmount", |s| s.unmount()) },
+        Fault { target: Everything, ..on_mount("unmount", |s| s.unmount(s.a_mount())) },
         on_library("kill-library", |s| s.kill_client(s.a_library(), "")),
         on_mount("pause-mount", |s| s.pause_client(s.a_mount(), s.around_read_lease())),
         on_library("pause-library", |s| s.pause_client(s.a_library(), s.around_read_lease())),
@@ -154,6 +154,11 @@ pub const EXTREMES: &[Fault] = &[
     on_directory(fault("lose-directory", Target::Everything, |s| s.spoil_relic(false))),
     on_directory(fault("damage-directory", Target::Everything, |s| s.spoil_relic(true))),
     on_directory(fault("make-room", Target::Everything, |s| s.make_room())),
+    Fault { target: Target::Everything, ..on_mount("unmount-expired", |s| s.unmount_expired()) },
+    Fault {
+        target: Target::Everything,
+        ..on_mount("unmount-when-full", |s| s.unmount_when_full())
+    },
     // Longer than a minute, after which clients once gave up on an upload.
     fault("long-stall", Target::Store, |s| s.stall_store(Duration::from_secs(75))),
 ];

@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, STARTED};
 use super::lab::{PATIENCE, shell, wait_for};
-use crate::history::{Call, Effect, Line, Reply, Seat, Stamp, now};
+use crate::history::{Call, History, Line, Reply, Seat, Stamp, now};
+use crate::judge::may_lack_writes;
 
 /// Who is in a seat now.
 #[derive(Clone)]
@@ -19,8 +20,6 @@ pub struct Occupant {
     number: u32,
     /// In `baton clients`.
     name: String,
-    /// Whether a fault may have made it lose a write.
-    endangered: bool,
 }
 
 impl Cluster<'_> {
@@ -54,6 +53,11 @@ impl Cluster<'_> {
         seat < self.options.mounts
     }
 
+    /// Whether the seat's mount runs as in a container, where it can see none of its callers.
+    fn is_contained(&self, seat: Seat) -> bool {
+        self.is_mount(seat) && seat % 4 == 1
+    }
+
     /// The process that holds a seat's caches and leases.
     pub fn client_process(&self, seat: Seat) -> String {
         format!("{}-{seat}", if self.is_mount(seat) { "mount" } else { "load" })
@@ -62,9 +66,9 @@ impl Cluster<'_> {
     fn mount(&self, seat: Seat, client: &str) -> Result<()> {
         let mountpoint = self.mountpoint(seat);
         fs::create_dir_all(&mountpoint)?;
-        // As in a container: it can see none of its callers, and its mount reaches us by propagation.
+        // Its mount reaches us by propagation.
         let contained = ["--pid", "--mount-proc", "--propagation=unchanged"];
-        let namespaces = if seat % 4 == 1 { &contained[..] } else { &[] };
+        let namespaces = if self.is_contained(seat) { &contained[..] } else { &[] };
         let mut command = self.on_within(&self.seats[usize::from(seat)], namespaces);
         command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
         // A small memory, so that the cache on disk is used.
@@ -95,7 +99,7 @@ impl Cluster<'_> {
         let mut occupants = self.occupants.lock().expect("no panics");
         let name = occupants.remove(&seat).filter(|_| mounted).map(|occupant| occupant.name);
         let name = name.unwrap_or(format!("client-{number}"));
-        occupants.insert(seat, Occupant { number, name: name.clone(), endangered: false });
+        occupants.insert(seat, Occupant { number, name: name.clone() });
         drop(occupants);
         let mut command;
         if self.is_mount(seat) {
@@ -104,6 +108,7 @@ impl Cluster<'_> {
             }
             command = Command::new(this);
             command.args(["record", part, "--mount"]).arg(self.mountpoint(seat));
+            command.args(self.is_contained(seat).then_some("--unseen"));
         } else {
             command = self.on(&self.seats[usize::from(seat)]);
             command.arg(this).args(["record", part, "--servers", &self.addresses()]);
@@ -141,47 +146,53 @@ impl Cluster<'_> {
         self.kill(&format!("load-{seat}"));
     }
 
-    /// Notes which mounts this effect can make lose a write.
-    pub fn endanger(&self, effect: Effect) {
-        for (&seat, occupant) in self.occupants.lock().expect("no panics").iter_mut() {
-            let struck = [Effect::Silent(seat), Effect::CutOff(seat), Effect::Evicted(seat)];
-            occupant.endangered |= struck.contains(&effect) || effect == Effect::WitnessesLost;
-        }
+    /// Whether the history so far gives the client in this seat a cause to report a loss.
+    pub fn may_lack_writes(&self, seat: Seat) -> Result<bool> {
+        let client = self.occupants.lock().expect("no panics")[&seat].number;
+        let files = ["faults".into(), format!("client-{client}")];
+        let history = History::load(&files.map(|name| self.history().join(name + ".jsonl")), 0)?;
+        Ok(may_lack_writes(&history, self.options.leases, client, now()))
     }
 
     /// Ends the load, and then records `umount` as its client's last sync. `umount` has no way to fail,
-    /// so a mount that may have lost a write is heard out, and its report is the answer. Any other
+    /// so a mount that may lack a write is heard out, and its report is the answer. Any other
     /// is killed at once, since all must be durable by now.
-    pub fn unmount(&self, seat: Seat) -> Result<()> {
+    pub fn unmount(&self, seat: Seat, may_lack_writes: bool) -> Result<()> {
         self.kill(&format!("load-{seat}"));
-        let occupant = self.occupants.lock().expect("no panics")[&seat].clone();
-        let (stamp, name) =
-            (Stamp::new(occupant.number, Stamp::UNMOUNT), self.client_process(seat));
+        let client = self.occupants.lock().expect("no panics")[&seat].number;
+        let (stamp, name) = (Stamp::new(client, Stamp::UNMOUNT), self.client_process(seat));
         self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
         shell(&format!(
             "timeout {} umount -ci '{}'",
             PATIENCE.as_secs(),
             self.mountpoint(seat).display()
         ))?;
-        let end = now();
-        let reported = occupant.endangered && self.ends_with_a_report(&name)?;
-        let reply = if reported { Reply::Failed(libc::EIO) } else { Reply::Done };
+        let (end, mut reply) = (now(), Reply::Done);
+        if may_lack_writes && let Some(paths) = self.last_report(&name)? {
+            self.notes.write(&Line::Lacking(stamp, paths));
+            reply = Reply::Failed(libc::EIO);
+        }
         self.notes.write(&Line::End(stamp, end, reply));
         self.kill(&name);
         Ok(())
     }
 
-    /// A report is an exit status of 1, together with last words that speak of a loss.
-    fn ends_with_a_report(&self, name: &str) -> Result<bool> {
+    /// Waits for a mount's process to end. If it ends by saying that writes were lost, this gives the
+    /// paths that it named.
+    fn last_report(&self, name: &str) -> Result<Option<Vec<String>>> {
         wait_for(&format!("{name} to end"), || self.exit_status(name).is_some())?;
         let status = self.exit_status(name).expect("it has ended");
+        if status.success() {
+            return Ok(None);
+        }
         let log = fs::read_to_string(self.dir.join(format!("log/{name}.log")))?;
-        let speaks_of_loss = |line: &str| line.contains("lost") || line.contains("not stored");
-        let reported = status.code() == Some(1) && log.lines().rev().take(3).any(speaks_of_loss);
+        let life = log.rsplit(STARTED).next().unwrap_or_default();
         ensure!(
-            status.success() || reported,
-            "{name} ended ({status}) and named no loss; see its log"
+            status.code() == Some(1) && life.contains("some writes were lost"),
+            "{name} ended ({status}) and reported no loss; see its log"
         );
-        Ok(reported)
+        let path =
+            |line: &str| Some(line.split_once("writes to /")?.1.split_once(" were ")?.0.into());
+        Ok(Some(life.lines().filter_map(path).collect()))
     }
 }

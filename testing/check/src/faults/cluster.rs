@@ -22,7 +22,7 @@ use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
 pub const FIRST_PORT: u16 = 7400;
 pub const RESTING_SHOT: &str = "/c";
 /// Parts the lives of a process in its log.
-const STARTED: &str = "-- started --";
+pub const STARTED: &str = "-- started --";
 
 pub struct Cluster<'a> {
     pub options: &'a Options,
@@ -242,7 +242,7 @@ impl<'a> Cluster<'a> {
         let child = self.running.lock().expect("no panics").remove(name);
         let Some(child) = child else { return };
         // The child is only the wrapper that sets the clocks. The program inside it keeps its port
-        // and its files until it has ended too, and it is our child by then, since we are process 1.
+        // and its files until it has ended too, and it is our child by then, since we adopt all orphans.
         let (group, deadline) = (Pid::from_child(&child), Instant::now() + PATIENCE);
         while waitpgid(group, WaitOptions::NOHANG).is_ok() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(1));

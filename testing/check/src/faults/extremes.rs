@@ -1,4 +1,5 @@
-//! Faults that are loads of an extreme size, starved programs, and the loss of an object from the store.
+//! Faults that are loads of an extreme size, starved programs, unmounts that lose writes, and the
+//! loss of an object from the store.
 
 use std::fs;
 use std::sync::atomic::Ordering;
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::lab::{PATIENCE, shell, wait_for};
+use super::lab::{FOR_EACH_PROCESS, PATIENCE, shell, wait_for};
 use super::strike::Strike;
 use crate::history::{Effect, Seat};
 use crate::load::tree::{RELIC, relic_dir};
@@ -65,7 +66,7 @@ impl Strike<'_> {
     }
 
     /// Gives the real programs only the idle time of one core, and keeps that core busy. Nobody may
-    /// wait for them. The check has a pid namespace of its own, so it finds no stranger by name.
+    /// wait for them.
     pub fn starve_programs(&self) -> Result<()> {
         let allowed = sched_getaffinity(None)?;
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
@@ -77,7 +78,8 @@ impl Strike<'_> {
         let schedule = |whom: &str, policy: &str, cores: &[usize]| {
             let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
             shell(&format!(
-                "for pid in $(cat /proc/[0-9]*/stat | awk '{whom} {{ print $1 }}'); do
+                "{FOR_EACH_PROCESS}
+                 for pid in $(cat $(for_each_process 'echo /proc/$pid/stat') | awk '{whom} {{ print $1 }}'); do
                    taskset -apc {} $pid && chrt --{policy} -ap 0 $pid || true
                  done",
                 cores.join(",")
@@ -111,6 +113,27 @@ impl Strike<'_> {
             let made = self.ask_within(PATIENCE / 2, &[0], Extreme::Jettison);
             self.cluster.store.fill(false).and(made)
         })
+    }
+
+    /// The unmount comes before the mount's programs have had time to write again what it has lost.
+    pub fn unmount_expired(&self) -> Result<()> {
+        let seat = self.a_mount();
+        self.pause_client(seat, self.past_write_lease())?;
+        self.unmount(seat)
+    }
+
+    /// The mount has writes that it cannot store, and must name them as it ends.
+    pub fn unmount_when_full(&self) -> Result<()> {
+        let (cluster, seat) = (self.cluster, self.a_mount());
+        self.noted(Effect::StoreFull, "store", || {
+            cluster.store.fill(true)?;
+            std::thread::sleep(self.around_read_lease());
+            self.noted(Effect::Killed(seat), &format!("seat {seat}"), || {
+                cluster.unmount(seat, true)
+            })?;
+            cluster.store.fill(false)
+        })?;
+        cluster.record("load", seat)
     }
 
     /// Removes or damages the object of a directory, makes the servers read it and collect garbage,

@@ -1,10 +1,13 @@
 //! A private machine room: namespaces of our own, a switch, and a network namespace for each node.
 
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use nix::sched::{CloneFlags, unshare};
+use rustix::process::{getpid, set_child_subreaper};
 
 /// The switch's own address, where the store's daemons listen.
 pub const HUB: &str = "10.0.0.1";
@@ -39,17 +42,37 @@ pub fn shell(script: &str) -> Result<String> {
     output(Command::new("sh").args(["-ec", script]))
 }
 
-/// Starts this program again as process 1 of new namespaces. However it ends, the kernel then ends
-/// every process, mount and network that it made, and nothing else on the machine sees them.
-pub fn enter() -> Result<()> {
-    if !rustix::process::getpid().is_init() {
-        let error = Command::new("unshare")
-            .args(["--mount", "--net", "--pid", "--mount-proc", "--kill-child"])
-            .arg(std::env::current_exe()?)
-            .args(std::env::args_os().skip(1))
-            .exec();
-        return Err(error).context("cannot run unshare");
-    }
+/// A shell function that runs a command for each other process of the lab, with its number in `$pid`.
+/// They are those that share the UTS namespace, which [`enter`] makes only to mark them.
+pub const FOR_EACH_PROCESS: &str = r#"for_each_process() {
+    for dir in /proc/[0-9]*; do
+        pid=${dir#/proc/}
+        if [ $pid != $$ ] && [ $dir/ns/uts -ef /proc/$$/ns/uts ]; then eval "$1" || true; fi
+    done
+}"#;
+
+/// Once its input has closed, it ends what is left. A mount that is killed together with its watchdog
+/// can hang its callers, so those under `$1` are unmounted by force.
+const SWEEP: &str = r#"read _
+for _ in 1 2 3; do for_each_process 'kill -KILL $pid'; sleep 0.3; done
+awk -v dir="$1/" '$3 ~ /^fuse/ && index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -rn1 umount -cifl"#;
+
+/// Moves this process, which must have one thread, into new namespaces. However it ends, every process,
+/// mount and network that it made then ends too, and nothing else on the machine sees the last two.
+///
+/// A pid namespace would end the processes for us, but a mount in one cannot have long names. So a
+/// janitor does. The mounts are to be under `dir`.
+pub fn enter(dir: &Path) -> Result<()> {
+    unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWNET | CloneFlags::CLONE_NEWUTS)
+        .context("cannot make namespaces, which takes root")?;
+    set_child_subreaper(Some(getpid()))?;
+    let mut janitor = Command::new("sh");
+    janitor.args(["-c", &format!("{FOR_EACH_PROCESS}\n{SWEEP}"), "janitor"]);
+    janitor.arg(std::path::absolute(dir)?).process_group(0);
+    std::mem::forget(
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?,
+    );
+    shell("mount --make-rprivate /")?;
     // Our copies of other people's mounts would keep their daemons and devices busy.
     shell(&format!(
         "awk '$1 ~ /^.dev.loop/ && $2 ~ /^.tmp/ || $3 ~ /^fuse(blk)?(.baton.*)?$/ {{ print $2 }}' /proc/mounts |

@@ -118,7 +118,6 @@ impl<'a> Strike<'a> {
     ) -> Result<()> {
         let (notes, kind) = (&self.cluster.notes, self.kind.into());
         notes.write(&Line::Fault { label: label.clone(), kind, effect, at: now() });
-        self.cluster.endanger(effect);
         story()?;
         notes.write(&Line::Mended { label, at: now() });
         Ok(())
@@ -295,9 +294,11 @@ impl<'a> Strike<'a> {
         self.kill_client(seat, "rm -rf $disk; mv $disk.old $disk")
     }
 
-    pub fn unmount(&self) -> Result<()> {
-        let seat = self.a_mount();
-        self.noted(Effect::Killed(seat), &format!("seat {seat}"), || self.cluster.unmount(seat))?;
+    pub fn unmount(&self, seat: Seat) -> Result<()> {
+        let may_lack_writes = self.cluster.may_lack_writes(seat)?;
+        self.noted(Effect::Killed(seat), &format!("seat {seat}"), || {
+            self.cluster.unmount(seat, may_lack_writes)
+        })?;
         self.cluster.record("load", seat)
     }
 

@@ -44,6 +44,8 @@ pub enum Line {
     /// The call was made by other means than `read` or `write`.
     By(Stamp, Means),
     End(Stamp, Time, Reply),
+    /// The paths of which a mount's process said, after this unmount, that they lack a change.
+    Lacking(Stamp, Vec<String>),
     /// Written before the fault is caused.
     Fault {
         label: String,
@@ -162,6 +164,8 @@ pub struct History {
     pub steps: HashMap<Stamp, Vec<Time>>,
     pub pathless: HashSet<Stamp>,
     pub means: HashMap<Stamp, Means>,
+    /// By unmount.
+    pub lacking: HashMap<Stamp, Vec<String>>,
     pub faults: Vec<Fault>,
     pub moves: Vec<(Time, String)>,
     /// How often each completed.
@@ -172,11 +176,11 @@ pub struct History {
 }
 
 impl History {
-    /// Reads every `*.jsonl` under these folders.
-    pub fn load(folders: &[impl AsRef<Path>], clock_error: Time) -> Result<History> {
+    /// Reads these files, and every `*.jsonl` under these folders.
+    pub fn load(paths: &[impl AsRef<Path>], clock_error: Time) -> Result<History> {
         let mut lines = Vec::new();
-        for folder in folders {
-            read_folder(folder.as_ref(), &mut lines)?;
+        for path in paths {
+            read_lines(path.as_ref(), &mut lines)?;
         }
         History::from_lines(lines, clock_error)
     }
@@ -213,6 +217,7 @@ impl History {
                 Line::Step(stamp, at) => history.steps.entry(stamp).or_default().push(at),
                 Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
                 Line::By(stamp, means) => _ = history.means.insert(stamp, means),
+                Line::Lacking(stamp, paths) => _ = history.lacking.insert(stamp, paths),
                 Line::End(stamp, at, reply) => {
                     let index = pending.remove(&stamp).context("a reply has no call")?;
                     let op = &mut history.ops[index];
@@ -267,18 +272,21 @@ impl History {
     }
 }
 
-fn read_folder(folder: &Path, lines: &mut Vec<Line>) -> Result<()> {
-    for entry in folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))? {
+fn read_lines(path: &Path, lines: &mut Vec<Line>) -> Result<()> {
+    let unreadable = || format!("cannot read {}", path.display());
+    if path.extension().is_some_and(|extension| extension == "jsonl") {
+        let text = std::fs::read(path).with_context(unreadable)?;
+        // A last line without its newline was cut short by a kill or a power cut.
+        for line in text.split_inclusive(|&byte| byte == b'\n').filter(|l| l.ends_with(b"\n")) {
+            let line = serde_json::from_slice(line);
+            lines.push(line.with_context(|| format!("{} is damaged", path.display()))?);
+        }
+        return Ok(());
+    }
+    for entry in path.read_dir().with_context(unreadable)? {
         let path = entry?.path();
-        if path.is_dir() {
-            read_folder(&path, lines)?;
-        } else if path.extension().is_some_and(|extension| extension == "jsonl") {
-            let text = std::fs::read(&path)?;
-            // A last line without its newline was cut short by a kill or a power cut.
-            for line in text.split_inclusive(|&byte| byte == b'\n').filter(|l| l.ends_with(b"\n")) {
-                let line = serde_json::from_slice(line);
-                lines.push(line.with_context(|| format!("{} is damaged", path.display()))?);
-            }
+        if path.is_dir() || path.extension().is_some_and(|extension| extension == "jsonl") {
+            read_lines(&path, lines)?;
         }
     }
     Ok(())

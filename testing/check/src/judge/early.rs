@@ -8,11 +8,77 @@
 use std::collections::HashMap;
 
 use super::Leases;
-use crate::history::{Call, Effect, Fault, History, NEVER, Op, Reply, SECOND, Stamp, Time, nanos};
+use crate::history::{
+    Call, Client, Effect, Fault, History, NEVER, Op, Reply, SECOND, Stamp, Time, nanos,
+};
 
 /// The documented half second, and the half second for which a machine can stand still without the
 /// history knowing.
-const UNSTORED: Time = SECOND;
+pub const UNSTORED: Time = SECOND;
+
+/// What one client's syncs say about one loss of servers.
+struct Syncs {
+    /// When its last sync before the loss began, and its last `syncfs`.
+    last: Time,
+    last_of_all: Time,
+    /// When its first `syncfs` to fail after the loss began, and when the first to succeed ended.
+    reported: Time,
+    denied: Time,
+}
+
+impl Syncs {
+    /// By client.
+    fn around(loss: &Fault, history: &History) -> HashMap<u32, Syncs> {
+        let none = || Syncs { last: 0, last_of_all: 0, reported: NEVER, denied: NEVER };
+        let mut all: HashMap<_, _> = history.clients.keys().map(|&c| (c, none())).collect();
+        for sync in history.ops.iter().filter(|op| op.call.is_sync()) {
+            let (syncs, is_of_all) =
+                (all.entry(sync.client()).or_insert_with(none), sync.call == Call::SyncAll);
+            if sync.end < loss.begin {
+                if sync.done() {
+                    syncs.last = sync.begin;
+                    syncs.last_of_all = if is_of_all { sync.begin } else { syncs.last_of_all };
+                }
+            } else if is_of_all && sync.reply == Some(Reply::Failed(libc::EIO)) {
+                syncs.reported = syncs.reported.min(sync.begin);
+            } else if is_of_all && sync.done() && loss.end < sync.begin {
+                syncs.denied = syncs.denied.min(sync.end);
+            }
+        }
+        all
+    }
+
+    /// Whether the client gets early answers, and reported the loss or died before it could.
+    fn admit_a_loss(&self, client: &Client) -> bool {
+        !client.no_loop && self.reported <= self.denied
+    }
+}
+
+/// A client of which the history shows that it may have lost an early answer.
+pub struct Loser<'h> {
+    pub client: u32,
+    pub loss: &'h Fault,
+    /// Whether that may have been the answer to a change. One that only saw a change loses no write.
+    pub had_changed: bool,
+}
+
+/// The clients that admitted a loss, and had made a call since their last `syncfs`. Another sync does
+/// not rule that out, since it leaves buffered names to be sent, and answered early, later.
+pub fn losers(history: &History) -> Vec<Loser<'_>> {
+    let mut losers = Vec::new();
+    for loss in history.faults.iter().filter(|fault| fault.effect == Effect::WitnessesLost) {
+        let syncs = Syncs::around(loss, history);
+        for client in history.clients.values().filter(|c| syncs[&c.number].admit_a_loss(c)) {
+            let (client, since) = (client.number, syncs[&client.number].last_of_all);
+            let ops = history.ops.iter().take_while(|op| op.begin <= loss.end);
+            let unsynced = ops.filter(|op| op.client() == client && since <= op.end);
+            let changes = |op: &Op| history.needs_room(op) || op.call.only_removes();
+            let had_changed = unsynced.filter(|op| !op.call.is_sync()).map(changes).max();
+            losers.extend(had_changed.map(|had_changed| Loser { client, loss, had_changed }));
+        }
+    }
+    losers
+}
 
 /// Marks the answers that may rightly have been lost.
 pub fn undo_lost_answers(history: &mut History, leases: Leases) {
@@ -33,31 +99,14 @@ fn lost_with(history: &History, loss: &Fault, leases: Leases) -> Vec<usize> {
     });
     let from = stalls.map(|fault| fault.begin).fold(loss.begin, Time::min) - UNSTORED;
 
-    // For each client, the beginning of its last sync before the loss, and its first `syncfs` calls
-    // to succeed and to fail after it.
-    let mut synced = HashMap::<u32, Time>::new();
-    let mut denied = HashMap::<u32, Time>::new();
-    let mut reported = HashMap::<u32, Time>::new();
-    for sync in history.ops.iter().filter(|op| op.call.is_sync()) {
-        let client = sync.client();
-        if sync.end < loss.begin {
-            synced.extend(sync.done().then_some((client, sync.begin)));
-        } else if sync.call == Call::SyncAll && sync.reply == Some(Reply::Failed(libc::EIO)) {
-            reported.entry(client).or_insert(sync.begin);
-        } else if sync.call == Call::SyncAll && sync.done() && loss.end < sync.begin {
-            denied.entry(client).or_insert(sync.end);
-        }
-    }
+    let syncs = Syncs::around(loss, history);
     let is_lost = |op: &Op| {
-        let of =
-            |times: &HashMap<u32, Time>, none| times.get(&op.client()).copied().unwrap_or(none);
         // A client goes on showing what it has cached until its read lease ends.
         let cached = if op.call.only_reads() { nanos(leases.read_lease) } else { 0 };
         from <= op.end
             && op.begin <= loss.end.saturating_add(cached)
-            && of(&synced, 0) <= op.end
-            && of(&reported, NEVER) <= of(&denied, NEVER)
-            && !history.clients[&op.client()].no_loop
+            && syncs[&op.client()].last <= op.end
+            && syncs[&op.client()].admit_a_loss(&history.clients[&op.client()])
             && may_be_early(op)
     };
     (0..history.ops.len()).filter(|&index| is_lost(&history.ops[index])).collect()

@@ -6,6 +6,7 @@ use libc::{EIO, ENOENT, ENOMEM, ENOSPC, ESTALE};
 
 use super::creates::may_be_buffered;
 use super::footprint::Footprint;
+use super::unstored::Unstored;
 use super::{Case, Verdict};
 use crate::history::{
     Batch, Call, Effect, Fault, File, FrameName, Key, Means, Op, Reply, Stamp, Through, Time, Trial,
@@ -109,6 +110,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let (history, trouble) = (case.history, &case.trouble);
     let revokes = |fault: &&Fault| matches!(fault.effect, Effect::Revoked(_));
     let revocations: Vec<_> = history.faults.iter().filter(revokes).collect();
+    let refusals = history.faults.iter().filter(|fault| fault.refusal().is_some());
+    let unstored: HashMap<_, _> =
+        refusals.map(|fault| (fault.begin, Unstored::new(fault, history, trouble))).collect();
     let mut concerns = HashMap::<u32, Concerns>::new();
     // For each name that a later call will use, the calls that made it.
     let mut makers = HashMap::<Stamp, Vec<&Op>>::new();
@@ -135,7 +139,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         if op.stamp.serial() == Stamp::UNMOUNT {
             // Its own end, which is noted as a kill, is no cause for a loss.
             let alive_until = op.end.min(trouble.killed_at(client) - 1);
-            if !trouble.may_have_expired(client, since, alive_until) {
+            if !trouble.may_have_expired(client, since, alive_until) && refusal.is_none() {
                 verdict.broken(
                     Promise::NoFailure,
                     "an unmount reported a loss with no cause",
@@ -152,7 +156,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             );
         let excused = trouble.killed_at(client) <= op.end
             || trouble.refusals(op.begin, op.end).any(|fault| {
-                (fault.refusal() == Some(errno) || faulted) && may_be_refused(case, op, fault)
+                (fault.refusal() == Some(errno) || faulted)
+                    && may_be_refused(case, op, fault, &unstored[&fault.begin])
             })
             || match errno {
                 EIO if op.call == Call::ReadRelic => {
@@ -225,19 +230,23 @@ fn holds_removable_file(op: &Op) -> bool {
 }
 
 /// Whether a store that says no may fail this call. A read may fail only if it needs changes that are
-/// being kept, and a removal or a lock only if even the log is refused.
-fn may_be_refused(case: &Case, op: &Op, refusal: &Fault) -> bool {
+/// being kept, and a removal, a truncate, a `chmod` or a lock only if even the log is refused.
+fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) -> bool {
     use Call::*;
     let log_is_refused = refusal.effect != Effect::ReserveOnly;
     let is_kept = |file| case.fates.is_kept(file, op, &case.trouble);
+    let is_stuck = || log_is_refused && unstored.is_needed_by(op, case.history);
     let names_are_kept = || {
         let (footprint, since) =
             (Footprint::of(op, case.history), refusal.begin - case.trouble.allowance);
         let mut clients = case.history.clients.keys();
-        log_is_refused || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
+        is_stuck() || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
     };
     match op.call {
-        Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) | Get(_) => log_is_refused,
+        Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) => log_is_refused,
+        Truncate(_) | TruncatePath(_) | Chmod(_) => log_is_refused,
+        Close(_) => case.history.durable.contains_key(&op.stamp),
+        Get(_) => is_stuck(),
         _ if case.history.needs_room(op) => true,
         Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => is_kept(file),
         Reread(name) => is_kept(File::Frame(name.0)),

@@ -5,9 +5,10 @@
 //! otherwise be lost. Every sync that succeeds vouches for all that its client had written to the files
 //! that it covers, through whatever handle, and whatever errors were reported in between.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use super::expiries::{Expiries, Expiry};
+use super::footprint::{changed_paths, directory};
 use super::trouble::Trouble;
 use crate::history::{Call, Effect, File, History, NEVER, Op, Stamp, Time};
 use crate::promise::Promise;
@@ -69,13 +70,13 @@ struct Syncs<'h> {
     succeeded: Vec<&'h Op>,
 }
 
-#[derive(Default)]
 pub struct Fates<'h> {
+    history: &'h History,
     fates: HashMap<Stamp, Fate<'h>>,
     /// By client, and by file unless they are of all.
     syncs: HashMap<(u32, Option<File>), Syncs<'h>>,
-    /// The clients that Linux passes no `syncfs` to.
-    no_loop: HashSet<u32>,
+    /// By client, the unmount after which its process named what it had lost.
+    reports: HashMap<u32, &'h Op>,
     /// When a client's own view of a file may hold writes that nobody else will ever see.
     private_views: HashMap<(u32, File), Vec<(Time, Time)>>,
     /// When a store that said no may have left a client with changes of a file that it could not send.
@@ -84,8 +85,10 @@ pub struct Fates<'h> {
 
 impl<'h> Fates<'h> {
     pub fn new(history: &'h History, trouble: &Trouble) -> Self {
-        let no_loop = history.clients.values().filter(|c| c.no_loop).map(|c| c.number).collect();
-        let mut fates = Fates { no_loop, ..Fates::default() };
+        let reports = history.ops.iter().filter(|op| history.lacking.contains_key(&op.stamp));
+        let reports = reports.map(|op| (op.client(), op)).collect();
+        let (fates, syncs, private_views, kept) = Default::default();
+        let mut fates = Fates { history, fates, syncs, reports, private_views, kept };
         for op in history.ops.iter().filter(|op| matches!(op.call, Call::Sync(_) | Call::SyncAll)) {
             let syncs = fates.syncs.entry((op.client(), op.call.writes())).or_default();
             // A sync that the store refuses leaves the writes where they are.
@@ -105,7 +108,7 @@ impl<'h> Fates<'h> {
                 _ if handle.1.is_some() || matches!(op.call, Call::Put(_)) => {
                     let open = opens.get(&handle).copied();
                     let implied = history.durable.get(&op.stamp).map(|sync| implied[sync]);
-                    let fate = fates.decide(op, implied, history, trouble);
+                    let fate = fates.decide(op, implied, trouble);
                     let expiry = expiries.fencing(op, open, history);
                     let fate = Fate { open, expiry, ..fate };
                     let placed = fate.placed.min(fate.fenced_at());
@@ -122,7 +125,7 @@ impl<'h> Fates<'h> {
     pub fn syncs_after(&self, change: &Op) -> (Option<&'h Op>, Option<&'h Op>) {
         // Without a loop device, `syncfs` starts to write dirty pages back, and waits for none.
         let unheard =
-            matches!(change.call, Call::Store(_)) && self.no_loop.contains(&change.client());
+            matches!(change.call, Call::Store(_)) && self.history.clients[&change.client()].no_loop;
         let widest = change.call.writes().filter(|_| unheard);
         let first = |which: for<'s> fn(&'s Syncs<'h>) -> &'s [&'h Op]| {
             let covering =
@@ -132,16 +135,24 @@ impl<'h> Fates<'h> {
             });
             next.copied().min_by_key(|sync| sync.end)
         };
-        (first(|syncs| &syncs.returned), first(|syncs| &syncs.succeeded))
+        let unmount = || self.report_without(change).filter(|_| !unheard);
+        (first(|syncs| &syncs.returned), first(|syncs| &syncs.succeeded).or_else(unmount))
     }
 
-    fn decide(
-        &mut self,
-        write: &'h Op,
-        implied: Option<&'h Op>,
-        history: &History,
-        trouble: &Trouble,
-    ) -> Fate<'h> {
+    /// An unmount that reports a loss vouches for the files and directories that it does not name.
+    fn report_without(&self, change: &Op) -> Option<&'h Op> {
+        let unmount = *self.reports.get(&change.client())?;
+        let is_named = |path: &str| {
+            let mut named = self.history.lacking[&unmount.stamp].iter();
+            named.any(|named| named == path.trim_end_matches('/'))
+        };
+        let is_lacking = |path: &String| {
+            is_named(path) || change.call.changes_names() && is_named(directory(path))
+        };
+        (!changed_paths(change, self.history).iter().any(is_lacking)).then_some(unmount)
+    }
+
+    fn decide(&mut self, write: &'h Op, implied: Option<&'h Op>, trouble: &Trouble) -> Fate<'h> {
         use Call::{Backdate, Chmod, Chown, Put, Store, Truncate, TruncatePath};
         let client = write.client();
         let placed = if write.done() { write.end } else { trouble.void_by(write) };
@@ -156,7 +167,7 @@ impl<'h> Fates<'h> {
         };
         let unbuffered = matches!(write.call, Put(_) | Truncate(_) | TruncatePath(_))
             || matches!(write.call, Chown(_) | Chmod(_))
-            || matches!(write.call, Backdate(_)) && !history.clients[&client].buffers_names;
+            || matches!(write.call, Backdate(_)) && !self.history.clients[&client].buffers_names;
         let Some(file) = write.call.writes() else { return fate };
         let (returned, succeeded) = self.syncs_after(write);
         let returned = implied.filter(|sync| sync.done()).or(returned);

@@ -88,6 +88,11 @@ impl Footprint {
         self.walks.iter().chain(&self.changes).map(|path| directory(path))
     }
 
+    /// The paths that it looks up. A directory that it lists ends in a slash.
+    pub fn walks(&self) -> impl Iterator<Item = &str> {
+        self.walks.iter().map(String::as_str)
+    }
+
     pub fn waits_for(&self, other: &Footprint) -> bool {
         let mut locked = other.changes.iter().map(|path| directory(path));
         let paths = || self.walks.iter().chain(&self.changes);
@@ -96,7 +101,18 @@ impl Footprint {
     }
 }
 
+/// The names that the call may make or remove, and the file whose bytes or attributes it may change.
+pub fn changed_paths(op: &Op, history: &History) -> Vec<String> {
+    let mut paths = Footprint::of(op, history).changes;
+    paths.extend(match op.call {
+        Call::Put(key) => Some(key.path()),
+        Call::Open(_) | Call::Close(_) | Call::Sync(_) => None,
+        _ => op.call.writes().map(File::path),
+    });
+    paths
+}
+
 /// With its last slash.
-fn directory(path: &str) -> &str {
+pub fn directory(path: &str) -> &str {
     path.trim_end_matches(|c| c != '/')
 }

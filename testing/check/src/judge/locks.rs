@@ -68,7 +68,10 @@ fn check_exclusion<'h>(case: &Case<'h>, mut holds: Vec<Hold<'h>>, verdict: &mut 
 fn released_by(case: &Case, (lock, unlock): Hold) -> Time {
     let (trouble, client) = (&case.trouble, lock.client());
     let released = match unlock.unwrap_or(lock) {
-        last if matches!(last.reply, Some(Reply::Failed(_))) => last.end + trouble.write_lease,
+        // A dead client cannot try again, and its lease does not run during an outage.
+        last if matches!(last.reply, Some(Reply::Failed(_))) => {
+            trouble.void_by(last).max(last.end + trouble.write_lease)
+        }
         _ => unlock.map_or(NEVER, |unlock| unlock.end),
     };
     let silences = trouble.during(lock.begin, released).filter(|f| trouble.silences(f, client));

@@ -22,6 +22,7 @@ mod report;
 mod spots;
 mod timing;
 mod trouble;
+mod unstored;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -126,6 +127,14 @@ impl<'h> Case<'h> {
         }
         groups
     }
+}
+
+/// Whether a client that is still running may by now have lost a write, or be unable to store one.
+pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time) -> bool {
+    let trouble = Trouble::new(history, leases);
+    let proves = |op: &&Op| op.client() == client && op.call == Call::SyncAll && op.done();
+    let since = history.ops.iter().rfind(proves).map_or(0, |sync| sync.begin);
+    trouble.may_have_expired(client, since, now) || trouble.refusals(now, now).next().is_some()
 }
 
 /// A history in which three servers were lost goes through [`undo_lost_answers`] first.

@@ -1,10 +1,12 @@
 //! What the faults of a history excuse, for whom and for how long.
 
 use super::Leases;
+use super::early::{Loser, losers};
 use crate::history::{Effect, Fault, History, NEVER, Op, SECOND, Time, nanos};
 
 pub struct Trouble<'h> {
     history: &'h History,
+    losers: Vec<Loser<'h>>,
     pub read_lease: Time,
     pub write_lease: Time,
     /// What one fault may cost: a read lease and two seconds.
@@ -14,7 +16,8 @@ pub struct Trouble<'h> {
 impl<'h> Trouble<'h> {
     pub fn new(history: &'h History, leases: Leases) -> Self {
         let [read_lease, write_lease] = [leases.read_lease, leases.write_lease].map(nanos);
-        Trouble { history, read_lease, write_lease, allowance: read_lease + 2 * SECOND }
+        let (losers, allowance) = (losers(history), read_lease + 2 * SECOND);
+        Trouble { history, losers, read_lease, write_lease, allowance }
     }
 
     /// The faults that were in force between two moments, or whose allowance reaches that far.
@@ -92,18 +95,22 @@ impl<'h> Trouble<'h> {
         self.during(from, to).filter(|fault| fault.refusal().is_some())
     }
 
-    /// Whether the client may have lost an early answer and not yet have acted on that. It finds out
-    /// once the faults that came with the loss are over.
-    pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {
-        let (faults, client) = (&self.history.faults, &self.history.clients[&client]);
-        let losses = faults.iter().filter(|fault| fault.effect == Effect::WitnessesLost);
-        losses.filter(|loss| client.started < loss.begin && loss.begin <= to).any(|loss| {
+    /// The losses of early answers on which the client may not yet have acted. It finds out once the
+    /// faults that came with the loss are over.
+    fn lost_answers(&self, client: u32, from: Time, to: Time) -> impl Iterator<Item = &Loser<'h>> {
+        self.losers.iter().filter(move |loser| {
             let extend = |end: Time, fault: &Fault| {
                 if fault.begin <= end { end.max(fault.end) } else { end }
             };
-            let over = self.during(loss.begin, NEVER).fold(loss.end, extend);
-            !client.no_loop && from <= over.saturating_add(self.allowance)
+            let over = || self.during(loser.loss.begin, NEVER).fold(loser.loss.end, extend);
+            loser.client == client
+                && loser.loss.begin <= to
+                && from <= over().saturating_add(self.allowance)
         })
+    }
+
+    pub fn may_have_lost_answers(&self, client: u32, from: Time, to: Time) -> bool {
+        self.lost_answers(client, from, to).next().is_some()
     }
 
     /// Whether the client may have been unable to hand its buffered writes to a reader.
@@ -112,7 +119,7 @@ impl<'h> Trouble<'h> {
         let hindrances = [Effect::Hindered(seat), Effect::Evicted(seat)];
         self.during(from, to)
             .any(|fault| self.silences(fault, client) || hindrances.contains(&fault.effect))
-            || self.may_have_lost_answers(client, from, to)
+            || self.lost_answers(client, from, to).any(|loser| loser.had_changed)
     }
 
     /// Whether the client may rightly have lost its write lease. A lease runs from the last

@@ -187,6 +187,9 @@ pub struct Options {
     /// The mount was given this option, or the library is to take it
     #[arg(long)]
     buffer_names: bool,
+    /// The mount cannot see this process, and so may ask for an `ftruncate` to be made again
+    #[arg(long, requires = "mount")]
+    unseen: bool,
     /// Also replay old messages and write past grants
     #[arg(long, requires = "servers")]
     cheat: bool,
@@ -222,7 +225,7 @@ struct Recorder<'a> {
 pub fn record(options: &Options) -> Result<()> {
     let name = format!("client-{}", options.client);
     let (fs, through): (Box<dyn FileSystem>, _) = match &options.mount {
-        Some(root) => (Box::new(mounted::Mounted::new(root, options.client)?), Through::Mount),
+        Some(root) => (Box::new(mounted::Mounted::new(root, options)?), Through::Mount),
         None => (Box::new(library::Library::connect(options, name.clone())?), Through::Library),
     };
     if options.part == Part::Prepare {

@@ -15,20 +15,22 @@ use nix::fcntl::fcntl;
 use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags};
 
 use super::tree::SCRATCH_PATH;
-use super::{Access, Attributes, FileSystem, Handle, LockKind, Rename, XATTR, means};
+use super::{Access, Attributes, FileSystem, Handle, LockKind, Options, Rename, XATTR, means};
 use crate::history::Means;
 
 pub struct Mounted {
     root: PathBuf,
     client: u32,
+    is_unseen: bool,
     /// Held from the start, because `syncfs` reports only the errors since its file was opened.
     root_handle: File,
 }
 
 impl Mounted {
-    pub fn new(root: &Path, client: u32) -> anyhow::Result<Mounted> {
+    pub fn new(root: &Path, options: &Options) -> anyhow::Result<Mounted> {
         let opened = File::open(root).with_context(|| format!("cannot open {}", root.display()));
-        Ok(Mounted { root: root.to_owned(), client, root_handle: opened? })
+        let (client, is_unseen) = (options.client, options.unseen);
+        Ok(Mounted { root: root.to_owned(), client, is_unseen, root_handle: opened? })
     }
 }
 
@@ -59,6 +61,7 @@ impl FileSystem for Mounted {
         let (mapping, dirty, means) = Default::default();
         Ok(Box::new(Opened {
             file,
+            is_unseen: self.is_unseen,
             appends: access == Access::Append,
             mapping,
             dirty,
@@ -162,6 +165,7 @@ impl FileSystem for Mounted {
 
 struct Opened {
     file: File,
+    is_unseen: bool,
     appends: bool,
     mapping: OnceCell<Mmap>,
     dirty: RefCell<Option<MmapMut>>,
@@ -254,7 +258,12 @@ impl Handle for Opened {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        // `set_len` makes the call again after `EINTR`, which only an unseen caller may get.
+        if self.is_unseen {
+            self.file.set_len(size)
+        } else {
+            Ok(rustix::fs::ftruncate(&self.file, size)?)
+        }
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {

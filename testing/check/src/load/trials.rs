@@ -130,8 +130,16 @@ fn long_append(fs: &dyn FileSystem, path: &str, stamp: Stamp, step: Step) -> Fin
     file.sync()?;
     step();
     file.choose(Means::Plain);
-    let whole = file.read(0, bytes.len() + 1)? == bytes;
-    Ok((!whole).then(|| "a long asynchronous append did not land whole and in order".into()))
+    let read = file.read(0, bytes.len() + 1)?;
+    let right = read.iter().zip(&bytes).take_while(|(found, written)| found == written).count();
+    if right == read.len() && right < bytes.len() {
+        // A read that meets an error halfway is short, and leaves the error to the next one.
+        file.read(right as u64, 1)?;
+    }
+    Ok((read != bytes).then(|| {
+        let (written, read) = (bytes.len(), read.len());
+        format!("a long asynchronous append of {written} bytes read back as {read}, {right} of them right")
+    }))
 }
 
 /// `tar` and `cp` take a file with too few blocks for its data to be a hole.

@@ -27,6 +27,20 @@ fn succeeded() -> (Story, Stamp, Stamp) {
 }
 
 #[test]
+fn a_lock_that_a_revoked_client_could_not_release_lasts_as_long_as_its_lease() {
+    let failed = Story::new().and(ANN, 0, Lock(0), Done).and(ANN, 1000, Unlock(0), Failed(EIO));
+    let revoked = failed.under(Effect::Revoked(ANN), 500, 8000);
+    let refused = |story: &Story, when| story.and(BOB, when, Lock(0), Reply::Taken);
+    refused(&revoked, 24_000).is_lawful();
+    refused(&revoked, 25_000).breaks(Promise::Locks);
+    let outage = |story: &Story| story.under(Effect::Outage, 10_000, 40_000);
+    refused(&outage(&revoked), 45_000).is_lawful();
+    refused(&outage(&revoked), 69_000).breaks(Promise::Locks);
+    let evicted = failed.under(Effect::Evicted(ANN), 500, 600);
+    refused(&outage(&evicted), 45_000).breaks(Promise::Locks);
+}
+
+#[test]
 fn a_descriptor_from_before_an_expiry_is_refused_and_a_new_one_works() {
     let (story, ..) = succeeded();
     for change in [Write(JOB, 0..1), Truncate(JOB), Punch(JOB), Chown(JOB), Chmod(JOB)] {

@@ -70,7 +70,8 @@ fn reported(story: &Story, who: u8) -> Story {
 fn an_early_answer_is_lost_only_with_three_servers_and_only_if_it_was_among_their_last() {
     reported(&lose_three(&won_twice(ANN, 9900)), ANN).is_lawful();
     reported(&lose_three(&won_twice(ANN, 8900)), ANN).breaks(Promise::Names);
-    reported(&lose_three(&won_twice(ANN, 20_500)), ANN).breaks(Promise::Names);
+    let afterwards = won_twice(ANN, 20_500).and(ANN, 9900, Claim(2), Done);
+    reported(&lose_three(&afterwards), ANN).breaks(Promise::Names);
     let stalled = won_twice(ANN, 5100).under(Effect::Outage, 5000, 15_000);
     reported(&lose_three(&stalled), ANN).is_lawful();
     won_twice(ANN, 9900).under(Effect::Outage, 10_000, 20_000).breaks(Promise::Names);
@@ -83,10 +84,8 @@ fn a_lost_answer_was_not_synced_and_is_reported_unless_its_client_died() {
     let story = lose_three(&won_twice(ANN, 9900));
     story.under(Effect::Killed(ANN), 10_000, 10_000).is_lawful();
     story.and(ANN, 21_000, SyncAll, Done).breaks(Promise::Names);
-    story
-        .and(ANN, 20_500, SyncAll, Done)
-        .and(ANN, 21_000, SyncAll, Failed(EIO))
-        .breaks(Promise::Names);
+    let too_late = story.and(ANN, 20_500, SyncAll, Done).and(ANN, 21_000, SyncAll, Failed(EIO));
+    assert_eq!(too_late.verdict().0, [Promise::Names, Promise::NoFailure].into());
     reported(&story.and(ANN, 9950, Sync(LOG), Done), ANN).breaks(Promise::Names);
 }
 
@@ -98,6 +97,24 @@ fn a_client_that_only_saw_a_lost_change_reports_it_too() {
     let story = reported(&lose_three(&story), ANN);
     reported(&story, CAT).is_lawful();
     assert!(story.and(CAT, 21_000, SyncAll, Done).verdict().0.contains(&Promise::Coherent));
+}
+
+#[test]
+fn three_servers_take_a_write_or_fail_a_call_only_of_a_client_that_may_have_lost_an_answer() {
+    let (story, _, last) = overwritten();
+    let synced = lose_three(&story.and(ANN, 9000, SyncAll, Done));
+    let write_is_missed = |story: &Story| {
+        let story = story.and(ANN, 20_100, Write(CELLS, 0..1), Done);
+        reported(&story, ANN).and_reads(CAT, 20_200, last)
+    };
+    let [opened, looked] = [Open(LOG), Stat(LOG)].map(|call| synced.and(ANN, 9900, call, Done));
+    write_is_missed(&opened).is_lawful();
+    write_is_missed(&looked).breaks(Promise::Coherent);
+
+    reported(&looked, ANN).is_lawful();
+    reported(&synced, ANN).breaks(Promise::NoFailure);
+    let denied = opened.and(ANN, 20_500, SyncAll, Done);
+    denied.and(ANN, 20_600, Unlock(0), Failed(EIO)).breaks(Promise::NoFailure);
 }
 
 #[test]

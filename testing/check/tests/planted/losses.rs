@@ -121,16 +121,40 @@ fn an_extreme_load_excuses_no_bystander() {
     bystander(ReadAsset(0), 6100).breaks(Promise::NoHang);
 }
 
+/// Ann unmounts at 35 s. Her process then ends well, or with a report that names these paths.
+fn unmounts(story: &Story, report: Option<&[&str]>) -> Story {
+    let (mut story, stamp) = (story.clone(), Stamp::new(ANN.into(), Stamp::UNMOUNT));
+    story.lines.push(Line::Begin(stamp, 0, at(35_100), SyncAll));
+    let named = report.map(|paths| paths.iter().map(|path| path.to_string()).collect());
+    story.lines.extend(named.map(|paths| Line::Lacking(stamp, paths)));
+    story.lines.push(Line::End(stamp, at(35_200), report.map_or(Done, |_| Failed(EIO))));
+    story.under(Effect::Killed(ANN), 35_000, 35_300)
+}
+
 #[test]
-fn an_unmount_vouches_for_everything_unless_its_mount_reports_a_loss_that_had_a_cause() {
-    let unmounts = |story: &Story, reply| {
-        let (mut story, stamp) = (story.clone(), Stamp::new(ANN.into(), Stamp::UNMOUNT));
-        story.lines.push(Line::Begin(stamp, 0, at(35_100), SyncAll));
-        story.lines.push(Line::End(stamp, at(35_200), reply));
-        story.under(Effect::Killed(ANN), 35_000, 35_300)
-    };
+fn an_unmount_vouches_for_every_file_that_its_mount_does_not_name() {
     let told = lost().and(ANN, 30_100, SyncAll, Failed(EIO));
-    unmounts(&told, Failed(EIO)).is_lawful();
-    unmounts(&told, Done).breaks(Promise::Reported);
-    unmounts(&overwritten().0, Failed(EIO)).breaks(Promise::NoFailure);
+    unmounts(&told, Some(&["a/cells-shared"])).is_lawful();
+    for report in [None, Some(&[][..]), Some(&["a", "a/log-shared"])] {
+        unmounts(&told, report).breaks(Promise::Reported);
+    }
+}
+
+#[test]
+fn an_unmount_reports_a_loss_only_after_an_expiry_or_while_the_store_says_no() {
+    let reports = |story: &Story| unmounts(story, Some(&["a/cells-shared"]));
+    let story = overwritten().0;
+    reports(&story).breaks(Promise::NoFailure);
+    reports(&story.under(Effect::StoreFull, 30_000, 40_000)).is_lawful();
+    reports(&story.under(Effect::StoreFull, 20_000, 30_000)).breaks(Promise::NoFailure);
+}
+
+#[test]
+fn a_mount_is_heard_out_only_if_it_may_have_expired_since_its_last_syncfs() {
+    let frozen = |until| Story::new().under(Effect::Silent(ANN), 100, until);
+    assert!(frozen(30_000).may_lack_writes(ANN, 50_000));
+    assert!(!frozen(30_000).may_lack_writes(BOB, 50_000));
+    assert!(!frozen(3000).may_lack_writes(ANN, 50_000));
+    assert!(frozen(30_000).and(ANN, 40_000, SyncAll, Failed(EIO)).may_lack_writes(ANN, 50_000));
+    assert!(!frozen(30_000).and(ANN, 40_000, SyncAll, Done).may_lack_writes(ANN, 50_000));
 }

@@ -83,11 +83,46 @@ fn a_store_that_says_no_holds_up_no_call_unless_a_server_is_lost_meanwhile() {
 }
 
 #[test]
-fn a_removal_or_a_lock_fails_only_once_the_reserve_is_gone() {
-    for call in [Discard(FRAME), Lock(0)] {
+fn a_removal_a_truncate_or_a_lock_fails_only_once_the_reserve_is_gone() {
+    for call in [Discard(FRAME), Truncate(CELLS), TruncatePath(CELLS), Chmod(CELLS), Lock(0)] {
         let fails = Story::new().and(ANN, 100, call, Failed(ENOSPC));
         fails.under(Effect::StoreFull, 0, 9000).is_lawful();
         fails.under(Effect::ReserveOnly, 0, 9000).breaks(Promise::FullStore);
+    }
+}
+
+#[test]
+fn a_close_fails_only_if_it_is_a_sync() {
+    let story = Story::new().under(Effect::StoreFull, 0, 9000);
+    story.and(ANN, 100, Close(CELLS), Failed(ENOSPC)).breaks(Promise::FullStore);
+    let mut story = story;
+    let [sync, close] = [Sync(CELLS), Close(CELLS)].map(|call| story.begin(ANN, 100, call));
+    story.lines.push(Line::Implies(close, sync));
+    story.lines.extend([close, sync].map(|call| Line::End(call, at(101), Failed(ENOSPC))));
+    story.is_lawful();
+}
+
+#[test]
+fn a_read_of_names_fails_only_if_a_change_of_them_is_stuck() {
+    let (link, name) = (Key::Link(0), FrameName(FRAME, 0));
+    let reads = [
+        (Put(link), Get(link), Get(Key::Published(0))),
+        (Put(Key::Owner(0)), Get(Key::Owner(0)), Get(Key::Owner(1))),
+        (Open(File::Frame(FRAME)), Probe(name), Probe(FrameName(Stamp(78), 0))),
+        (Open(File::Frame(FRAME)), List(name.shot()), List((name.shot() + 1) % 6)),
+        (Jostle(FRAME, true), Roll, Survey(7)),
+    ];
+    for (change, needs_it, other) in reads {
+        let fails = |effect, changed, read: &Call| {
+            let story = Story::new().under(effect, 5000, 9000);
+            let story = story.and(ANN, changed, change.clone(), Done);
+            story.and(CAT, 6000, read.clone(), Failed(ENOSPC))
+        };
+        fails(Effect::StoreFull, 4900, &needs_it).is_lawful();
+        fails(Effect::StoreFull, 4900, &other).breaks(Promise::FullStore);
+        fails(Effect::StoreFull, 3900, &needs_it).breaks(Promise::FullStore);
+        fails(Effect::StoreFull, 6100, &needs_it).breaks(Promise::FullStore);
+        fails(Effect::ReserveOnly, 4900, &needs_it).breaks(Promise::FullStore);
     }
 }
 

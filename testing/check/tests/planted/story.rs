@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Done, Value};
 use baton_check::history::*;
-use baton_check::judge::{Leases, judge, undo_lost_answers};
+use baton_check::judge::{Leases, judge, may_lack_writes, undo_lost_answers};
 use baton_check::promise::Promise;
 
 pub const CELLS: File = File::Cells(0, None);
@@ -94,6 +94,11 @@ impl Story {
         let (verdict, mut text) = (judge(&history, LEASES), String::new());
         verdict.witnesses(&history, &mut text).unwrap();
         (verdict.violations.iter().map(|found| found.promise).collect(), text)
+    }
+
+    pub fn may_lack_writes(&self, who: u8, when: u64) -> bool {
+        let history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
+        may_lack_writes(&history, LEASES, who.into(), at(when))
     }
 
     #[track_caller]
