@@ -42,6 +42,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Names without watching threads](late-threads.md) | Timeouts only under the directory's lock, one gate for all names, and calls that the mount makes on itself |
 | [A file's size](file-size.md) | Five ways for the kernel to keep an old end of file |
 | [Mapped pages](mapped-pages.md) | Finding the stores in a page exactly and in bounded memory, and what Linux 6.1 adds to that |
+| [Stores in order](stores-in-order.md) | Committing a mapping's stores before another mount's write, without a deadlock on the page's lock |
 | [Late sizes](late-sizes.md) | Proving that the kernel has taken an answer in, and telling a rollback from a truncate, without watching threads |
 | [Old sizes](old-sizes.md) | The calls that Linux answers without asking us, and the requests that hide what they mean |
 | [Security](security.md) | Mutual TLS with no extra step |

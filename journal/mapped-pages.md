@@ -114,3 +114,5 @@ so the other mount's grant can go first.
 | Let the write win wherever the two overlap | The mapping would go back to bytes that it had overwritten. And the edges of a store are unknown for the same reason as its gaps |
 | Let the judge allow the mixture | A program cannot tell it from damage, and the old code did not do it |
 | Give the kernel a page that may be stored into only under a capability, and a grant to write | Every other mount's write then has the page written back and dropped first, so no dirty page is ever stale. Each such write waits for that, and the shard must grant a contended file. This is the one to try. It might also make most originals needless |
+
+[What we then built](stores-in-order.md) is half of that row.

@@ -16,7 +16,8 @@
 //!    replaces all that was cached of that home. On [`ToClient::Resumed`], take no grant from the
 //!    reply to any request that has already been sent by another link: an `Adopted` may be lost.
 //! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
-//!    same link, once every cache above (the kernel's) has dropped it too.
+//!    same link, once every cache above (the kernel's) has dropped it too. If that has to wait for
+//!    the write-back of a mapping, send [`ToShard::Storing`] meanwhile.
 //! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
 //!    until the lease already held runs out, and no renewal at the exporter extends that. Unless
 //!    that lease has lapsed by the exporter's count too, link to the importer and renew there, even
@@ -81,6 +82,11 @@ impl Cap {
         let (Cap::Name(id, _) | Cap::Inode(id) | Cap::Times(id) | Cap::Home(id)) = self;
         id.home()
     }
+
+    /// Whether revoking this takes the capability for that inode.
+    pub fn covers_inode(&self, id: Id) -> bool {
+        [Cap::Inode(id), Cap::Home(id.home())].contains(self)
+    }
 }
 
 /// What the credential behind a link allows.
@@ -114,6 +120,12 @@ pub enum ToShard {
         nonce: u64,
     },
     Revoked {
+        number: u64,
+    },
+    /// Half of the answer to a `Revoke`: nothing is cached any more, but a mapping has stores that
+    /// are still being written back. Until `Revoked`, the only changes of the file's bytes that
+    /// the shard makes are those of clients that have said this, and of its buffering writer.
+    Storing {
         number: u64,
     },
     /// Every write that had returned when the `FlushRequest` arrived is flushed and acknowledged.

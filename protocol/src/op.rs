@@ -59,6 +59,12 @@ pub enum Op {
         dir: Id,
         after: NameHash,
     },
+    /// For a client that is about to give its kernel a page that can be stored into. Facts: the
+    /// `Inode`, which is granted however contended it is, so that every later write revokes it first.
+    /// Another session's buffer is recalled for that, and nothing is granted if it is silent.
+    Map {
+        id: Id,
+    },
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
     RenewHold {
         id: Id,
@@ -168,7 +174,8 @@ pub enum Op {
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
     ///
     /// A writer that has bytes `to_keep` gets that right even if it is not the only one, because
-    /// the others must not read or write past them. Their flushes then recall its buffer.
+    /// the others must not read or write past them. Their flushes then recall its buffer. Those
+    /// bytes are a mapping's stores, which the store refuses or which another writer is waiting for.
     ///
     /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
     /// else caches any of its names.
@@ -409,6 +416,7 @@ impl Op {
             | Op::Unlink { dir, .. } => *dir,
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
+            | Op::Map { id }
             | Op::RenewHold { id, .. }
             | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }

@@ -31,11 +31,9 @@ pub enum Needs {
 impl Op {
     /// Whether it only looks at names, attributes or extents, and so can be answered without a log.
     pub fn only_looks(&self) -> bool {
-        use Op::{GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
-        matches!(
-            self,
-            Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. } | OpenForWriting { .. }
-        )
+        use Op::{GetAttr, Layout, Lookup, Map, OpenForWriting, ReadDir};
+        matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
+            || matches!(self, Map { .. } | OpenForWriting { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -50,6 +48,7 @@ impl Op {
             | Op::GetAttr { .. }
             | Op::Layout { .. }
             | Op::ReadDir { .. }
+            | Op::Map { .. }
             | Op::RenewHold { .. }
             | Op::OpenForWriting { .. }
             | Op::CatchUp { .. }
@@ -100,6 +99,7 @@ impl Op {
             | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
+            Op::Map { .. } => read(Needs::Write, None),
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
             Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {

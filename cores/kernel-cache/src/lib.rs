@@ -15,12 +15,14 @@
 //! | `unrest`, `renewal` | which names are not worth caching, and which are worth a listing |
 //! | `pages`, `size` | the pages that are cached of one file, and the size that the kernel believes |
 //! | `originals` | what each page that may be stored into held before, by which a write-back's stores are found |
+//! | `in_hand` | the fetches and write-backs that a drop of such pages must go around, or wait for |
 //! | `places` | the parent under which the kernel has each directory |
 //! | `timing` | the timeouts, and their margins |
 
 pub mod duties;
 mod errands;
 mod gate;
+mod in_hand;
 mod ledger;
 mod node_id;
 mod originals;
@@ -33,6 +35,7 @@ mod timing;
 mod unrest;
 
 pub use errands::{Errand, Errands};
+pub use in_hand::{InHand, Transit, Turn};
 pub use ledger::{Change, Found, Ledger, Naming, Occasion, RequestContext, Terms};
 pub use node_id::NodeId;
 pub use originals::{Originals, Serial, Stores};

@@ -226,6 +226,7 @@ impl Shard {
             ToShard::Request(request) => self.intake.admit(cx, clients, (link, id), request),
             ToShard::Renew { nonce } => clients.sessions.renew(cx, id, nonce),
             ToShard::Revoked { number } => clients.caps.revoked(cx, id, number),
+            ToShard::Storing { number } => clients.caps.storing(cx, id, number),
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }

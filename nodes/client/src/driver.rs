@@ -12,7 +12,7 @@ use baton_net::problems::{self, Report};
 use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::{Id, Op, Outcome, SessionId, Tick};
 use futures::channel::oneshot;
-use futures::future::{AbortHandle, abortable, select};
+use futures::future::{AbortHandle, OptionFuture, abortable, select};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use crate::catch_up::Watched;
 use crate::transfers::UploadQueue;
-use crate::{BlockCache, Error, Host, Options, Result, generation};
+use crate::{BlockCache, Error, Host, Options, Result, Storing, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A check of the invariants looks at every open file, so a busy client checks only now and then.
@@ -288,10 +288,17 @@ impl Driver {
                 let driver = self.clone();
                 let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
                 self.host.spawn(Box::pin(async move {
-                    if let Some(forgetting) = forgetting {
-                        forgetting.await;
+                    let storing = OptionFuture::from(forgetting).await.unwrap_or_default();
+                    driver.with(|core| {
+                        storing.iter().for_each(|it| core.begin_storing(it.file));
+                        core.forgotten(number);
+                    });
+                    for Storing { file, dropped } in storing {
+                        let ender = driver.clone();
+                        let ended =
+                            dropped.map(move |()| ender.with(|core| core.end_storing(file)));
+                        driver.host.spawn(ended.boxed());
                     }
-                    driver.with(|core| core.forgotten(number));
                 }));
             }
             Effect::Expired => {

@@ -118,6 +118,13 @@ pub struct Space {
     pub available: u64,
 }
 
+/// A file whose mapping is being written back.
+pub struct Storing {
+    pub file: Id,
+    /// Ends when the pages are gone, and every write-back has returned.
+    pub dropped: BoxFuture<'static, ()>,
+}
+
 /// Whoever keeps a client's [leased](crate::Leased) answers, as the kernel does for a mount.
 pub trait UpperCache: Send + Sync + 'static {
     /// The client has stopped giving these answers. It calls this before it gives any other, so this
@@ -127,7 +134,10 @@ pub trait UpperCache: Send + Sync + 'static {
     /// It is also called when the client drops something for its own reasons, and for each open
     /// file when a lease lapses. It is not called for a name or attribute that this client has
     /// just changed, if the call that changed it gave the new answer.
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()>;
+    ///
+    /// The future need not wait for pages that cannot be dropped before they are written back. It
+    /// returns their files instead, and other clients' writes then wait for those.
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>>;
 
     /// The client has expired, and `generation` has begun. It must not call back into the client.
     fn expired(&self, _generation: Generation) {}

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use baton_client_core::Write;
+use baton_protocol::Op;
 use bytes::Bytes;
 
 use crate::{File, Result};
@@ -43,6 +44,21 @@ impl Runs<'_> {
 }
 
 impl File {
+    /// For pages that can be stored into. Once this returns, no other client writes to the file before
+    /// the upper cache has been told to forget it. A file that is cached needs no request for that.
+    ///
+    /// Reading must go on where it cannot be arranged, as beside a silent writer, so this cannot fail.
+    pub async fn prepare_to_map(&self) {
+        if !self.is_cached() {
+            let _ = self.client.driver().ask(Op::Map { id: self.id }).await;
+        }
+    }
+
+    /// Whether a capability covers the file just now.
+    pub fn is_cached(&self) -> bool {
+        self.client.driver().with(|core| core.has_capability(self.id))
+    }
+
     /// Writes these runs of a mapping's `pages`, which begin at `offset`, and leaves the bytes
     /// between them alone. The runs are in order and apart. The caller keeps its other writes away meanwhile.
     ///

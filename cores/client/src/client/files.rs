@@ -7,6 +7,7 @@ use baton_protocol::{AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewI
 
 use super::{Core, Moment};
 use crate::losses::Missing;
+use crate::session::Session;
 use crate::{
     Access, Answer, Attr, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
 };
@@ -71,6 +72,12 @@ impl Core {
     /// Whether this client may buffer writes to the file, so that no other can be making any.
     pub fn is_sole_writer(&self, id: Id) -> bool {
         self.files.is_sole_writer(&self.session, id)
+    }
+
+    /// Whether the file's inode is cached, under a lease that still lasts.
+    pub fn has_capability(&mut self, id: Id) -> bool {
+        let Session { turn, links, cache, .. } = &mut self.session;
+        cache.inode(turn, links, id).is_some()
     }
 
     /// `None` while other clients may be writing to the file.

@@ -75,6 +75,7 @@ impl Core {
                 turn.stats.revocations += 1;
                 cache.revoke(cap);
                 cache.stale.extend(requests.told(cap));
+                self.files.withdraw_mappings(&mut self.session, cap);
                 self.session.pass_on_stale();
                 // Ahead of the acknowledgement, so that the writer's first flush knows of us.
                 if let Cap::Inode(id) = cap {

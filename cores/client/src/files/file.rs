@@ -76,6 +76,8 @@ pub(super) struct File {
     pub batches: VecDeque<Batch>,
     pub last_block: u64,
     pub kept: Kept,
+    /// The upper cache is writing a mapping back in order to drop its pages.
+    pub is_storing: bool,
     /// The client's latest request at the time when buffered writes were last committed or cut off.
     pub contents_changed: Seq,
     /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
@@ -116,6 +118,7 @@ impl File {
             batches: VecDeque::new(),
             last_block: 0,
             kept: Kept::default(),
+            is_storing: false,
             contents_changed: session.requests.last(),
             unregistered: 0,
             after_async_creates: Vec::new(),

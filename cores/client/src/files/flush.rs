@@ -83,8 +83,12 @@ impl File {
 
     pub fn try_write(&mut self, session: &mut Session, room: usize) -> Progress {
         let Job::Write(ticket, write, mtime) = &self.jobs[0] else { unreachable!("not a write") };
+        let is_awaited = self.is_write_back_awaited();
+        // A write-back needs nothing of the inode, but only the lease that keeps us from being silent.
+        let has_lease = is_awaited && session.stay_in_touch_with_owner(self.id) > session.turn.now;
         let Session { turn, links, cache, .. } = session;
         let known = cache.inode(turn, links, self.id).map(|(it, _)| (it.attr.size, it.attr.mtime));
+        let known = known.or(has_lease.then(Default::default));
         let size = self.size_over(known.map_or(0, |(size, _)| size));
         let (end, data) = match write {
             Write::Append(data) => (size + write.end(), Some(data)),
@@ -136,7 +140,10 @@ impl File {
         if end > FILE_SIZE_MAX {
             self.fail_next_job(session, Refusal::TooLarge.into());
             return Progress::Done;
-        } else if !granted || self.hold.as_ref().is_some_and(wants_buffer) {
+        } else if !granted
+            || is_awaited && !self.has_buffer()
+            || self.hold.as_ref().is_some_and(wants_buffer)
+        {
             self.acquire(session, Some(end));
         } else if may_buffer && !std::mem::replace(&mut self.guard.regained, true) {
             self.refresh(session);

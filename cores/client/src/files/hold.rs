@@ -71,11 +71,12 @@ impl File {
     }
 
     pub fn tenure(&self) -> Option<Tenure> {
-        self.grant().filter(|grant| grant.buffer).map(|_| Tenure(self.grants))
+        // Without a capability, each merge would take a flush and a read.
+        (self.has_buffer() && !self.is_storing).then_some(Tenure(self.grants))
     }
 
     pub fn is_recalled(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| hold.recalled)
+        self.hold.as_ref().is_some_and(|hold| hold.recalled) && !self.is_storing
     }
 
     pub fn has_buffer(&self) -> bool {
@@ -96,6 +97,7 @@ impl File {
         let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
         let token = self.hold.as_ref().map(|hold| hold.token);
         let change = Change::Acquire { to_write: write_to.is_some(), to_keep };
+        let to_keep = to_keep || self.is_write_back_awaited();
         self.send(session, change, Op::Acquire { id: self.id, token, write_to, to_keep });
     }
 
@@ -157,7 +159,7 @@ impl File {
         } else if self.jobs.is_empty() && self.writers.is_empty() && hold.grant.is_some() {
             Some(Release::Write)
         } else {
-            hold.recalled.then_some(Release::Buffer)
+            self.is_recalled().then_some(Release::Buffer)
         }
     }
 

@@ -12,6 +12,7 @@ mod hold;
 mod kept;
 mod locks;
 mod openings;
+mod storing;
 mod stranded;
 mod watch;
 

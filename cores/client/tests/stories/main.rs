@@ -3,6 +3,7 @@
 mod leases;
 mod moves;
 mod requests;
+mod storing;
 mod story;
 mod watching;
 mod writes;

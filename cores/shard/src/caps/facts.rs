@@ -78,6 +78,7 @@ pub struct Facts<'a> {
     now: Tick,
     /// Nothing that is read from the stored state may be cached, so nothing is told of it unasked.
     pub may_grant: bool,
+    is_for_mapping: bool,
     told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
     left_out: Option<Vec<u64>>,
@@ -93,7 +94,19 @@ impl<'a> Facts<'a> {
         let (view, now) = (Draft::of(cx, cache), cx.now());
         let (client, session) = (admitted.client, admitted.session);
         let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
-        Facts { view, caps, listings, client, session, now, may_grant, told, left_out: None }
+        let (is_for_mapping, left_out) = (false, None);
+        Facts {
+            view,
+            caps,
+            listings,
+            client,
+            session,
+            now,
+            may_grant,
+            is_for_mapping,
+            told,
+            left_out,
+        }
     }
 
     /// Whether somebody else may have writes to `id` that the shard has not seen. A writer that has yet
@@ -127,6 +140,12 @@ impl<'a> Facts<'a> {
         Ok(())
     }
 
+    /// Grants the inode however often it has been revoked, unless another session may buffer.
+    pub fn inode_for_mapping(&mut self, id: Id) -> Result<(), Halt> {
+        self.is_for_mapping = true;
+        if self.is_buffered_elsewhere(id) { Ok(()) } else { self.inode(id) }
+    }
+
     /// Tells the inode, unless that would take a page, a flush request or a wait.
     pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
         if is_owned && self.may_grant && !self.is_buffered_elsewhere(id) {
@@ -138,12 +157,14 @@ impl<'a> Facts<'a> {
         let (cap, now) = (Cap::Inode(id), self.now);
         let granted = match self.view.own.buffering(id) {
             _ if !self.may_grant => false,
-            Some((writer, _)) => writer == self.session && !self.caps.is_wanted(cap, now),
+            Some((writer, _)) => {
+                writer == self.session && (self.is_for_mapping || !self.caps.is_wanted(cap, now))
+            }
             // A client that caches an open file takes no hold on it, and this one would need to.
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
                 false
             }
-            None => self.caps.may_grant(cap, now),
+            None => self.is_for_mapping || self.caps.may_grant(cap, now),
         };
         let times_granted = granted
             && id.is_directory()

@@ -76,6 +76,7 @@ impl Caps {
         assert_eq!(self.by_number.len(), self.revocations.len());
         for (cap, revocation) in &self.revocations {
             assert_eq!(self.by_number.get(&revocation.number), Some(cap));
+            revocation.check_invariants();
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Taking capabilities back. A change waits for each holder's answer, or for the end of the lease
 //! that the holder had when the revocation was sent, whichever comes first. Any later renewal is
 //! behind the revocation on the same link, so it cannot keep the capability alive.
+//!
+//! A holder whose mapping has dirty pages cannot answer before they are written back, and that is a
+//! change itself. So it says that it is **storing**, and from then on holds up only others' writes.
 
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Id, SessionId, Tick};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Caps;
 use crate::context::Context;
@@ -26,6 +29,23 @@ pub struct Revocation {
     pub number: u64,
     /// The holders that have not answered, and until when each is waited for.
     pub waiting: FxHashMap<ClientId, Tick>,
+    /// Those of them that cache nothing any more, and have stores to write back.
+    storing: FxHashSet<ClientId>,
+}
+
+impl Revocation {
+    fn has_readers(&self) -> bool {
+        self.waiting.len() > self.storing.len()
+    }
+
+    fn stop_waiting_for(&mut self, client: ClientId) {
+        self.waiting.remove(&client);
+        self.storing.remove(&client);
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.storing.iter().all(|client| self.waiting.contains_key(client)));
+    }
 }
 
 /// How much a capability has lately been in the way of changes.
@@ -64,7 +84,7 @@ impl Caps {
             }
         }
         let mut relevant = caps.iter().flat_map(|cap| [*cap, Cap::Home(cap.home())]);
-        let Some(pending) = relevant.find(|cap| self.revocations.contains_key(cap)) else {
+        let Some(pending) = relevant.find(|cap| self.is_revoking(*cap)) else {
             return Ok(());
         };
         // Waiting work is tried again far more often than this, which renews the mark.
@@ -77,6 +97,28 @@ impl Caps {
             }
         }
         Err(Wait::Revocation(pending))
+    }
+
+    /// `Ok` once the client may change the file's bytes without passing the stores in another's
+    /// mapping. Those who are storing pass each other, since none can finish before it has written.
+    pub fn await_stores(&self, id: Id, client: ClientId) -> Result<(), Wait> {
+        let storing = || self.revocations_of(Cap::Inode(id)).map(|(cap, it)| (cap, &it.storing));
+        match storing().find(|(_, storing)| !storing.is_empty()) {
+            Some((cap, _)) if !storing().any(|(_, it)| it.contains(&client)) => {
+                Err(Wait::Revocation(cap))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// `Ok` once the capability is not being revoked, and no stores are awaited.
+    pub fn await_calm(&self, cap: Cap) -> Result<(), Wait> {
+        self.revocations_of(cap).next().map_or(Ok(()), |(cap, _)| Err(Wait::Revocation(cap)))
+    }
+
+    fn revocations_of(&self, cap: Cap) -> impl Iterator<Item = (Cap, &Revocation)> {
+        let caps = [cap, Cap::Home(cap.home())].into_iter();
+        caps.filter_map(|cap| Some((cap, self.revocations.get(&cap)?)))
     }
 
     /// The change that needed these capabilities has been made.
@@ -96,11 +138,13 @@ impl Caps {
 
     /// Whether a grant would get in the way of a change that is waiting.
     pub fn is_wanted(&self, cap: Cap, now: Tick) -> bool {
-        self.is_revoking(cap) || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
+        self.revocations.contains_key(&cap)
+            || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
     }
 
+    /// Whether somebody from whom it has been revoked may still be using it.
     pub fn is_revoking(&self, cap: Cap) -> bool {
-        self.revocations.contains_key(&cap)
+        self.revocations.get(&cap).is_some_and(Revocation::has_readers)
     }
 
     pub fn may_grant(&self, cap: Cap, now: Tick) -> bool {
@@ -150,7 +194,8 @@ impl Caps {
         }
         if !waiting.is_empty() {
             self.by_number.insert(number, cap);
-            self.revocations.insert(cap, Revocation { number, waiting });
+            let storing = FxHashSet::default();
+            self.revocations.insert(cap, Revocation { number, waiting, storing });
         }
         true
     }
@@ -159,10 +204,26 @@ impl Caps {
     pub fn revoked(&mut self, cx: &mut Context, client: ClientId, number: u64) {
         let Some(&cap) = self.by_number.get(&number) else { return };
         let Some(revocation) = self.revocations.get_mut(&cap) else { return };
-        revocation.waiting.remove(&client);
-        if revocation.waiting.is_empty() {
-            self.end_revocation(cap);
+        revocation.stop_waiting_for(client);
+        self.review(cx, cap);
+    }
+
+    /// Takes the first half of such an answer.
+    pub fn storing(&mut self, cx: &mut Context, client: ClientId, number: u64) {
+        let Some(&cap) = self.by_number.get(&number) else { return };
+        let Some(revocation) = self.revocations.get_mut(&cap) else { return };
+        if revocation.waiting.contains_key(&client) && revocation.storing.insert(client) {
+            self.review(cx, cap);
+        }
+    }
+
+    /// The revocation has got further.
+    fn review(&mut self, cx: &mut Context, cap: Cap) {
+        if !self.is_revoking(cap) {
             cx.waiting.wake(Wait::Revocation(cap));
+        }
+        if self.revocations[&cap].waiting.is_empty() {
+            self.end_revocation(cap);
         }
     }
 
@@ -172,7 +233,7 @@ impl Caps {
 
     /// The client has dropped everything, so no revocation need wait for it.
     pub fn stop_waiting_for(&mut self, client: ClientId) {
-        self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&client));
+        self.revocations.values_mut().for_each(|it| it.stop_waiting_for(client));
     }
 
     /// Sends a client its unanswered revocations again, after its link has broken.
@@ -188,28 +249,26 @@ impl Caps {
     pub fn expire(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         let (now, calm) = (cx.now(), self.timing.contention());
         self.contended.retain(|_, it| now < it.wanted_until || now < it.last + calm);
-        let mut over = Vec::new();
+        let mut further = Vec::new();
         for (cap, revocation) in &mut self.revocations {
+            let before = revocation.waiting.len();
             for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
-                if let Some(client) = sessions.get_mut(id)
+                if !revocation.storing.remove(&id)
+                    && let Some(client) = sessions.get_mut(id)
                     && !matches!(cap, Cap::Times(_))
                 {
                     client.count_slow_revocation();
                     cx.io.report(Event::SlowReader { session: client.session(), home: cap.home() });
                 }
             }
-            over.extend(revocation.waiting.is_empty().then_some(*cap));
+            further.extend((revocation.waiting.len() < before.max(1)).then_some(*cap));
         }
-        for cap in over {
-            self.end_revocation(cap);
-            cx.waiting.wake(Wait::Revocation(cap));
-        }
+        further.into_iter().for_each(|cap| self.review(cx, cap));
     }
 
     /// The clients that a revocation of `cap` is waiting for, and until when.
     pub fn awaited(&self, cap: Cap) -> impl Iterator<Item = (ClientId, Tick)> {
-        let revocations = [cap, Cap::Home(cap.home())].map(|cap| self.revocations.get(&cap));
-        let waiting = revocations.into_iter().flatten().flat_map(|it| &it.waiting);
+        let waiting = self.revocations_of(cap).flat_map(|(_, it)| &it.waiting);
         waiting.map(|(id, deadline)| (*id, *deadline))
     }
 }

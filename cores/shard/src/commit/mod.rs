@@ -126,6 +126,33 @@ impl Clients {
         Ok(self.callbacks.recall_buffer(cx, &mut self.sessions, id, request.session)?)
     }
 
+    /// `Ok` once a write by the request's client comes after the stores in the mappings that it has
+    /// been revoking. A buffering writer need not wait: those stores are waiting for its buffer.
+    pub fn await_stores(&self, cx: &Context, id: Id, request: &Admitted) -> Result<(), Wait> {
+        match cx.state.own.buffering(id) {
+            Some((writer, _)) if writer == request.session => Ok(()),
+            _ => self.caps.await_stores(id, request.client),
+        }
+    }
+
+    /// `Ok` once the request's client may be granted the file's inode for a mapping, or never will be
+    /// because the file's writer is silent. The writes that are waiting already go first.
+    pub fn make_way_for_mapping(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        request: &Admitted,
+    ) -> Result<(), Halt> {
+        self.caps.await_calm(Cap::Inode(id))?;
+        match cx.state.own.buffering(id).map(|(writer, _)| writer) {
+            Some(writer) if writer == request.session => Ok(self.callbacks.await_recall(id)?),
+            Some(writer) if !self.liveness.is_silent(cx, &self.sessions, id, writer) => {
+                self.recall_buffer(cx, id, request)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
     pub fn recall_directories(
         &mut self,

@@ -159,6 +159,9 @@ impl Handler<'_> {
             }
             _ => {}
         }
+        if op.changes_bytes() || matches!(op, Op::Acquire { write_to: Some(_), .. }) {
+            self.clients.await_stores(self.cx, op.target(), admitted)?;
+        }
         let delegation = next_delegation(self.cx);
         let mut draft = self.draft();
         let (mut outcome, mut written) = (Outcome::Done, Written::new());

@@ -104,6 +104,18 @@ impl Handler<'_> {
                     (seen, _) => seen?,
                 }
             }
+            // While the store refuses the log, nothing is granted and no buffer can be given up.
+            Op::Map { .. } if self.cx.stored_state_since().is_some() => {
+                return Ok(Response {
+                    outcome: Ok(outcome),
+                    facts: Vec::new(),
+                    after: Lsn::default(),
+                });
+            }
+            Op::Map { id } => {
+                self.draft().check_reconciled(id, session)?;
+                self.clients.make_way_for_mapping(self.cx, id, admitted)?;
+            }
             // A buffering writer is asking for its capability back. A change that still waits for
             // other holders of that capability goes first, and the writer writes through meanwhile.
             Op::RenewHold { id, token }
@@ -136,6 +148,8 @@ impl Handler<'_> {
                 facts.inode(id)?;
                 _ = whole && facts.listing(id)?;
             }
+            Op::Map { id } if id.is_directory() => return Err(Error::IsDirectory.into()),
+            Op::Map { id } => facts.inode_for_mapping(id)?,
             Op::Layout { id, offset, len, neighbours } => {
                 let inode = facts.view.inode(id)?;
                 let range = offset..offset.saturating_add(len);

@@ -211,6 +211,11 @@ impl Callbacks {
         Err(Wait::File(id))
     }
 
+    /// `Ok` unless the file's buffer is being recalled.
+    pub fn await_recall(&self, id: Id) -> Result<(), Wait> {
+        if self.recalls.contains_key(&id) { Err(Wait::File(id)) } else { Ok(()) }
+    }
+
     /// The writer cannot flush. That answers the requests that have arrived so far, and no later one.
     pub fn keeping(&mut self, cx: &mut Context, id: Id, writer: SessionId, is_full: bool) {
         // After a truncate it may have nothing left to keep, so it is asked again once it has heard.

@@ -6,6 +6,7 @@ mod flow;
 mod handoff;
 mod hostile;
 mod leases;
+mod mappings;
 mod rights;
 mod stage;
 mod storage;

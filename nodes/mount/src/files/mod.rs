@@ -8,11 +8,13 @@
 //! | `publish` | the stores that must be in a file before it gets another name |
 //! | `open_file` | one handle |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
+//! | `revocations` | the drops that put a mapping's stores ahead of another mount's write |
 
 mod mappings;
 mod open_file;
 mod publish;
 mod reads;
+mod revocations;
 mod truncate;
 mod twins;
 mod writes;
@@ -20,16 +22,18 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Client, File, Generation};
+use baton_client::{Client, File, Generation, Storing};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
 use baton_kernel_cache::duties::Driver;
-use baton_kernel_cache::{Ledger, Pages};
+use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
 use baton_protocol::permission::Need;
+use futures::future::join_all;
 
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
+use self::revocations::Revocations;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::caller;
@@ -43,6 +47,7 @@ pub struct Files {
     attrs: Attrs,
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
+    revocations: Arc<Revocations>,
     /// `close` waits as `fsync` does.
     sync_close: bool,
     /// The kernel can map a handle that bypasses the page cache.
@@ -60,6 +65,7 @@ impl Files {
     ) -> Files {
         Files {
             mappings: Mappings::new(caches.clone(), mapped_bytes),
+            revocations: Revocations::new(caches.clone()),
             client,
             caches,
             attrs,
@@ -165,6 +171,16 @@ impl Files {
             mappable.drop_older_pages().await;
         }
         Ok(open)
+    }
+
+    /// Takes over from a revocation the pages that may have been stored into. See [`Revocations::revoke`].
+    pub fn revoke_mappings(
+        &self,
+        recall: &mut Recall,
+    ) -> impl Future<Output = Vec<Storing>> + use<> {
+        let nodes = recall.pages.extract_if(.., |node| self.mappings.may_be_stored_into(*node));
+        let revoked = join_all(nodes.map(|node| self.revocations.revoke(node)));
+        async { revoked.await.into_iter().flatten().collect() }
     }
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.

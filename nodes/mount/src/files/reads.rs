@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_fuse::{Caller, Errno, HandleId};
-use baton_kernel_cache::Size;
+use baton_kernel_cache::{Size, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -54,8 +54,16 @@ impl Files {
     ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
         let _transfer = Transfer::start(&self.caches, node);
+        let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
+            // Whichever handle fetches a page, a mapping of another can store into it.
+            if self.mappings.may_be_stored_into(node) {
+                open.file.prepare_to_map().await;
+            }
+            if !held.begin_reading() {
+                continue;
+            }
             let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
@@ -64,7 +72,7 @@ impl Files {
                 size.may_end_at(end);
                 size.newer_than(began_at).is_some_and(|newer| newer > end)
             };
-            if end == asked.end || !self.caches.size(node, is_overtaken) {
+            if (end == asked.end || !self.caches.size(node, is_overtaken)) && held.end_reading() {
                 self.mappings.end_fetch(fetch, &pieces);
                 return Ok(pieces);
             }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
+use baton_kernel_cache::Transit;
 use bytes::Bytes;
 
 use super::{Files, OpenFile};
@@ -32,6 +33,17 @@ impl Piece {
         self.offset..self.offset + self.data.len() as u64
     }
 
+    fn whole_pages(&self) -> Range<u64> {
+        let page = page_size() as u64;
+        self.offset.next_multiple_of(page)..self.bytes().end / page * page
+    }
+
+    fn last_page(&self) -> Range<u64> {
+        let page = page_size() as u64;
+        let end = self.bytes().end.next_multiple_of(page);
+        end.saturating_sub(page)..end
+    }
+
     /// The kernel cuts a write at the end of its first page if it has no copy of that page.
     fn may_be_cut_short(&self) -> bool {
         self.data.len() < page_size() && self.bytes().end.is_multiple_of(page_size() as u64)
@@ -53,6 +65,8 @@ impl Files {
     pub async fn write(&self, open: &OpenFile, piece: Piece) -> Result<()> {
         let (node, thread) = (open.node, piece.caller.thread);
         let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
+        let _held =
+            piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
         let appends = self.appends(open, &piece).await;
         let whole = piece.whole(appends).await;
         let changing = self.caches.changing(node).await;
@@ -67,6 +81,10 @@ impl Files {
         };
         if landed.start != piece.offset {
             self.misplaced(open, piece.is_cached).await;
+        }
+        // The pages that it has filled can be stored into, and so must not outlast a capability.
+        if piece.is_cached && !piece.whole_pages().is_empty() && !open.file.is_cached() {
+            self.caches.drop_some_pages(node, vec![piece.whole_pages()]).await;
         }
         drop(changing);
         // The kernel follows up with an `fsync` only if the handle uses its pages.
@@ -146,6 +164,8 @@ impl Files {
 
     pub async fn write_back(&self, open: &OpenFile, offset: u64, pages: &Bytes) -> Result<()> {
         let _transfer = Transfer::start(&self.caches, open.node);
+        let bytes = offset..offset + pages.len() as u64;
+        let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
         self.mappings.write_back(open.node, &open.file, offset, pages).await
     }

@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use baton_client::{Generation, Stale, UpperCache};
+use baton_client::{Generation, Stale, Storing, UpperCache};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 
 use super::FileSystem;
 use crate::expiry::Arrivals;
@@ -29,10 +29,18 @@ impl KernelCache {
 }
 
 impl UpperCache for KernelCache {
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>> {
         let caches = self.caches.clone();
-        let recall = caches.ledger().revoke(stale, now());
-        Box::pin(async move { caches.recall(recall).await })
+        let mut recall = caches.ledger().revoke(stale, now());
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        let mappings = file_system.as_ref().map(|it| it.files.revoke_mappings(&mut recall));
+        Box::pin(async move {
+            // To drop it would call back into the client, which only the future may do.
+            drop(file_system);
+            futures::join!(caches.recall(recall), OptionFuture::from(mappings))
+                .1
+                .unwrap_or_default()
+        })
     }
 
     fn expired(&self, generation: Generation) {

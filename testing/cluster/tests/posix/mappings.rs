@@ -13,6 +13,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use crate::{Farm, in_parallel, read_write, size};
 
 const PAGE: usize = 4096;
+const STORED: [u8; 8] = *b"s\0s\0s\0s\0";
+const WRITTEN: [u8; 8] = *b"wwwwwwww";
 
 /// A shared mapping of the start of a file.
 struct Mapping(&'static [AtomicU8]);
@@ -40,6 +42,11 @@ impl Mapping {
 
     fn store(&self, at: usize, byte: u8) {
         self.0[at].store(byte, Relaxed);
+    }
+
+    /// Fills the start of a page so that every other byte keeps the value of a new file's.
+    fn store_record(&self, page: usize) {
+        STORED.iter().enumerate().for_each(|(at, byte)| self.store(page * PAGE + at, *byte));
     }
 }
 
@@ -77,6 +84,99 @@ fn two_mounts_that_store_into_alternate_bytes_keep_each_others_stores() {
         (1..=20).filter(is_whole).count()
     });
     assert_eq!(rounds, [20, 20]);
+}
+
+fn record(file: &File, page: usize) -> [u8; 8] {
+    let mut found = [0; 8];
+    file.read_exact_at(&mut found, (page * PAGE) as u64).unwrap();
+    found
+}
+
+#[test]
+fn another_mounts_write_replaces_the_whole_of_a_store_that_was_not_written_back() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, 20 * PAGE);
+    let mapping = Mapping::of(&ours, 20 * PAGE);
+    for page in 0..20 {
+        mapping.store_record(page);
+        theirs.write_all_at(&WRITTEN, (page * PAGE) as u64).unwrap();
+        if page % 4 == 3 {
+            ours.sync_all().unwrap();
+        }
+    }
+    ours.sync_all().unwrap();
+    assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
+}
+
+#[test]
+fn a_store_replaces_the_whole_of_another_mounts_write_that_was_not_synced() {
+    let farm = Farm::start();
+    for round in 0..size(10) {
+        let [theirs, ours] = farm.both(&round.to_string()).map(|path| read_write(&path));
+        theirs.set_len(PAGE as u64).unwrap();
+        theirs.write_all_at(b"buffered", 100).unwrap();
+        let mapping = Mapping::of(&ours, PAGE);
+        assert_eq!(mapping.load(0), 0);
+        theirs.write_all_at(&WRITTEN, 0).unwrap();
+        mapping.store_record(0);
+        ours.sync_all().unwrap();
+        assert_eq!(record(&theirs, 0), STORED);
+    }
+}
+
+/// The kernel writes them back one by one, which here takes longer than the shard waits for a reader.
+#[test]
+fn a_write_comes_after_the_stores_in_however_many_dirty_pages() {
+    const PAGES: usize = 20_000;
+    let lease = Duration::from_millis(500);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 100).start());
+    let [ours, theirs] = shared(&farm, PAGES * PAGE);
+    let mapping = Mapping::of(&ours, PAGES * PAGE);
+    (0..PAGES).for_each(|page| mapping.store_record(page));
+    theirs.write_all_at(&WRITTEN, ((PAGES - 1) * PAGE) as u64).unwrap();
+    ours.sync_all().unwrap();
+    assert_eq!([record(&theirs, PAGES - 2), record(&theirs, PAGES - 1)], [STORED, WRITTEN]);
+}
+
+#[test]
+fn a_write_that_waits_for_a_takeover_still_comes_after_the_stores() {
+    let farm = Farm::start();
+    farm.cluster.baton(&["balancer", "off"]);
+    let [theirs, ours] = shared(&farm, PAGE);
+    theirs.write_all_at(b"its next write needs no new grant", 100).unwrap();
+    let mapping = Mapping::of(&ours, PAGE);
+    mapping.store_record(0);
+    farm.cluster.pause(&farm.cluster.server_of("/work"));
+    theirs.write_all_at(&WRITTEN, 0).unwrap();
+    ours.sync_all().unwrap();
+    assert_eq!(record(&theirs, 0), WRITTEN);
+}
+
+/// A lease is so long here that any wait for one would show.
+#[test]
+fn mounts_that_fault_store_and_write_without_pause_all_get_on_and_lose_nothing() {
+    const PAGES: usize = 64;
+    let lease = Duration::from_secs(60);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
+    farm.cluster.baton(&["balancer", "off"]);
+    let files = shared(&farm, PAGES * PAGE);
+    let mappings = files.each_ref().map(|file| Mapping::of(file, PAGES * PAGE));
+    let (began, rounds) = (Instant::now(), 4);
+    in_parallel(6, |thread| {
+        for step in 0..rounds * PAGES {
+            let at = step * (2 * thread + 1) % PAGES * PAGE + thread;
+            match thread {
+                0..4 => mappings[thread % 2].store(at, mappings[thread % 2].load(at) + 1),
+                _ => {
+                    files[thread % 2].write_all_at(&[(1 + step / PAGES) as u8], at as u64).unwrap()
+                }
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
+    files.iter().for_each(|file| file.sync_all().unwrap());
+    assert!((0..PAGES).all(|page| record(&files[0], page)[..6] == [rounds as u8; 6]));
+    assert!(began.elapsed() < lease, "it took {:?}", began.elapsed());
 }
 
 #[test]

@@ -1,0 +1,194 @@
+//! The requests in hand that stand between a revocation and the pages that it must drop.
+//!
+//! A page that can be stored into is fetched only under a capability, so its fetch may be waiting
+//! for the very revocation that wants to drop it, with the page locked. Such a page has no bytes
+//! yet, and so no stores. The drop therefore goes **around** it, and makes the fetch start again.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::node_id::NodeId;
+
+/// How long a revocation lets a fetch go on reading. It doubles whenever that has not been enough,
+/// so that a busy writer elsewhere cannot starve the fetch.
+const FIRST_PATIENCE: Duration = Duration::from_millis(50);
+
+/// Names a request, or a moment among the requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Transit {
+    /// Its pages are locked, and have no bytes yet.
+    Fetch,
+    /// A write through the page cache, whose last page may be locked.
+    Write,
+    WriteBack,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Asking,
+    Reading,
+    /// A revocation has gone around it.
+    Void,
+}
+
+struct Request {
+    name: Turn,
+    transit: Transit,
+    bytes: Range<u64>,
+    /// When it last began to ask for the capability.
+    asked: Turn,
+    stage: Stage,
+    patience: Duration,
+}
+
+/// It is bounded by the requests that the kernel may have under way.
+#[derive(Default)]
+pub struct InHand {
+    requests: FxHashMap<NodeId, Vec<Request>>,
+    last: Turn,
+}
+
+impl InHand {
+    /// A moment after all that has happened so far.
+    pub fn now(&mut self) -> Turn {
+        self.last.0 += 1;
+        self.last
+    }
+
+    /// `bytes` are those of whole pages. A fetch goes on to ask for the capability.
+    pub fn arrived(&mut self, node: NodeId, transit: Transit, bytes: Range<u64>) -> Turn {
+        let (name, stage, patience) = (self.now(), Stage::Asking, FIRST_PATIENCE);
+        let request = Request { name, transit, bytes, asked: name, stage, patience };
+        self.requests.entry(node).or_default().push(request);
+        name
+    }
+
+    pub fn answered(&mut self, node: NodeId, name: Turn) {
+        let Some(requests) = self.requests.get_mut(&node) else { return };
+        requests.retain(|it| it.name != name);
+        if requests.is_empty() {
+            self.requests.remove(&node);
+        }
+    }
+
+    fn of(&self, node: NodeId) -> impl Iterator<Item = &Request> {
+        self.requests.get(&node).into_iter().flatten()
+    }
+
+    fn of_mut(&mut self, node: NodeId) -> impl Iterator<Item = &mut Request> {
+        self.requests.get_mut(&node).into_iter().flatten()
+    }
+
+    /// The fetch has the capability, or has had it. Returns false if it must ask again.
+    pub fn begin_reading(&mut self, node: NodeId, name: Turn) -> bool {
+        let now = self.now();
+        let Some(fetch) = self.of_mut(node).find(|it| it.name == name) else { return true };
+        match fetch.stage {
+            Stage::Void => (fetch.stage, fetch.asked) = (Stage::Asking, now),
+            _ => fetch.stage = Stage::Reading,
+        }
+        fetch.stage == Stage::Reading
+    }
+
+    /// Returns whether the kernel may have what the fetch has read. From then on drops wait for its
+    /// pages. Otherwise it must ask again.
+    pub fn end_reading(&mut self, node: NodeId, name: Turn) -> bool {
+        let Some(bytes) = self.of(node).find(|it| it.name == name).map(|it| it.bytes.clone())
+        else {
+            return true;
+        };
+        let may_answer = self.begin_reading(node, name);
+        if may_answer {
+            // An earlier fetch of these pages has been given up by its caller, and locks nothing.
+            self.requests.get_mut(&node).expect("it is in hand").retain(|it| {
+                let overlaps = it.bytes.start < bytes.end && bytes.start < it.bytes.end;
+                !(it.transit == Transit::Fetch && it.name <= name && overlaps)
+            });
+        }
+        may_answer
+    }
+
+    /// Whether a revocation that `began` then, and has `waited` so long, should let some fetch finish.
+    pub fn is_worth_waiting(&self, node: NodeId, began: Turn, waited: Duration) -> bool {
+        self.of(node)
+            .any(|it| it.asked < began && it.stage == Stage::Reading && waited < it.patience)
+    }
+
+    /// The fetches whose capability the revocation has taken must start again.
+    pub fn void(&mut self, node: NodeId, began: Turn) {
+        for fetch in self.of_mut(node).filter(|it| it.asked < began) {
+            if std::mem::replace(&mut fetch.stage, Stage::Void) == Stage::Reading {
+                fetch.patience = fetch.patience.saturating_mul(2);
+            }
+        }
+    }
+
+    /// All of the file but the pages that these kinds of request have locked.
+    pub fn around(&self, node: NodeId, kinds: &[Transit]) -> Vec<Range<u64>> {
+        let locked = self.of(node).filter(|it| kinds.contains(&it.transit));
+        let mut locked = Vec::from_iter(locked.map(|it| it.bytes.clone()));
+        locked.sort_unstable_by_key(|bytes| bytes.start);
+        let (mut free, mut from) = (Vec::new(), 0);
+        for bytes in locked {
+            free.extend((from < bytes.start).then_some(from..bytes.start));
+            from = from.max(bytes.end);
+        }
+        free.push(from..u64::MAX);
+        free
+    }
+
+    /// Whether a write-back that arrived before this moment is still in hand.
+    pub fn has_write_back(&self, node: NodeId, before: Turn) -> bool {
+        self.of(node).any(|it| it.transit == Transit::WriteBack && it.name < before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(2);
+    const FETCHES: &[Transit] = &[Transit::Fetch];
+
+    #[test]
+    fn a_fetch_that_a_drop_has_gone_around_is_not_answered_with_what_it_has_read() {
+        let mut in_hand = InHand::default();
+        let fetch = in_hand.arrived(NODE, Transit::Fetch, 4096..8192);
+        assert!(in_hand.begin_reading(NODE, fetch));
+        let began = in_hand.now();
+        let later = in_hand.arrived(NODE, Transit::Fetch, 0..4096);
+        in_hand.void(NODE, began);
+        assert_eq!(in_hand.around(NODE, FETCHES), [const { 8192..u64::MAX }]);
+
+        assert!(in_hand.begin_reading(NODE, later) && in_hand.end_reading(NODE, later));
+        assert!(!in_hand.end_reading(NODE, fetch));
+        assert_eq!(in_hand.around(NODE, FETCHES), [0..4096, 8192..u64::MAX]);
+        assert!(in_hand.begin_reading(NODE, fetch) && in_hand.end_reading(NODE, fetch));
+    }
+
+    #[test]
+    fn a_slow_fetch_is_given_longer_each_time() {
+        let mut in_hand = InHand::default();
+        let fetch = in_hand.arrived(NODE, Transit::Fetch, 0..4096);
+        for is_long_enough in [false, false, true] {
+            assert!(in_hand.begin_reading(NODE, fetch));
+            let began = in_hand.now();
+            assert_eq!(in_hand.is_worth_waiting(NODE, began, 3 * FIRST_PATIENCE), is_long_enough);
+            in_hand.void(NODE, began);
+            assert!(!in_hand.end_reading(NODE, fetch));
+        }
+    }
+
+    #[test]
+    fn a_fetch_whose_caller_has_died_does_not_shield_the_page_that_another_has_filled() {
+        let mut in_hand = InHand::default();
+        let [_, again] = [(); 2].map(|()| in_hand.arrived(NODE, Transit::Fetch, 0..4096));
+        assert!(in_hand.begin_reading(NODE, again) && in_hand.end_reading(NODE, again));
+        assert_eq!(in_hand.around(NODE, FETCHES), [const { 0..u64::MAX }]);
+    }
+}

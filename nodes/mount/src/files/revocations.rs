@@ -1,0 +1,131 @@
+//! Drops the pages that may have been stored into, when another mount wants to write to their file.
+//!
+//! Their stores must be in the file before that write, or the two could mix. So unlike other drops
+//! this one never gives up. It goes around the pages that [`InHand`] knows to be locked, and where it
+//! has to wait for a write-back it has the shard told, which then lets that write-back go first.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_client::Storing;
+use baton_fuse::{ALL_PAGES, NodeId};
+use baton_kernel_cache::{InHand, Transit, Turn};
+use baton_net::clock::tick as now;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::kernel::{Caches, LOCK_PATIENCE};
+
+/// How soon a revocation looks again at what it is waiting for.
+const FIRST_LOOK: Duration = Duration::from_millis(1);
+
+pub struct Revocations {
+    caches: Arc<Caches>,
+    in_hand: Mutex<InHand>,
+}
+
+/// A request that revocations must reckon with for as long as this lasts.
+pub struct Held<'a> {
+    in_hand: &'a Mutex<InHand>,
+    node: NodeId,
+    name: Turn,
+}
+
+impl Held<'_> {
+    /// See [`InHand::begin_reading`].
+    pub fn begin_reading(&self) -> bool {
+        self.in_hand.lock().begin_reading(self.node, self.name)
+    }
+
+    /// See [`InHand::end_reading`].
+    pub fn end_reading(&self) -> bool {
+        self.in_hand.lock().end_reading(self.node, self.name)
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.in_hand.lock().answered(self.node, self.name);
+    }
+}
+
+impl Revocations {
+    pub fn new(caches: Arc<Caches>) -> Arc<Revocations> {
+        Arc::new(Revocations { caches, in_hand: Mutex::default() })
+    }
+
+    pub fn hold(&self, node: NodeId, transit: Transit, pages: Range<u64>) -> Held<'_> {
+        let name = self.in_hand.lock().arrived(node, transit, pages);
+        Held { in_hand: &self.in_hand, node, name }
+    }
+
+    /// The node's capability has just gone. The future ends when its pages have gone too, or returns
+    /// the rest of the work once that is found to need the shard.
+    pub fn revoke(self: &Arc<Self>, node: NodeId) -> impl Future<Output = Option<Storing>> + use<> {
+        let (this, began) = (self.clone(), self.in_hand.lock().now());
+        async move {
+            let (file, (says, is_storing)) = (this.caches.id(node).ok()?, oneshot::channel());
+            let dropped = tokio::spawn(async move {
+                this.let_fetches_finish(node, began).await;
+                this.drop_pages(node, says).await;
+            });
+            is_storing.await.ok().map(|()| Storing { file, dropped: dropped.map(drop).boxed() })
+        }
+    }
+
+    /// A thread whose page went the moment it came would never get anywhere. So each fetch that has
+    /// its capability is given time to end, and then its thread a moment to use the page.
+    async fn let_fetches_finish(&self, node: NodeId, began: Turn) {
+        let since = now();
+        let is_worth_waiting = || self.in_hand.lock().is_worth_waiting(node, began, now() - since);
+        loop {
+            let was_waiting = is_worth_waiting();
+            sleep(FIRST_LOOK).await;
+            if !was_waiting && !is_worth_waiting() {
+                return self.in_hand.lock().void(node, began);
+            }
+        }
+    }
+
+    async fn drop_pages(&self, node: NodeId, says_storing: oneshot::Sender<()>) {
+        let (since, mut says_storing) = (now(), Some(says_storing));
+        let mut say_storing = || says_storing.take().map(|it| it.send(()));
+        let next_look = || (now() - since).clamp(FIRST_LOOK, LOCK_PATIENCE);
+        let start = |ranges: Vec<Range<u64>>| {
+            Box::pin(async move {
+                match ranges == [ALL_PAGES] {
+                    true => self.caches.drop_pages(node, None).await,
+                    false => self.caches.drop_some_pages(node, ranges).await,
+                }
+            })
+        };
+        let mut ranges = self.in_hand.lock().around(node, &[Transit::Fetch]);
+        let mut dropping = start(ranges.clone());
+        while timeout(next_look(), &mut dropping).await.is_err() {
+            // Nothing shows whether a write has its page locked, or a truncate is holding one back.
+            let is_stuck = now() - since >= LOCK_PATIENCE;
+            let is_held_back = is_stuck && self.caches.pages(node, |it| it.is_being_truncated());
+            let mut in_hand = self.in_hand.lock();
+            let moment = in_hand.now();
+            if is_held_back || in_hand.has_write_back(node, moment) {
+                say_storing();
+            }
+            let kinds = [Transit::Fetch, Transit::Write];
+            let free = in_hand.around(node, if is_stuck { &kinds } else { &kinds[..1] });
+            if !ranges.iter().all(|it| free.iter().any(|f| f.start <= it.start && it.end <= f.end))
+            {
+                // The drop may be waiting for a page that has been locked since it began.
+                (dropping, ranges) = (start(free.clone()), free);
+            }
+        }
+        // Before Linux 6.16 a drop does not wait for a write-back that was on its way already.
+        let dropped = self.in_hand.lock().now();
+        while self.in_hand.lock().has_write_back(node, dropped) {
+            say_storing();
+            sleep(next_look()).await;
+        }
+    }
+}
