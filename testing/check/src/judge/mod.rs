@@ -79,9 +79,6 @@ impl<'h> Verdict<'h> {
     }
 }
 
-/// The reason that is given for an open defect, so that a report can tell it from new ones.
-pub const MIXED_WITH_A_STORE: &str = "a read returned what nobody had written, where a store into a mapping met another client's write";
-
 /// The documented two seconds, and the half second for which a machine can stand still without the
 /// history knowing.
 const UNASKED_LAG: Time = 2 * SECOND + SECOND / 2;

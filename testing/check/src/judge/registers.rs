@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use super::fates::Fate;
 use super::latest::{Latest, Owed};
-use super::{Case, MIXED_WITH_A_STORE, Verdict};
-use crate::history::{Call, File, Key, NEVER, Op, Reply, SECOND, Stamp, Time};
+use super::{Case, Verdict};
+use crate::history::{Call, File, Key, NEVER, Op, Reply, Stamp, Time};
 use crate::promise::Promise;
 
 /// One write, with the reads that saw it.
@@ -77,24 +77,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     }
 }
 
-/// The last write before a read, and another client's store into a mapping within a second of it.
-/// Both succeeded, neither client had expired, and no later change was due to have replaced them.
-/// They only explain a wrong read, and do not excuse it.
-fn store_beside_a_write<'h>(case: &Case<'h>, writes: &[&'h Op], read: &Op) -> Option<[&'h Op; 2]> {
-    let earlier = || writes.iter().copied().filter(|op| op.begin <= read.end);
-    let stands =
-        |op: &Op| op.reply == Some(Reply::Done) && case.fates.of(op).fenced_at() > read.end;
-    let write =
-        earlier().filter(|op| matches!(op.call, Call::Write(..))).max_by_key(|op| op.begin)?;
-    let is_after = |op: &Op, other: &Op| op.begin > other.end.saturating_add(SECOND);
-    let store = earlier().find(|op| {
-        let is_near = !is_after(op, write) && !is_after(write, op);
-        matches!(op.call, Call::Store(_)) && op.client() != write.client() && is_near && stands(op)
-    })?;
-    let is_replaced = earlier().any(|op| is_after(op, write) && case.fates.of(op).due < read.begin);
-    (stands(write) && !is_replaced).then_some([store, write])
-}
-
 fn check_register<'h>(
     case: &Case<'h>,
     file: Option<File>,
@@ -123,17 +105,8 @@ fn check_register<'h>(
             if saved {
                 verdict.broken(Promise::Reported, "a file was published without its data", &[read]);
             } else if !(stamp == Stamp::GARBAGE && file.is_some() && writes.iter().any(races)) {
-                match store_beside_a_write(case, &writes, read).filter(|_| stamp == Stamp::GARBAGE)
-                {
-                    Some([store, write]) => {
-                        verdict.broken(Promise::Intact, MIXED_WITH_A_STORE, &[store, write, read])
-                    }
-                    None => verdict.broken(
-                        Promise::Intact,
-                        "a read returned what nobody had written there",
-                        &[read],
-                    ),
-                }
+                let why = "a read returned what nobody had written there";
+                verdict.broken(Promise::Intact, why, &[read]);
             }
             return false;
         };

@@ -3,7 +3,6 @@
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Records, Value};
 use baton_check::history::*;
-use baton_check::judge::MIXED_WITH_A_STORE;
 use baton_check::promise::Promise;
 use libc::EIO;
 
@@ -115,20 +114,10 @@ fn a_dirty_page_is_due_at_its_sync_and_never_after_an_expiry() {
 }
 
 #[test]
-fn a_mixture_is_always_broken_and_has_its_known_reason_only_beside_a_live_store() {
-    let is_known = |story: &Story| {
-        let story = story.and(CAT, 31_000, Read(JOB, 0), Value(Stamp::GARBAGE));
-        let (broken, text) = story.verdict();
-        assert!(broken.contains(&Promise::Intact), "{text}");
-        text.contains(MIXED_WITH_A_STORE)
-    };
+fn a_store_and_another_clients_write_never_leave_a_mixture() {
     let written = Story::new().and(ANN, 0, Open(JOB), Done).and(BOB, 5000, Write(JOB, 0..1), Done);
     let mixed = written.and(ANN, 4500, Store(JOB), Done);
-    assert!(is_known(&mixed) && !is_known(&written));
-    assert!(!is_known(&written.and(ANN, 1000, Store(JOB), Done)));
-    assert!(!is_known(&written.and(ANN, 4500, Store(JOB), Failed(EIO))));
-    assert!(!is_known(&mixed.under(Effect::Evicted(ANN), 4600, 4700)));
-    assert!(!is_known(&mixed.and(ANN, 7000, Store(JOB), Done).and(ANN, 7100, Sync(JOB), Done)));
+    mixed.and(CAT, 31_000, Read(JOB, 0), Value(Stamp::GARBAGE)).breaks(Promise::Intact);
 }
 
 #[test]
