@@ -139,6 +139,8 @@ pub enum ToShard {
     Keeping {
         id: Id,
         is_full: bool,
+        /// Where the kept writes end.
+        end: u64,
     },
     /// The answer to `CatchUp`, on the link that asked.
     CaughtUp {

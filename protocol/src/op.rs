@@ -377,6 +377,8 @@ pub enum Outcome {
     /// The inode is as it was last committed, and lacks writes that the store does not take.
     Kept {
         is_full: bool,
+        /// Where those writes end.
+        end: u64,
     },
     Truncated {
         size: u64,

@@ -29,11 +29,12 @@ pub enum Needs {
 }
 
 impl Op {
-    /// Whether it only looks at names, attributes or extents, and so can be answered without a log.
+    /// Whether it only looks at names, attributes or extents, or has other clients look, and so can
+    /// be answered without a log.
     pub fn only_looks(&self) -> bool {
-        use Op::{GetAttr, Layout, Lookup, Map, OpenForWriting, ReadDir};
+        use Op::{CatchUp, GetAttr, Layout, Lookup, Map, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
-            || matches!(self, Map { .. } | OpenForWriting { .. })
+            || matches!(self, Map { .. } | OpenForWriting { .. } | CatchUp { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.

@@ -18,6 +18,8 @@ pub enum Effect {
     Done(Ticket, Result<Answer, Error>),
     /// A flush has been committed to a file that another client holds. See `Op::CatchUp`.
     Watched(Id),
+    /// The store has refused writes to the file, so no flush will tell its other holders of them.
+    Refused(Id),
     /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
     CatchUp(Id, Option<(LinkId, u64)>),
     /// Store the concatenated pieces as one block, and tell `uploaded`. A block that the store has

@@ -184,8 +184,15 @@ impl Pages {
     /// We have written to the file, and perhaps seen to it that the pages show that.
     pub fn wrote(&mut self, pages_follow: bool) {
         self.written = true;
-        self.missed_writes += u64::from(!pages_follow);
-        self.version = self.version.filter(|_| pages_follow);
+        if !pages_follow {
+            self.missed_a_write();
+        }
+    }
+
+    /// There has been a write that the pages do not show, and that has changed no version.
+    pub fn missed_a_write(&mut self) {
+        self.missed_writes += 1;
+        self.version = None;
     }
 
     /// Returns whether the pages must go now. Those of a closed file can wait for the next open,

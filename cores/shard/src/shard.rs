@@ -230,8 +230,8 @@ impl Shard {
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
-            ToShard::Keeping { id, is_full } => {
-                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full));
+            ToShard::Keeping { id, is_full, end } => {
+                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full, end));
             }
             ToShard::Flushing { id } => clients.callbacks.debts().excuse(cx, id, session),
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),

@@ -3,11 +3,13 @@
 //! Linux answers some calls from the size and the pages that it remembers, without asking the
 //! mount: `copy_file_range`, `splice`, `sendfile`, asynchronous reads, and mappings. So when a shard
 //! says that a file which we flushed is open elsewhere, we send it an [`Op::CatchUp`]. A sync waits
-//! for that, and otherwise it follows in the background. `journal/old-sizes.md` has the reasons.
+//! for that, and otherwise it follows in the background, as it does when the store refuses a flush.
+//! `journal/old-sizes.md` has the reasons.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use baton_protocol::{Id, Op};
 use futures::future::{select, try_join_all};
@@ -33,18 +35,22 @@ struct Flushes {
 }
 
 impl Driver {
-    pub fn flushed_while_watched(self: &Arc<Self>, id: Id) {
+    pub fn announce_after(self: &Arc<Self>, id: Id, pause: Duration) {
         let mut watched = self.watched.files.lock();
         if !watched.contains_key(&id) {
-            self.host.spawn(Box::pin(self.clone().announce_in_the_background(id)));
+            self.host.spawn(Box::pin(self.clone().announce_in_the_background(id, pause)));
         }
         watched.entry(id).or_default().committed = self.watched.flushes.fetch_add(1, Relaxed) + 1;
     }
 
     /// Catching up makes the writer flush again, so the pause keeps the two from chasing each other.
-    async fn announce_in_the_background(self: Arc<Self>, id: Id) {
+    pub fn announcement_pause(&self) -> Duration {
+        self.host.leases().read / 4
+    }
+
+    async fn announce_in_the_background(self: Arc<Self>, id: Id, mut pause: Duration) {
         loop {
-            self.host.sleep(self.host.leases().read / 4).await;
+            self.host.sleep(std::mem::replace(&mut pause, self.announcement_pause())).await;
             // A sync still owes the announcement after the store has stopped refusing.
             let has_failed = self.announce(id).await.is_err_and(|it| !it.is_refusal_by_the_store());
             let mut watched = self.watched.files.lock();

@@ -127,24 +127,34 @@ impl Client {
         self.cached_name(dir, name).map_or_else(|| answer.name(dir, name).map(Leased::uncached), Ok)
     }
 
-    /// Has a symlink's target, extended attributes and a directory's parent too. It lacks the writes
-    /// that another client is keeping for want of room, so that the file can be found and removed.
+    /// Has a symlink's target, extended attributes and a directory's parent too.
+    ///
+    /// It succeeds while another client keeps writes to the file, so that the file can be found,
+    /// truncated and removed. The size then includes those writes, so that whoever reads to the end
+    /// meets an error. But it goes back if they are lost, and the times lack them.
     pub async fn getattr(&self, id: Id) -> Result<Leased<Attr>> {
-        match self.cached_attr(id) {
-            Some(cached) => Ok(cached),
-            None => self.fetch_attr(id).await.map(|(attr, _)| attr),
-        }
+        self.getattr_and_refusal(id).await.map(|(attr, _)| attr)
     }
 
-    /// The same for whoever will take the size for the end of the file's data. It fails rather than
-    /// lack any write.
+    /// The same for whoever relies on a file's size and times. It fails while they need kept writes.
     pub async fn getattr_for_reading(&self, id: Id) -> Result<Leased<Attr>> {
-        match self.cached_attr(id) {
-            Some(cached) => Ok(cached),
-            None => match self.fetch_attr(id).await? {
-                (_, Outcome::Kept { is_full }) => Err(Error::of_kept_writes(is_full)),
-                (attr, _) => Ok(attr),
-            },
+        let (attr, refusal) = self.getattr_and_refusal(id).await?;
+        refusal.map_or(Ok(attr), Err)
+    }
+
+    /// What [`Client::getattr`] gives, and the error that [`Client::getattr_for_reading`] would give.
+    pub async fn getattr_and_refusal(&self, id: Id) -> Result<(Leased<Attr>, Option<Error>)> {
+        if let Some(cached) = self.cached_attr(id) {
+            return Ok((cached, None));
+        }
+        match self.fetch_attr(id).await? {
+            (mut attr, Outcome::Kept { is_full, end }) if !id.is_directory() => {
+                let (why, inode) = (Error::of_kept_writes(is_full), Arc::make_mut(&mut attr.value));
+                inode.size = inode.size.max(end);
+                self.driver().options.upper_cache.iter().for_each(|it| it.kept_elsewhere(id, &why));
+                Ok((attr, Some(why)))
+            }
+            (attr, _) => Ok((attr, None)),
         }
     }
 

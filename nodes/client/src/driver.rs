@@ -274,7 +274,9 @@ impl Driver {
             Effect::Discard { file, block } => {
                 self.host.spawn(self.clone().discard(file, block).boxed());
             }
-            Effect::Watched(id) => self.flushed_while_watched(id),
+            Effect::Watched(id) => self.announce_after(id, self.announcement_pause()),
+            // The refusal has taken its time already.
+            Effect::Refused(id) => self.announce_after(id, std::time::Duration::ZERO),
             Effect::CatchUp(id, asked) => {
                 let driver = self.clone();
                 self.host.spawn(Box::pin(async move {

@@ -147,4 +147,8 @@ pub trait UpperCache: Send + Sync + 'static {
     fn catch_up(&self, _file: Id) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
+
+    /// The client is about to give a size that includes another client's kept writes. Reads that need
+    /// them fail with `why`. Nobody will say so if they are lost, or if their writer falls silent.
+    fn kept_elsewhere(&self, _file: Id, _why: &crate::Error) {}
 }

@@ -130,6 +130,8 @@ impl File {
         *kept = Some(why.clone());
         self.kept.trying_since = None;
         self.kept.is_denied_buffer |= step == Step::Log;
+        let has_kept_bytes = self.is_dirty() && !self.id.is_directory() && self.unregistered == 0;
+        session.turn.effects.extend(has_kept_bytes.then_some(Effect::Refused(self.id)));
 
         let mut write_backs = Vec::new();
         for job in std::mem::take(&mut self.jobs) {
@@ -187,6 +189,7 @@ impl File {
         may_wait: bool,
     ) {
         let (turn, is_full) = (&mut session.turn, why.errno() == libc::ENOSPC);
+        let end = self.size_over(0);
         match waiter {
             Waiter::Caller(ticket) | Waiter::Write { ticket, .. } => {
                 turn.done(ticket, Err(why.clone()))
@@ -199,11 +202,11 @@ impl File {
             Waiter::Reader(ticket) => {
                 turn.done(
                     ticket,
-                    Ok(Answer { outcome: Outcome::Kept { is_full }, ..Answer::at(0) }),
+                    Ok(Answer { outcome: Outcome::Kept { is_full, end }, ..Answer::at(0) }),
                 );
             }
             Waiter::FlushRequest { link, .. } | Waiter::Recall(link) => {
-                turn.send(link, ToShard::Keeping { id: self.id, is_full });
+                turn.send(link, ToShard::Keeping { id: self.id, is_full, end });
             }
         }
     }

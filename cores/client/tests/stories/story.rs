@@ -119,6 +119,7 @@ impl Story {
                 Effect::Close(_)
                 | Effect::Unlocked { .. }
                 | Effect::Expired
+                | Effect::Refused(_)
                 | Effect::Keeping { .. }
                 | Effect::AnswersLost { .. }
                 | Effect::Lost { .. } => {}

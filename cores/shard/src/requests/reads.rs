@@ -96,7 +96,8 @@ impl Handler<'_> {
                 match (self.clients.see_buffered_writes(self.cx, id, admitted), op) {
                     // Linux asks for a file's attributes before it removes or truncates it.
                     (Err(Halt::Refuse(Error::Kept { is_full })), Op::GetAttr { .. }) => {
-                        outcome = Outcome::Kept { is_full };
+                        let end = self.clients.callbacks.kept_end(self.cx, id).unwrap_or_default();
+                        outcome = Outcome::Kept { is_full, end };
                     }
                     // A delegation lets its holder add names, and never take one away.
                     (Err(Halt::Refuse(Error::Kept { .. })), Op::Lookup { name, .. })

@@ -26,6 +26,8 @@ struct FlushRequest {
     asked: Option<(u64, Tick)>,
     /// When the writer last said that it is keeping its writes, and whether the store is full.
     keeping: Option<(u64, bool)>,
+    /// Where it then said that they end.
+    kept_end: u64,
 }
 
 #[derive(Default)]
@@ -217,12 +219,20 @@ impl Callbacks {
     }
 
     /// The writer cannot flush. That answers the requests that have arrived so far, and no later one.
-    pub fn keeping(&mut self, cx: &mut Context, id: Id, writer: SessionId, is_full: bool) {
+    pub fn keeping(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        writer: SessionId,
+        is_full: bool,
+        end: u64,
+    ) {
         // After a truncate it may have nothing left to keep, so it is asked again once it has heard.
         let is_current = |(of, hold): (_, &Hold)| of == writer && hold.truncated_to.is_none();
         if cx.state.own.buffering(id).is_some_and(is_current) {
             let request = self.flush_requests.entry((id, writer)).or_default();
             (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
+            request.kept_end = end;
             self.hold_changed(cx, id);
         }
     }
@@ -234,6 +244,12 @@ impl Callbacks {
             Some((said, is_full)) if request.arrived <= said => Err(Error::Kept { is_full }),
             _ => Ok(()),
         }
+    }
+
+    /// Where the file's kept writes end. Their writer is not believed beyond its grant.
+    pub fn kept_end(&self, cx: &Context, id: Id) -> Option<u64> {
+        let (writer, hold) = cx.state.own.buffering(id)?;
+        Some(self.flush_requests.get(&(id, writer))?.kept_end.min(hold.grant?.size))
     }
 
     /// Wakes whoever waits for the file's buffer.

@@ -91,7 +91,7 @@ fn answering_flush_requests_does_not_meet_a_recall() {
 fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
     let (mut it, request) = Standoff::new(read);
     let keeps = |message: &ToClient| match *message {
-        ToClient::FlushRequest { id, .. } => Some(ToShard::Keeping { id, is_full: true }),
+        ToClient::FlushRequest { id, .. } => Some(ToShard::Keeping { id, is_full: true, end: 0 }),
         _ => None,
     };
     for canary in [Canary::Refused, Canary::Prompt].repeat(4) {

@@ -59,6 +59,20 @@ pub async fn only_looks(thread: u32) -> bool {
     })
 }
 
+/// Whether the caller is known to have no use for the size and times of the file that it asks about.
+pub async fn ignores_size(caller: Caller) -> bool {
+    // At a terminal, `rm` gives up on a file that it cannot `stat`.
+    let is_rm =
+        || std::fs::read(format!("/proc/{}/comm", caller.thread)).is_ok_and(|it| it == b"rm\n");
+    caller.is_the_mount()
+        || system_call(caller.thread).await.is_some_and(|call| match call.number {
+            libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_fstat => is_rm(),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_stat | libc::SYS_lstat => is_rm(),
+            _ => true,
+        })
+}
+
 /// Whether the thread is known to be in an `ftruncate` to this size.
 pub async fn truncates_to(thread: u32, size: u64) -> bool {
     let call = system_call(thread).await;

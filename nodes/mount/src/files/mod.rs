@@ -5,11 +5,13 @@
 //! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
 //! | `twins` | the other nodes of a file that was open through an expiry |
+//! | `kept` | the files of which another mount keeps writes |
 //! | `publish` | the stores that must be in a file before it gets another name |
 //! | `open_file` | one handle |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops that put a mapping's stores ahead of another mount's write |
 
+mod kept;
 mod mappings;
 mod open_file;
 mod publish;
@@ -31,6 +33,7 @@ use baton_protocol::Id;
 use baton_protocol::permission::Need;
 use futures::future::join_all;
 
+use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
@@ -48,6 +51,7 @@ pub struct Files {
     handles: Handles<OpenFile>,
     mappings: Arc<Mappings>,
     revocations: Arc<Revocations>,
+    kept_elsewhere: KeptElsewhere,
     /// `close` waits as `fsync` does.
     sync_close: bool,
     /// The kernel can map a handle that bypasses the page cache.
@@ -70,6 +74,7 @@ impl Files {
             caches,
             attrs,
             handles: Handles::new(),
+            kept_elsewhere: KeptElsewhere::default(),
             sync_close,
             maps_direct_files,
         }
@@ -191,6 +196,19 @@ impl Files {
         if self.any_of(node, OpenFile::is_writable) {
             self.caches.rule_out_old_sizes(node, Duration::ZERO).await;
         }
+    }
+
+    pub async fn catch_up_all_nodes(&self, id: Id) {
+        for node in self.nodes_of(id) {
+            self.catch_up(node, id).await;
+        }
+    }
+
+    /// The file's node, if the kernel has it, and that node's twins.
+    fn nodes_of(&self, id: Id) -> Vec<NodeId> {
+        let ledger = self.caches.ledger();
+        let with_twins = |node| ledger.twins_of(node).into_iter().chain([node]);
+        ledger.node(id).into_iter().flat_map(with_twins).collect()
     }
 
     /// Takes a request as proof, where it is one, that the kernel has taken in an earlier answer.

@@ -67,6 +67,9 @@ impl Files {
             let began_at = self.caches.size(node, |size| size.newest_version());
             let pieces = open.file.read_pieces(offset, len).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            if end < asked.end {
+                self.check_end(open, end)?;
+            }
             // A short read would take back a greater size that some reader has since been told.
             let is_overtaken = |size: &mut Size| {
                 size.may_end_at(end);

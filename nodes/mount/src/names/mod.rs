@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 pub use self::found::{Listed, LookedUp, enter};
 use self::listing::OpenDirectory;
-use crate::caller::Credentials;
+use crate::caller::{self, Credentials};
 use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::handles::Handles;
@@ -55,6 +55,7 @@ impl Names {
     pub async fn attributes(
         &self,
         context: &RequestContext,
+        caller: Caller,
         is_reading: bool,
     ) -> Result<Leased<Attr>> {
         let (caches, id) = (&*self.caches, context.id);
@@ -62,10 +63,13 @@ impl Names {
             caches.trial().asked_for_attrs();
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
-        let attr = match is_reading {
-            true => self.client.getattr_for_reading(id).await?,
-            false => self.client.getattr(id).await?,
-        };
+        let (attr, refusal) = self.client.getattr_and_refusal(id).await?;
+        // The same request checks permissions, as for the truncate that would discard kept writes.
+        if let Some(why) = refusal
+            && (is_reading || !caller::ignores_size(caller).await)
+        {
+            return Err(why.into());
+        }
         let is_leased = !attr.valid_for.is_zero();
         if id.is_directory() {
             let has_lease = || is_leased || self.client.has_lease_on(id);

@@ -324,7 +324,7 @@ impl FileSystem {
             FsyncDir => done(client.sync_file(id).await),
 
             GetAttr { handle } => {
-                let attr = names.attributes(&context, handle.is_some()).await?;
+                let attr = names.attributes(&context, caller, handle.is_some()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
                     None => self.caches.before_telling(node, &attr.value).await,

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use baton_client::{Generation, Stale, Storing, UpperCache};
+use baton_client::{Error, Generation, Stale, Storing, UpperCache};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
 use futures::future::{BoxFuture, OptionFuture};
@@ -49,15 +49,17 @@ impl UpperCache for KernelCache {
 
     fn catch_up(&self, id: Id) -> BoxFuture<'static, ()> {
         let file_system = self.file_system.get().and_then(Weak::upgrade);
-        let found = file_system.zip(self.caches.ledger().node(id));
+        let file_system = file_system.filter(|_| self.caches.ledger().node(id).is_some());
         Box::pin(async move {
-            if let Some((file_system, node)) = found {
+            if let Some(file_system) = file_system {
                 file_system.locks.release_abandoned(id).await;
-                let twins = file_system.caches.ledger().twins_of(node);
-                for node in twins.into_iter().chain([node]) {
-                    file_system.files.catch_up(node, id).await;
-                }
+                file_system.files.catch_up_all_nodes(id).await;
             }
         })
+    }
+
+    fn kept_elsewhere(&self, id: Id, why: &Error) {
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        file_system.inspect(|it| it.files.hear_of_kept_writes(id, why));
     }
 }

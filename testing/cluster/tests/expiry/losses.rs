@@ -219,6 +219,67 @@ fn a_full_store_loses_nothing_and_another_mount_can_remove_and_truncate_what_is_
 }
 
 #[test]
+fn no_program_takes_a_file_with_kept_writes_for_shorter_than_it_is() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (cluster, here, there) = on(&disk);
+    put(&here.join("log"), b'0');
+    let reader = File::open(there.join("log")).unwrap();
+    let sink = File::create("/dev/null").unwrap();
+    let send_the_rest = || rustix::fs::sendfile(&sink, &reader, Some(&mut (SIZE as u64)), SIZE);
+    assert_eq!(send_the_rest(), Ok(0));
+    // The reader has the log flushed at once, and a mount that is keeping writes buffers no more.
+    let files = ["frame", "log"].map(|name| read_write(&here.join(name)));
+    files[1].write_all_at(b"0", 0).unwrap();
+    fill(&disk, &here);
+    files.iter().for_each(|file| file.write_all_at(&vec![b'A'; 512 << 10], SIZE as u64).unwrap());
+    files.iter().for_each(|file| assert_no_space(file.sync_all()));
+
+    eventually("the reader's kernel is told", || send_the_rest().is_err());
+    // Each lookup gives the kernel a size again.
+    assert_no_space(fs::metadata(there.join("log")));
+    assert!(send_the_rest().is_err());
+    let mut tar = Command::new("tar");
+    assert!(!tar.arg("c").arg(there.join("frame")).output().unwrap().status.success());
+
+    // The writes are lost, and no size that anybody was shown goes back.
+    cluster.kill("mount-0");
+    eventually("the file ends where it did", || send_the_rest() == Ok(0));
+    assert_eq!(reader.metadata().unwrap().len(), SIZE as u64);
+}
+
+#[test]
+fn rm_can_look_at_a_file_with_kept_writes_before_it_removes_it() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (_cluster, here, there) = on(&disk);
+    let file = read_write(&here.join("frame"));
+    fill(&disk, &here);
+    file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
+    assert_no_space(file.sync_all());
+
+    let mut rm = Command::new("rm");
+    let mut rm = rm.arg("-i").arg(there.join("frame")).stdin(Stdio::piped()).spawn().unwrap();
+    writeln!(rm.stdin.take().unwrap(), "y").unwrap();
+    assert!(rm.wait().unwrap().success() && !here.join("frame").exists());
+}
+
+#[test]
+fn a_caller_that_the_mount_cannot_see_is_shown_no_size_but_can_remove_what_is_kept() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let builder = Cluster::builder().mounts_in_pid_namespaces();
+    let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
+    let file = read_write(&here.join("frame"));
+    fill(&disk, &here);
+    file.write_all_at(&vec![b'A'; 512 << 10], 0).unwrap();
+    assert_no_space(file.sync_all());
+
+    assert_no_space(fs::metadata(there.join("frame")));
+    fs::remove_file(there.join("frame")).unwrap();
+    drop(file);
+    eventually("its writes are discarded", || syncfs(&here).is_ok());
+}
+
+#[test]
 fn fsck_does_not_take_a_file_with_kept_writes_for_one_without_a_name() {
     let (_turn, disk) = (turn(), Disk::new(96));
     let (cluster, here, _) = on(&disk);

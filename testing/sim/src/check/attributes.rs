@@ -1,9 +1,7 @@
 //! Only a truncate lowers the size, only `utimensat` lowers mtime, and no late flush undoes either.
 
-use std::ops::RangeInclusive;
-use std::time::Duration;
-
 use baton_protocol::Timestamp;
+use std::ops::RangeInclusive;
 
 use super::file::{Change, File};
 use super::{Verdict, violation};
@@ -19,8 +17,8 @@ struct Sight<'a> {
     /// The size, in cells, lay in this range.
     size: RangeInclusive<u64>,
     mtime: Option<Timestamp>,
-    /// When the oldest write began that may have been only in its client's buffer.
-    buffered: Option<Duration>,
+    /// It may show a write that was only in its client's buffer.
+    is_buffered: bool,
 }
 
 pub(super) fn check(file: &File) -> Verdict {
@@ -45,15 +43,10 @@ fn sight<'a>(file: &File, call: &'a Call) -> Option<Sight<'a>> {
         }
         _ => return None,
     };
-    let buffered = |own: &&Change| {
+    let buffered = |own: &Change| {
         own.call.client == call.client && own.call.start < call.end && own.committed > call.start
     };
-    Some(Sight {
-        call,
-        size,
-        mtime,
-        buffered: file.changes.iter().find(buffered).map(|own| own.call.start),
-    })
+    Some(Sight { call, size, mtime, is_buffered: file.changes.iter().any(buffered) })
 }
 
 fn truncates<'a>(file: &'a File, at_most: u64) -> impl Iterator<Item = &'a Change<'a>> {
@@ -109,9 +102,7 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
     };
     let last_write = file.changes.iter().rfind(is_binding_write).map(|write| write.call);
     for earlier in before.iter().filter(|earlier| earlier.call.end < later.call.start) {
-        let binds = || {
-            earlier.buffered.is_none_or(|since| file.buffer_binds(earlier.call, since, later.call))
-        };
+        let binds = || !earlier.is_buffered || file.buffer_binds(earlier.call, later.call);
         let between =
             |it: &Change| it.over() > earlier.call.start && it.call.start < later.call.end;
         let most = *later.size.end();
@@ -131,8 +122,7 @@ fn nothing_goes_backward(file: &File, before: &[Sight], later: &Sight) -> Verdic
         if now < then && binds() && !set() {
             return violation("mtime went backward", [earlier.call, later.call]);
         }
-        if let Some(write) = written.filter(|_| now == then && earlier.buffered.is_none() && !set())
-        {
+        if let Some(write) = written.filter(|_| now == then && !earlier.is_buffered && !set()) {
             return violation("a write did not raise mtime", [earlier.call, write, later.call]);
         }
     }

@@ -197,25 +197,19 @@ impl<'a> File<'a> {
 
     /// Whether `observer` must see the change, or something newer.
     pub fn binds(&self, change: &Change, observer: &Call) -> bool {
-        change.committed < observer.start
-            || self.buffer_binds(change.call, change.call.start, observer)
+        change.committed < observer.start || self.buffer_binds(change.call, observer)
     }
 
     /// The same, for what the `earlier` call wrote or saw, if that may have been only in its
-    /// client's buffer `since` then.
-    pub fn buffer_binds(&self, earlier: &Call, since: Duration, observer: &Call) -> bool {
+    /// client's buffer.
+    pub fn buffer_binds(&self, earlier: &Call, observer: &Call) -> bool {
         let (history, writer) = (self.history, earlier.client);
         let may_lose = history.may_have_expired(writer, observer.end);
         earlier.succeeded()
             && earlier.end < observer.start
             && match writer == observer.client {
                 true => !may_lose,
-                false => {
-                    // Attributes are shown without kept writes, so that the file can be removed.
-                    let may_lack_it = matches!(observer.ask, Ask::Stat { .. })
-                        && history.may_have_kept(since..observer.end);
-                    history.answered(writer, earlier.start..observer.end) && !may_lack_it
-                }
+                false => history.answered(writer, earlier.start..observer.end),
             }
     }
 }

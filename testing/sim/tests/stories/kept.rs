@@ -115,8 +115,10 @@ fn calls_that_need_kept_writes_fail_in_time_and_the_others_go_on() {
 
             let (other, theirs) = stage.writer();
             assert!(is_refused(theirs.read(0..1)).await && is_refused(theirs.write(0..1)).await);
-            assert!(is_refused(other.client.getattr_for_reading(stage.file)).await);
-            assert_eq!(in_time(other.stat(stage.file)).await.unwrap().size, 4);
+            assert!(is_refused(other.stat(stage.file)).await);
+            let size_for =
+                async |it: &Actor| it.client.getattr(stage.file).await.unwrap().value.size;
+            assert_eq!(in_time(size_for(&other)).await, size_for(&writer).await);
             // That takes the writer's capability, so that it must ask the shard in order to read.
             in_time(other.chgrp(stage.file)).await.unwrap();
             assert_eq!(in_time(file.stat()).await.unwrap().size, no.cells());
