@@ -166,7 +166,8 @@ pub enum ToShard {
     Deadline(Deadline),
     /// Asks the shard to store the edits up to this mark now. Answered by [`ToClient::Settled`].
     Settle(LogMark),
-    /// First on a link, from a session that wants no early replies, except to reads that would fail.
+    /// First on a link, from a session that wants no early replies. While the store refuses the
+    /// log it may still get one, which shows nothing unstored but the times of a directory.
     WaitForStore,
     /// The answer to `Overdue`, from a client that is doing what it can.
     Flushing {
@@ -302,7 +303,7 @@ pub enum ToClient {
         seq: Seq,
         kept: bool,
     },
-    /// The request needs something that the store has been refusing for a read lease, so the shard
+    /// The request needs something that the store has been refusing for half a read lease, so the shard
     /// has dropped it and any reply to it. Unlike a reply, this needs no record in the log.
     StoreRefuses {
         seq: Seq,

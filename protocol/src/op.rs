@@ -40,7 +40,7 @@ pub enum Op {
         whole: bool,
     },
     /// Facts: the `Inode`, with its layout if that is small; for a directory perhaps a `Listing`.
-    /// The outcome may be `Outcome::Kept`.
+    /// The outcome may be `Outcome::Kept` or `Outcome::Relinking`.
     GetAttr {
         id: Id,
         whole: bool,
@@ -379,6 +379,11 @@ pub enum Outcome {
         is_full: bool,
         /// Where those writes end.
         end: u64,
+    },
+    /// The file's link count and ctime may be out of date, because the store has stopped a change of
+    /// its names halfway. The rest is right.
+    Relinking {
+        is_full: bool,
     },
     Truncated {
         size: u64,

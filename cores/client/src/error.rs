@@ -40,11 +40,18 @@ impl Error {
         matches!(self, Error::StoreFull | Error::Store(_) | Error::Refused(Refusal::NoSpace))
     }
 
+    /// Whether a write that has met this error may yet be stored, once somebody has made room, given
+    /// keys back, restored an object or cleared the quarantine.
+    pub(crate) fn may_pass(&self) -> bool {
+        self.is_refusal_by_the_store()
+            || matches!(self, Error::Refused(Refusal::Corrupt | Refusal::Quarantined))
+    }
+
     /// The error of a call that needs writes which another client is keeping.
     pub fn of_kept_writes(is_full: bool) -> Error {
         match is_full {
             true => Error::StoreFull,
-            false => Error::Store("it refuses another client's writes to the file".into()),
+            false => Error::Store("it refuses changes that the call needs".into()),
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Run {
     pub term: u64,
     pub serving: bool,
     pub stalled_for: Duration,
+    /// The store says no to it.
+    pub is_refused: bool,
 }
 
 /// What a server tells every other, ten times a second.

@@ -110,6 +110,20 @@ impl FailoverMonitor {
         self.shards.iter().map(|(&shard, ward)| (shard, ward.host))
     }
 
+    /// The shards that nobody can take, because the store refuses their claims. Each comes with a
+    /// server that is trying, which can tell clients so, and with the term that it would end.
+    pub fn claimants(&self) -> BTreeMap<ShardId, Host> {
+        let allies = self.peers.allies(self.now).map(|(server, ally)| (server, &ally.runs));
+        let mut claimants = BTreeMap::new();
+        for (server, runs) in BTreeMap::from_iter(allies.chain([(self.config.me, &self.runs)])) {
+            for (shard, _) in runs.iter().filter(|(_, run)| run.term == 0 && run.is_refused) {
+                let term = self.shards.get(shard).map_or(0, |ward| ward.host.term);
+                claimants.entry(*shard).or_insert(Host { term, server });
+            }
+        }
+        claimants
+    }
+
     /// This server, and those that it hears and that hear it.
     pub fn camp(&self) -> BTreeSet<ShardId> {
         self.peers.camp(self.now)

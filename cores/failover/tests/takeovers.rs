@@ -90,7 +90,12 @@ impl Farm {
         };
         let stalled_for = server.stalled.map_or(Duration::ZERO, |since| now - since);
         for (&shard, &term) in &server.runs {
-            let run = Run { term, serving: stalled_for < Leases::default().read, stalled_for };
+            let run = Run {
+                term,
+                serving: stalled_for < Leases::default().read,
+                stalled_for,
+                is_refused: false,
+            };
             let deposed = server.stalled.is_none() && self.claims[&shard].term > term;
             server.inbox.push(match deposed {
                 true => Input::Stopped { shard, damaged: false },

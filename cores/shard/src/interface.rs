@@ -301,6 +301,8 @@ pub struct Status {
     pub serving: bool,
     /// How long the store has kept the current append, or a step of replay, waiting.
     pub stalled_for: Duration,
+    /// The store says no to that append or step, so the shard fails the calls that need it.
+    pub is_refused: bool,
     pub log_position: u64,
     pub subtrees: Vec<Id>,
     pub moves_in_flight: u64,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::message::ToClient;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
-use baton_protocol::{BlockId, Id, ShardId, Tick};
+use baton_protocol::{BlockId, Error, Id, ShardId, Tick};
 use bytes::Bytes;
 
 use crate::format::PageId;
@@ -109,6 +109,12 @@ struct Refusal {
 pub enum StoreRefusal {
     Full,
     Denied,
+}
+
+impl From<StoreRefusal> for Error {
+    fn from(cause: StoreRefusal) -> Error {
+        Error::Kept { is_full: cause == StoreRefusal::Full }
+    }
 }
 
 #[derive(Default)]

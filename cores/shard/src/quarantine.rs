@@ -104,6 +104,15 @@ impl Quarantine {
         if homes.any(is_unwritable) { Err(Error::Quarantined) } else { Ok(()) }
     }
 
+    /// A client keeps the writes of a refused flush, and sends them again unasked in a new request.
+    /// So that is refused once any of its changes to the file has been fatal.
+    pub fn check_flush(&self, file: Id, session: SessionId) -> Result<(), Error> {
+        let mut alike =
+            self.fatal.iter().filter(|it| (it.action, it.target) == (Action::Change, file));
+        let was_fatal = alike.any(|it| it.call.is_some_and(|(by, _)| by == session));
+        if was_fatal { Err(Error::Quarantined) } else { Ok(()) }
+    }
+
     /// `Ok` if the task may be tried. It is then shown until [`Quarantine::end`].
     pub fn begin(&self, task: Task) -> Result<(), Error> {
         if self.refuses(task) {
@@ -121,5 +130,19 @@ impl Quarantine {
 
     pub fn end(&self) {
         self.current.set(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fatal_flush_is_not_tried_again_under_another_number() {
+        let (mut quarantine, call) =
+            (Quarantine::default(), Call { session: SessionId(1), seq: Seq(7) });
+        quarantine.set_fatal(vec![Task::for_call(Action::Change, Id::ROOT, call)]);
+        assert_eq!(quarantine.check_flush(Id::ROOT, SessionId(1)), Err(Error::Quarantined));
+        assert_eq!(quarantine.check_flush(Id::ROOT, SessionId(2)), Ok(()));
     }
 }

@@ -176,6 +176,7 @@ impl Shard {
             self.cx.io.retry(now.tick);
             self.cx.io.review_refusals(now.tick, self.cx.timing().refusal_patience());
             self.clients.sessions.drop_stranded_replies(&mut self.cx);
+            self.routing.announce_refusal(&mut self.cx);
             match &mut self.stage {
                 Stage::Running => self.tick(),
                 Stage::Deposed(_) => self.wind_up(),
@@ -289,6 +290,7 @@ impl Shard {
                 clients.liveness.exporter_is_alive(cx, from, served_for);
                 routing.hear(cx, from, subtrees);
             }
+            Message::LogRefused { is_full } => routing.hear_of_refusal(cx, from, is_full),
             Message::Goodbye(session) => clients.goodbye(cx, session),
             // Its region can be read here even before the import is stored.
             Message::Bundle(bundle) if cx.now() < cx.log.lease_until() => {
@@ -429,7 +431,7 @@ impl Shard {
             self.cx.choose_witnesses(&self.witness_candidates);
             self.advance_offers();
             self.importer.lapse(&mut self.cx, &mut self.routing);
-            self.transactions.repeat_commands(&self.cx);
+            self.transactions.repeat_commands(&mut self.cx, &self.routing);
             if is_eighth {
                 self.transactions.repeat_votes(&self.cx);
             }
@@ -475,7 +477,7 @@ impl Shard {
                 Work::Request(admitted) => self.serve(admitted),
                 Work::Part(call, part) => self.transactions.participate(
                     &mut self.cx,
-                    &self.cache,
+                    (&self.cache, &self.routing),
                     &mut self.clients,
                     (*call, *part),
                 ),
@@ -626,6 +628,7 @@ impl Shard {
             term,
             serving: now.tick < self.cx.log.promised_until && !self.cx.io.stopped,
             stalled_for,
+            is_refused: self.cx.log_refusal().is_some(),
             log_position: self.cx.log.position,
             subtrees: self.cx.state.ownership.roots(),
             moves_in_flight: self.exporter.in_flight(&self.cx) as u64,

@@ -93,9 +93,14 @@ impl Timing {
     }
 
     /// The store may say no for this long before calls fail, as while keys are replaced or a server
-    /// gives up its ballast.
+    /// gives up its ballast. A call may have waited a read lease for something else before.
     pub fn refusal_patience(self) -> Duration {
-        self.0.read
+        self.0.read / 2
+    }
+
+    /// How often a shard whose log is refused tells the others. They believe it for four times as long.
+    pub fn refusal_notice(self) -> Duration {
+        self.0.read / 16
     }
 
     /// How long a read waits for a writer or for a bundle while the store refuses the log. It is long

@@ -22,6 +22,9 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     pub gateways: Vec<Gateway>,
     pub hosts: BTreeMap<ShardId, Host>,
+    /// The servers that fail the calls on a shard whose host is gone, because the store refuses to
+    /// let them take it. Each counts only while the shard has that term.
+    pub claimants: BTreeMap<ShardId, Host>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,9 +55,10 @@ impl Cluster {
         self.servers.iter().find(|server| server.name == name)
     }
 
-    /// The server that runs `shard` now.
+    /// The server that runs `shard` now, or else its claimant.
     pub fn host_of(&self, shard: ShardId) -> Option<&Server> {
-        self.server(self.hosts.get(&shard).map_or(shard, |host| host.server))
+        let claimant = self.claimants.get(&shard).filter(|it| it.term == self.term_of(shard));
+        self.server(claimant.or(self.hosts.get(&shard)).map_or(shard, |host| host.server))
     }
 
     pub fn term_of(&self, shard: ShardId) -> u64 {
@@ -67,6 +71,8 @@ impl Cluster {
             (self.revision, self.servers) = (other.revision, other.servers);
             self.gateways = other.gateways;
         }
+        // These have no order, and a wrong one only costs time until the next news.
+        self.claimants = other.claimants;
         for (shard, host) in other.hosts {
             if host.term > self.term_of(shard) {
                 self.hosts.insert(shard, host);

@@ -221,8 +221,11 @@ impl Dialer {
         let mut after = Cluster::clone(&before);
         after.merge(news);
         for (&Path { shard, .. }, links) in links.iter_mut() {
-            let term = after.term_of(shard);
-            if term > before.term_of(shard) {
+            let is_new_term = after.term_of(shard) > before.term_of(shard);
+            let has_new_claimant = after.claimants.contains_key(&shard)
+                && after.host_of(shard) != before.host_of(shard);
+            if is_new_term || has_new_claimant {
+                let term = after.term_of(shard) + u64::from(has_new_claimant);
                 let deposed = links.by_term.extract_if(.., |(greeted, _)| *greeted < term);
                 deposed.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
                 links.silence.heard();

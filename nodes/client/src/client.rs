@@ -133,29 +133,41 @@ impl Client {
     /// truncated and removed. The size then includes those writes, so that whoever reads to the end
     /// meets an error. But it goes back if they are lost, and the times lack them.
     pub async fn getattr(&self, id: Id) -> Result<Leased<Attr>> {
-        self.getattr_and_refusal(id).await.map(|(attr, _)| attr)
+        self.attr_and_outcome(id).await.map(|(attr, _)| attr)
     }
 
-    /// The same for whoever relies on a file's size and times. It fails while they need kept writes.
+    /// The same for whoever is about to read the file. It fails while another client keeps writes to it.
     pub async fn getattr_for_reading(&self, id: Id) -> Result<Leased<Attr>> {
-        let (attr, refusal) = self.getattr_and_refusal(id).await?;
-        refusal.map_or(Ok(attr), Err)
+        match self.attr_and_outcome(id).await? {
+            (_, Outcome::Kept { is_full, .. }) => Err(Error::of_kept_writes(is_full)),
+            (attr, _) => Ok(attr),
+        }
     }
 
-    /// What [`Client::getattr`] gives, and the error that [`Client::getattr_for_reading`] would give.
-    pub async fn getattr_and_refusal(&self, id: Id) -> Result<(Leased<Attr>, Option<Error>)> {
-        if let Some(cached) = self.cached_attr(id) {
-            return Ok((cached, None));
-        }
-        match self.fetch_attr(id).await? {
-            (mut attr, Outcome::Kept { is_full, end }) if !id.is_directory() => {
-                let (why, inode) = (Error::of_kept_writes(is_full), Arc::make_mut(&mut attr.value));
-                inode.size = inode.size.max(end);
-                self.driver().options.upper_cache.iter().for_each(|it| it.kept_elsewhere(id, &why));
-                Ok((attr, Some(why)))
+    /// The same for whoever shows all of a file's attributes. It fails unless they are all right.
+    pub async fn stat(&self, id: Id) -> Result<Leased<Attr>> {
+        match self.attr_and_outcome(id).await? {
+            (_, Outcome::Kept { is_full, .. } | Outcome::Relinking { is_full }) => {
+                Err(Error::of_kept_writes(is_full))
             }
-            (attr, _) => Ok((attr, None)),
+            (attr, _) => Ok(attr),
         }
+    }
+
+    async fn attr_and_outcome(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {
+        if let Some(cached) = self.cached_attr(id) {
+            return Ok((cached, Outcome::Done));
+        }
+        let (mut attr, outcome) = self.fetch_attr(id).await?;
+        if id.is_directory() {
+            // Kept creates leave only its times behind, and every path through it needs the rest.
+            return Ok((attr, Outcome::Done));
+        } else if let Outcome::Kept { is_full, end } = outcome {
+            let (why, inode) = (Error::of_kept_writes(is_full), Arc::make_mut(&mut attr.value));
+            inode.size = inode.size.max(end);
+            self.driver().options.upper_cache.iter().for_each(|it| it.kept_elsewhere(id, &why));
+        }
+        Ok((attr, outcome))
     }
 
     async fn fetch_attr(&self, id: Id) -> Result<(Leased<Attr>, Outcome)> {

@@ -128,10 +128,10 @@ impl Paths {
     }
 
     async fn attr(&self, path: &Path, last: Last) -> Result<Attr> {
-        let attr = match self.client.getattr_for_reading(self.find(path, last).await?.id).await {
+        let attr = match self.client.stat(self.find(path, last).await?.id).await {
             // It was removed or replaced between the two steps.
             Err(Error::Refused(Refusal::Stale)) => {
-                self.client.getattr_for_reading(self.find(path, last).await?.id).await
+                self.client.stat(self.find(path, last).await?.id).await
             }
             attr => attr,
         };

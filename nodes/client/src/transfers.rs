@@ -166,8 +166,8 @@ impl Driver {
             StoreError::Full => return Err(Error::StoreFull),
             // A refusal may pass, as when keys are being replaced. One that lasts needs a person.
             StoreError::Refused(_) => {
-                let now = self.host.now();
-                if now - *attempts.refused_since.get_or_insert(now) >= self.host.leases().read {
+                let (now, patience) = (self.host.now(), self.host.leases().read / 2);
+                if now - *attempts.refused_since.get_or_insert(now) >= patience {
                     return Err(Error::Store(error.to_string()));
                 }
             }

@@ -145,6 +145,8 @@ async fn hand_over(
     let hosted = node.shards.lock().get(&shard).cloned();
     let Some(hosted) = hosted else { return direct(node, connection).await };
     let Some(term) = hosted.claimed().await else { return direct(node, connection).await };
+    // A claimant's links last until somebody wins the claim.
+    let term = if term == 0 { node.dialer.cluster().term_of(shard) } else { term };
     connection.send(&Welcome::Accepted { term }).await?;
     hosted.tell(command(connection)).await;
     Ok(())

@@ -207,8 +207,9 @@ impl FailoverDriver {
         let known = self.node.dialer.cluster();
         let news = self.monitor.hosts().filter(|(shard, host)| host.term > known.term_of(*shard));
         let hosts: BTreeMap<_, _> = news.collect();
-        if !hosts.is_empty() {
-            self.node.dialer.learn(Cluster { hosts, ..Cluster::default() });
+        let claimants = self.monitor.claimants();
+        if !hosts.is_empty() || claimants != known.claimants {
+            self.node.dialer.learn(Cluster { hosts, claimants, ..Cluster::default() });
         }
     }
 

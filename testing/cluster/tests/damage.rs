@@ -86,6 +86,33 @@ fn a_lost_directory_object_fails_its_files_alone_loses_no_block_and_can_be_put_b
 }
 
 #[test]
+fn a_write_whose_flush_meets_damage_is_kept_until_that_is_mended() {
+    let cluster = builder().start();
+    cluster.baton(&["balancer", "off"]);
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
+    fs::create_dir(here.join("shot")).unwrap();
+    let mut log = File::create(here.join("shot/log")).unwrap();
+    let key = format!("dir/{}+", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
+    let object = cluster.dir().join("store").join(key);
+    eventually("it is written back", || object.exists());
+    let saved = fs::read(&object).unwrap();
+    fs::remove_file(&object).unwrap();
+    // A writer that keeps writing keeps its right to buffer, until a flush is refused.
+    let mut written = 0;
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.move_to("/shot", "server-1"));
+        eventually("a write is refused", || log.write_all(b"!").map(|()| written += 1).is_err());
+    });
+
+    // The hold outlasts a write lease of this.
+    std::thread::sleep(Duration::from_secs(4));
+    File::create(here.join("elsewhere")).unwrap().sync_all().unwrap();
+    fs::write(&object, saved).unwrap();
+    eventually("it is stored", || log.sync_all().is_ok());
+    assert_eq!(fs::read(there.join("shot/log")).unwrap(), b"!".repeat(written));
+}
+
+#[test]
 fn no_server_starts_without_one_of_the_file_systems_own_objects_and_fsck_names_it() {
     let cluster = builder().mounts(0).start();
     let store = cluster.dir().join("store");

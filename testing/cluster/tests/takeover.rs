@@ -1,4 +1,5 @@
-//! Servers die, freeze and come back while clients write, sync and read. No call may fail.
+//! Servers die, freeze and come back while clients write, sync and read. No call may fail, unless
+//! the store says no.
 
 use std::time::Duration;
 
@@ -91,4 +92,39 @@ fn restarting_the_servers_one_at_a_time_fails_no_call() {
     }
     assert_eq!(SHOTS.map(|shot| cluster.server_of(shot)), SERVERS);
     writers.finish();
+}
+
+#[test]
+fn calls_fail_while_the_store_lets_nobody_take_over_from_a_dead_or_frozen_server() {
+    let disk = baton_test_stores::Disk::new(96);
+    let builder = Cluster::builder().mounts(1).option("--store", disk.path().to_str().unwrap());
+    let cluster = builder.start();
+    cluster.baton(&["balancer", "off"]);
+    let root = cluster.mount(0);
+    let chattr = |flag| {
+        let changed =
+            std::process::Command::new("chattr").arg(flag).arg(disk.path().join("shard")).status();
+        assert!(changed.unwrap().success());
+    };
+    for (dir, strike) in
+        [("killed", Cluster::kill as fn(&Cluster, &str)), ("frozen", Cluster::pause)]
+    {
+        std::fs::create_dir(root.join(dir)).unwrap();
+        cluster.move_to(&format!("/{dir}"), "server-1");
+        let new = root.join(dir).join("new");
+        assert!(!new.exists());
+        chattr("+i");
+        strike(&cluster, "server-1");
+        let call = std::thread::spawn({
+            let new = new.clone();
+            move || std::fs::create_dir(new).map_err(|it| it.raw_os_error())
+        });
+        eventually("the call returns", || call.is_finished());
+        assert_eq!(call.join().unwrap(), Err(Some(libc::EIO)));
+        chattr("-i");
+        eventually("the shard is taken", || std::fs::create_dir_all(&new).is_ok());
+        if dir == "killed" {
+            cluster.up();
+        }
+    }
 }

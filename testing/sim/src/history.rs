@@ -131,6 +131,8 @@ pub struct History {
     /// Clients buffer creates and attributes, and meet faults that may delay or lose those.
     pub names_at_risk: bool,
     pub buffers_names: bool,
+    /// The clients that want no early answers, in a cluster that gives them.
+    pub wait_for_store: BTreeSet<usize>,
     pub early_answers: Vec<EarlyAnswer>,
     /// Each blind fence: when it was reported, and the last edit that it kept.
     pub blind_fences: Vec<(Duration, ShardId, LogMark)>,

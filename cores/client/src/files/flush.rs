@@ -289,7 +289,7 @@ impl File {
 
     /// A batch has not been uploaded or committed, and no copy of that attempt can succeed.
     pub fn failed(&mut self, session: &mut Session, batch: usize, step: Step, error: Error) {
-        let is_kept = error.is_refusal_by_the_store() && !is_off(Defence::RefusedWritesAreKept);
+        let is_kept = error.may_pass() && !is_off(Defence::RefusedWritesAreKept);
         match self.batches.get(batch).map(|batch| batch.standing) {
             Some(Standing::WrittenThrough) => self.fail_first_batch(session, &error),
             Some(Standing::WrittenBack) if !is_kept => self.fail_first_batch(session, &error),

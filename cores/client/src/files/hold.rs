@@ -130,7 +130,7 @@ impl File {
         match self.jobs.front() {
             // Whatever is left of an earlier delegation is no use without more numbers.
             _ if self.id.is_directory() && to_write => self.recall(session),
-            _ if to_write && (!self.batches.is_empty() || error.is_refusal_by_the_store()) => {
+            _ if to_write && (!self.batches.is_empty() || error.may_pass()) => {
                 self.failed(session, 0, Step::Commit, error);
             }
             Some(Job::Write(..)) if to_write => self.fail_next_job(session, error),

@@ -1,4 +1,5 @@
 //! Writes that have returned, and that the store does not take. They are **kept** until it does.
+//! So are those whose flush meets damaged metadata or the quarantine.
 //!
 //! Nothing waits for a kept write for longer than one try at the store:
 //!
@@ -222,7 +223,7 @@ impl File {
 
     /// The first part of [`File::advance`].
     pub fn advance_kept(&mut self, session: &mut Session, others: usize) {
-        // A store that is now merely slow makes calls wait. One that refuses says so in a read lease.
+        // A store that is now merely slow makes calls wait. One that refuses says so well before.
         let patience = session.config.leases.read * 3 / 2;
         if self.kept.trying_since.is_some_and(|since| since + patience <= session.turn.now) {
             (self.kept.upload, self.kept.commit) = (None, None);

@@ -66,7 +66,7 @@ impl Context {
     pub fn review_stored_state(&mut self) -> Vec<Region> {
         let through = self.last_shown();
         while self.unstored.undos.pop_front_if(|(lsn, _)| *lsn <= through).is_some() {}
-        let is_needed = self.log_refusal().is_some() && self.log.term > 0 && !self.is_serving();
+        let is_needed = self.log_refusal().is_some() && self.log.term > 0;
         let old = self.unstored.view.take_if(|it| !is_needed || it.through != Some(through));
         if is_needed && self.unstored.view.is_none() {
             let undos = self.unstored.undos.iter().rev().map(|(_, undo)| undo);

@@ -44,7 +44,7 @@ pub struct Draft<'a> {
     /// See [`State::blind_fences`](crate::state::State::blind_fences).
     pub blind_fences: u64,
     /// Whether reads wait for the intents of transactions. It is off only for a transaction that
-    /// has already won its intents.
+    /// has already won its intents, and for the bytes of a file whose intents cannot end.
     pub heeds_intents: bool,
     pub change: Change,
     seen: Cell<Lsn>,

@@ -23,6 +23,10 @@ pub enum Message {
         /// For how long this start of the shard has served.
         served_for: Duration,
     },
+    /// The store refuses the sender's log, so it can take no step of a transaction.
+    LogRefused {
+        is_full: bool,
+    },
     Offer {
         dir: Id,
     },
@@ -78,6 +82,7 @@ impl PeerMessage {
     pub fn kind(&self) -> &'static str {
         match &self.0 {
             Message::Owns { .. } => "owns",
+            Message::LogRefused { .. } => "log-refused",
             Message::Offer { .. } => "offer",
             Message::Accept { .. } => "accept",
             Message::Withdraw { .. } => "withdraw",

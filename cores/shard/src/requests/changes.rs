@@ -117,6 +117,9 @@ impl Handler<'_> {
     fn draft_change(&mut self, admitted: &Admitted) -> Result<(Change, Outcome, Written), Halt> {
         let (session, op) = (admitted.session, &admitted.request.op);
         // The refusal is logged like any other, so that every copy of the request gets it.
+        if let Op::Flush(flush) = op {
+            self.cx.quarantine.check_flush(flush.id, session)?;
+        }
         self.cx.quarantine.begin(Task::for_call(Action::Change, op.target(), admitted.call()))?;
         let new_token = Token(admitted.request.seq.0);
         if self.cx.store_is_full() && op.properties().takes_room {
@@ -252,7 +255,11 @@ impl Handler<'_> {
                 for ((id, need), who) in needs.into_iter().zip(who.iter().cycle()) {
                     plan.entry(id).or_default().insert(0, Step::Needs(need, Arc::clone(who)));
                 }
-                if !plan.keys().all(|id| self.cx.owns(*id)) {
+                if let Some(cause) =
+                    plan.keys().find_map(|id| self.routing.refusal_of(self.cx, *id))
+                {
+                    return Err(Error::from(cause).into());
+                } else if !plan.keys().all(|id| self.cx.owns(*id)) {
                     self.transactions.begin(self.cx, admitted, plan);
                     return Err(Wait::File(op.target()).into());
                 }

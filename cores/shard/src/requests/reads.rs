@@ -10,6 +10,7 @@ use baton_protocol::{
 use super::{Handler, Response};
 use crate::caps::Facts;
 use crate::commit::Clients;
+use crate::io::StoreRefusal;
 use crate::quarantine::{Action, Task};
 use crate::sessions::ClientSession;
 use crate::state::{Lsn, Ownership};
@@ -128,7 +129,14 @@ impl Handler<'_> {
             _ => {}
         }
         let (latest, reads_await) = (self.cx.log.latest, self.cx.read_barrier());
+        let relinking = self.refusal_of_relink(op);
         let (mut facts, ownership) = self.facts(admitted);
+        if let Some(cause) = relinking {
+            (facts.view.heeds_intents, facts.may_grant) = (false, false);
+            if outcome == Outcome::Done {
+                outcome = Outcome::Relinking { is_full: cause == StoreRefusal::Full };
+            }
+        }
         facts.view.saw(reads_await);
         match *op {
             Op::Lookup { dir, .. } | Op::ReadDir { dir, .. } if !dir.is_directory() => {
@@ -165,8 +173,12 @@ impl Handler<'_> {
                 outcome =
                     Outcome::Held { token, grant: facts.view.hold(id, session, token)?.grant };
                 facts.view.saw(latest);
+                // The hold must outlast damage, since its writes may be kept.
                 if !facts.is_buffered_elsewhere(id) {
-                    facts.inode(id)?;
+                    match facts.inode(id) {
+                        Err(Halt::Refuse(Error::Corrupt)) => {}
+                        told => told?,
+                    }
                 }
             }
             _ => return Err(Error::Invalid.into()),

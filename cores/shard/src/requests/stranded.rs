@@ -1,15 +1,18 @@
 //! Requests that wait for something that the store refuses.
 //!
-//! A read is answered from the stored state if it can be. Of a change, an ordinary refusal is logged, so that no other copy of the request can succeed later. Without a
-//! log the shard can only drop the request and say what it knows. The client decides the rest.
+//! A read is answered from the stored state if it can be. Of a change, an ordinary refusal is logged,
+//! so that no other copy of the request can succeed later. Without a log the shard can only drop the
+//! request and say what it knows. The client decides the rest.
 
 use baton_protocol::message::Fate;
 use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Error, Id};
+use baton_protocol::{Error, Id, Op};
 
 use super::{Handler, Response};
+use crate::format::Key;
 use crate::io::{LogIo, Purpose, StoreRefusal};
 use crate::state::{Completion, Edit, Progress};
+use crate::txn::{refusal_of_parts, refusal_of_verdicts};
 use crate::waiting::{Admitted, Halt, Wait};
 
 impl Handler<'_> {
@@ -28,7 +31,7 @@ impl Handler<'_> {
             self;
         let answer = cx.in_stored_state(|cx| {
             Handler { cx, cache, write_back, routing, clients, transactions, exporter, compaction }
-                .read(admitted)
+                .read_stored(admitted)
         });
         let response = self.response_to(answer)?;
         if !is_off(Defence::StoredReadsConfirmTheClaim)
@@ -39,9 +42,32 @@ impl Handler<'_> {
         Ok(Response { after: response.after.min(self.cx.last_shown()), ..response })
     }
 
+    /// The stored state has the changes that were answered early. A client that wants no early replies
+    /// may have no way to sync them, and must not be shown an older state than others have seen.
+    fn read_stored(&mut self, admitted: &Admitted) -> Result<Response, Halt> {
+        let client = self.clients.sessions.get(admitted.client).expect("it is linked");
+        if client.refuses_early_replies() && self.needs_early_change(&admitted.request.op) {
+            return Err(Wait::Log.into());
+        }
+        self.read(admitted)
+    }
+
+    /// A directory's times do not count, or one new name would close every path through it.
+    fn needs_early_change(&self, op: &Op) -> bool {
+        let (cx, id) = (&*self.cx, op.target());
+        let keys = match op {
+            Op::Lookup { name, .. } => Key::Name(name.hashed())..Key::Name(name.hashed()).next(),
+            Op::ReadDir { after, .. } => Key::Name(*after).next()..Key::FIRST_FILE,
+            _ if id.is_directory() => return self.clients.sessions.was_changed_early(cx, id),
+            _ => Key::inode(id)..Key::inode(id).next(),
+        };
+        cx.state.own.dirty.has_changed_since(id.home(), keys, cx.log.durable)
+    }
+
     /// Returns whether the request has been dropped, because the store is why it must `wait`.
     pub(super) fn drop_if_stranded(&mut self, admitted: &Admitted, wait: Wait) -> bool {
-        let Some(cause) = self.refusal_behind(wait) else { return false };
+        let cause = self.refusal_behind(wait).or_else(|| self.refusal_elsewhere(admitted, wait));
+        let Some(cause) = cause else { return false };
         let fate = if admitted.request.op.is_change() {
             self.fate_of_change(admitted)
         } else if self.may_yet_be_read(admitted, wait) {
@@ -71,7 +97,8 @@ impl Handler<'_> {
         let needs_no_log = match wait {
             Wait::Move => true,
             Wait::File(id) => self.cx.in_stored_state(|cx| {
-                cx.state.own.buffering(id).is_some() && cx.state.own.intents_on(id).next().is_none()
+                let is_hidden = id.is_directory() && cx.state.own.intents_on(id).next().is_some();
+                cx.state.own.buffering(id).is_some() && !is_hidden
             }),
             _ => false,
         };
@@ -114,6 +141,26 @@ impl Handler<'_> {
                 None
             }
         }
+    }
+
+    /// Why a change of the names of the file that `op` reads cannot end. The read need not wait for it,
+    /// since it leaves the bytes alone.
+    pub(super) fn refusal_of_relink(&self, op: &Op) -> Option<StoreRefusal> {
+        let (cx, id) = (&*self.cx, op.target());
+        if id.is_directory() || cx.state.own.intents_on(id).next().is_none() {
+            return None;
+        }
+        let own = cx.log_refusal().filter(|_| cx.is_in_stored_state());
+        own.or_else(|| refusal_of_verdicts(cx, self.routing, id))
+    }
+
+    /// Why the request's transaction, or one whose intent is in its way, cannot end.
+    fn refusal_elsewhere(&self, admitted: &Admitted, wait: Wait) -> Option<StoreRefusal> {
+        let (cx, Wait::File(id)) = (&*self.cx, wait) else { return None };
+        // It may be waiting for something else on the same id, which takes an append or two.
+        let is_stuck = cx.now() - admitted.since >= cx.timing().healthy_append();
+        refusal_of_parts(cx, self.routing, (id, admitted.call()))
+            .or_else(|| refusal_of_verdicts(cx, self.routing, id).filter(|_| is_stuck))
     }
 
     fn fate_of_change(&self, admitted: &Admitted) -> Fate {

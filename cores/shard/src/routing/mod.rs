@@ -1,7 +1,8 @@
 //! Where to send what this shard does not own.
 //!
 //! Each shard tells the others what it owns, now and then and after every move. A wrong guess costs
-//! only another redirect, so none of this is logged.
+//! only another redirect, so none of this is logged. A shard also tells them while the store refuses its
+//! log, so that no call waits for it by way of another.
 
 mod hints;
 
@@ -12,6 +13,7 @@ use baton_protocol::{Id, ShardId, Tick};
 
 use self::hints::Hints;
 use crate::context::Context;
+use crate::io::StoreRefusal;
 use crate::peer::{Message, Subtrees};
 use crate::state::ServiceTime;
 use crate::waiting::{Admitted, Wait};
@@ -25,6 +27,9 @@ pub struct Routing {
     arriving: BTreeMap<ShardId, (Id, Tick)>,
     announcements: u64,
     announce_at: Tick,
+    /// The shards that have said that their logs are refused, and until when that is believed.
+    refused: BTreeMap<ShardId, (StoreRefusal, Tick)>,
+    announce_refusal_at: Tick,
 }
 
 impl Routing {
@@ -120,6 +125,31 @@ impl Routing {
                 cx.io.tell(*peer, Message::Owns { subtrees: subtrees.clone(), served_for });
             }
         }
+    }
+
+    /// Tells the other shards that the store refuses this one's log, if it does and that is due.
+    pub fn announce_refusal(&mut self, cx: &mut Context) {
+        let Some(cause) = cx.log_refusal().filter(|_| cx.now() >= self.announce_refusal_at) else {
+            return;
+        };
+        self.announce_refusal_at = cx.now() + cx.timing().refusal_notice();
+        for peer in self.peers.iter().filter(|peer| **peer != cx.config.id) {
+            cx.io.tell(*peer, Message::LogRefused { is_full: cause == StoreRefusal::Full });
+        }
+    }
+
+    pub fn hear_of_refusal(&mut self, cx: &Context, from: ShardId, is_full: bool) {
+        let cause = if is_full { StoreRefusal::Full } else { StoreRefusal::Denied };
+        self.refused.insert(from, (cause, cx.now() + 4 * cx.timing().refusal_notice()));
+    }
+
+    /// Why no change can be made to `id`, if it belongs to another shard whose log is refused.
+    pub fn refusal_of(&self, cx: &Context, id: Id) -> Option<StoreRefusal> {
+        if cx.owns(id) || self.refused.values().all(|(_, until)| *until <= cx.now()) {
+            return None;
+        }
+        let (cause, until) = self.refused.get(&self.route(cx, id)?.1)?;
+        (cx.now() < *until).then_some(*cause)
     }
 
     pub fn check_invariants(&self, cx: &Context) {

@@ -204,6 +204,10 @@ impl ClientSession {
         self.send(ToClient::StoreRefuses { seq, is_full: cause == StoreRefusal::Full, fate }, io);
     }
 
+    pub fn refuses_early_replies(&self) -> bool {
+        self.early.is_refused
+    }
+
     pub fn heard_at(&self) -> Tick {
         self.heard_at
     }

@@ -365,9 +365,13 @@ impl SubtreeState {
     }
 
     pub fn intents_on(&self, id: Id) -> impl Iterator<Item = &Step> {
+        self.intents_filed_under(id).flat_map(|intent| &intent.steps)
+    }
+
+    pub fn intents_filed_under(&self, id: Id) -> impl Iterator<Item = &Intent> {
         let first = (id, Call { session: SessionId(0), seq: Seq(0) });
         let intents = self.intents.range(first..).take_while(move |((of, _), _)| *of == id);
-        intents.flat_map(|(_, intent)| &intent.steps)
+        intents.map(|(_, intent)| intent)
     }
 
     /// A copy with other dirty keys.

@@ -8,8 +8,10 @@ use baton_protocol::{Error, Id, Outcome, Region, Tick, Watermark};
 use super::mailbox::Mailbox;
 use crate::context::Context;
 use crate::interface::Event;
+use crate::io::StoreRefusal;
 use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
+use crate::routing::Routing;
 use crate::state::{Call, Completion, Edit, Transaction};
 use crate::waiting::Wait;
 
@@ -49,6 +51,30 @@ impl Coordinator {
                 self.send_commands(cx, mailbox, *key);
             }
         }
+    }
+
+    /// Aborts the transactions that could not end, so that their intents hide nothing meanwhile.
+    pub fn abort_stranded(&mut self, cx: &mut Context, routing: &Routing, mailbox: &mut Mailbox) {
+        let undecided = cx.state.own.transactions.iter().filter(|(_, it)| it.verdict.is_none());
+        let stranded =
+            undecided.filter_map(|(key, _)| Some((*key, refusal_of_parts(cx, routing, *key)?)));
+        for (key, cause) in Vec::from_iter(stranded) {
+            self.decide(cx, mailbox, key, Err(cause.into()));
+        }
+    }
+
+    fn decide(
+        &mut self,
+        cx: &mut Context,
+        mailbox: &mut Mailbox,
+        key @ (id, call): (Id, Call),
+        verdict: Result<(), Error>,
+    ) {
+        let decided =
+            Transaction { verdict: Some(verdict), ..cx.state.own.transactions[&key].clone() };
+        self.rounds.remove(&key);
+        cx.log(Edit::Transaction { id, call, transaction: Some(decided) });
+        self.send_commands(cx, mailbox, key);
     }
 
     /// Parts are prepared one at a time. The verdict goes to all at once.
@@ -99,10 +125,7 @@ impl Coordinator {
             return;
         }
         if vote.is_err() || round.acknowledged.len() == transaction.parts.len() {
-            let decided = Transaction { verdict: Some(vote), ..transaction.clone() };
-            round.acknowledged.clear();
-            cx.log(Edit::Transaction { id, call, transaction: Some(decided) });
-            self.send_commands(cx, mailbox, key);
+            self.decide(cx, mailbox, key, vote);
         } else if !goes_on || round.acknowledged.contains(&part.saturating_add(1)) {
             // Votes can overtake each other. If the next part's came first, no other follows this one.
             self.send_commands(cx, mailbox, key);
@@ -135,6 +158,12 @@ impl Coordinator {
     pub fn check_invariants(&self, cx: &Context) {
         assert!(self.rounds.keys().all(|key| cx.state.own.transactions.contains_key(key)));
     }
+}
+
+/// Why the transaction cannot end, if it has a part at a shard whose log is refused.
+pub fn refusal_of_parts(cx: &Context, routing: &Routing, key: (Id, Call)) -> Option<StoreRefusal> {
+    let parts = &cx.state.own.transactions.get(&key)?.parts;
+    parts.iter().find_map(|(id, _)| routing.refusal_of(cx, *id))
 }
 
 #[cfg(test)]

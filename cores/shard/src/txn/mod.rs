@@ -4,6 +4,9 @@
 //! and participants can each move or be taken over at any point. Parts are prepared one at a time
 //! in order of id, so transactions cannot deadlock. A prepared part is an **intent**, which hides
 //! what it will change from every reader until the verdict, so no observer sees half of it.
+//!
+//! Nothing waits for a shard whose log the store refuses. A transaction that needs one is aborted
+//! unless it has its verdict, and whatever meets an intent that only such a shard can end fails.
 
 mod coordinator;
 mod mailbox;
@@ -13,8 +16,10 @@ use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Region, Watermark};
 
 use self::coordinator::Coordinator;
+pub use self::coordinator::refusal_of_parts;
 use self::mailbox::Mailbox;
 use self::participant::Participant;
+pub use self::participant::refusal_of_verdicts;
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::namespace::Plan;
@@ -99,14 +104,15 @@ impl Transactions {
     pub fn participate(
         &mut self,
         cx: &mut Context,
-        cache: &Cache,
+        around: (&Cache, &Routing),
         clients: &mut Clients,
         part: (Call, u16),
     ) -> Result<(), Wait> {
-        self.participant.participate(cx, cache, clients, &mut self.mailbox, part)
+        self.participant.participate(cx, around, clients, &mut self.mailbox, part)
     }
 
-    pub fn repeat_commands(&mut self, cx: &Context) {
+    pub fn repeat_commands(&mut self, cx: &mut Context, routing: &Routing) {
+        self.coordinator.abort_stranded(cx, routing, &mut self.mailbox);
         self.coordinator.repeat_commands(cx, &mut self.mailbox);
     }
 

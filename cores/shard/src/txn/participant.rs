@@ -9,9 +9,11 @@ use baton_protocol::{Error, Id, Outcome, Region};
 use super::mailbox::Mailbox;
 use crate::commit::Clients;
 use crate::context::Context;
+use crate::io::StoreRefusal;
 use crate::namespace::{Change, Draft};
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::quarantine::{Action, Task};
+use crate::routing::Routing;
 use crate::state::{Call, Completion, Edit, Intent, Progress, Step};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait, Work};
@@ -46,7 +48,7 @@ impl Participant {
     pub fn participate(
         &mut self,
         cx: &mut Context,
-        cache: &Cache,
+        (cache, routing): (&Cache, &Routing),
         clients: &mut Clients,
         mailbox: &mut Mailbox,
         (call, part): (Call, u16),
@@ -69,6 +71,11 @@ impl Participant {
                     match prepare(cx, cache, clients, id, &command, steps) {
                         Ok(()) => vote(Ok(()), self.go_on(cx, &command, later)),
                         Err(Halt::Refuse(error)) => vote(Err(error), false),
+                        Err(Halt::Wait(Wait::File(on))) => {
+                            let cause =
+                                refusal_of_verdicts(cx, routing, on).ok_or(Wait::File(on))?;
+                            vote(Err(cause.into()), false)
+                        }
                         Err(Halt::Wait(wait)) => return Err(wait),
                     }
                 }
@@ -149,6 +156,11 @@ impl Participant {
         assert!(self.commands.len() <= COMMANDS_MAX);
         assert!(self.lingering.iter().all(|key| cx.state.own.intents.contains_key(key)));
     }
+}
+
+/// Why some intent on `id` cannot end, if its coordinator is at a shard whose log is refused.
+pub fn refusal_of_verdicts(cx: &Context, routing: &Routing, id: Id) -> Option<StoreRefusal> {
+    cx.state.own.intents_filed_under(id).find_map(|it| routing.refusal_of(cx, it.coordinator))
 }
 
 /// Checks the part's steps, revokes what they will change, and logs them as an intent.

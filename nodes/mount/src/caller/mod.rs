@@ -60,7 +60,7 @@ pub async fn only_looks(thread: u32) -> bool {
 }
 
 /// Whether the caller is known to have no use for the size and times of the file that it asks about.
-pub async fn ignores_size(caller: Caller) -> bool {
+pub async fn needs_only_permissions(caller: Caller) -> bool {
     // At a terminal, `rm` gives up on a file that it cannot `stat`.
     let is_rm =
         || std::fs::read(format!("/proc/{}/comm", caller.thread)).is_ok_and(|it| it == b"rm\n");

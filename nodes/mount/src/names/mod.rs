@@ -63,13 +63,10 @@ impl Names {
             caches.trial().asked_for_attrs();
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
-        let (attr, refusal) = self.client.getattr_and_refusal(id).await?;
-        // The same request checks permissions, as for the truncate that would discard kept writes.
-        if let Some(why) = refusal
-            && (is_reading || !caller::ignores_size(caller).await)
-        {
-            return Err(why.into());
-        }
+        let attr = match is_reading {
+            true => self.client.getattr_for_reading(id).await?,
+            false => self.stat_or_check(id, caller).await?,
+        };
         let is_leased = !attr.valid_for.is_zero();
         if id.is_directory() {
             let has_lease = || is_leased || self.client.has_lease_on(id);
@@ -79,6 +76,21 @@ impl Names {
             renewal.into_iter().for_each(|chore| caches.start(chore));
         }
         Ok(attr)
+    }
+
+    /// Linux sends one request for a `stat` and for a check of permissions. The first must fail while the
+    /// file has kept writes, and the second must not, or no truncate could discard them.
+    async fn stat_or_check(&self, id: Id, caller: Caller) -> Result<Leased<Attr>> {
+        Ok(match self.client.stat(id).await {
+            Err(why) if why.is_refusal_by_the_store() && !id.is_directory() => {
+                if caller::needs_only_permissions(caller).await {
+                    self.client.getattr(id).await
+                } else {
+                    Err(why)
+                }
+            }
+            attr => attr,
+        }?)
     }
 
     /// The kernel looks up `.` to open a handle, and `..` to find a directory's way to the root.

@@ -423,8 +423,12 @@ impl Driver {
         }
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 
-        let run =
-            Run { term: status.term, serving: status.serving, stalled_for: status.stalled_for };
+        let run = Run {
+            term: status.term,
+            serving: status.serving,
+            stalled_for: status.stalled_for,
+            is_refused: status.is_refused,
+        };
         let (shard, nonce) = (self.id, self.nonce);
         let input = baton_failover::Input::Running { shard, run };
         let _ = self.node.monitor.try_send(News::Shard { shard, nonce, input });

@@ -97,10 +97,10 @@ impl Hosted {
         self.reading.borrow().clone()
     }
 
-    /// The shard's term, once it has won its claim.
+    /// The shard's term, once it has won its claim. It is zero if the store refuses the claim.
     pub async fn claimed(&self) -> Option<u64> {
         let mut reading = self.reading.clone();
-        let claimed = reading.wait_for(|reading| reading.status.term > 0);
+        let claimed = reading.wait_for(|it| it.status.term > 0 || it.status.is_refused);
         Some(timeout(CLAIMING, claimed).await.ok()?.ok()?.status.term)
     }
 

@@ -79,8 +79,11 @@ fn needs_nothing_unstored(history: &History, read: &Call) -> bool {
         _ => true,
     };
     let concerns = |change: &Call| match &change.ask {
-        Ask::Create { dir, .. } => {
-            history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
+        Ask::Create { dir, name, .. } => {
+            let made = |file| matches!(change.told, Told::Entry(Some(it)) if it.id == file);
+            let is_read = read.ask.file().map_or_else(|| hides((dir, name)), made);
+            is_read && history.wait_for_store.contains(&read.client)
+                || history.buffers_names && (is_in(dir) || read.ask.file() == Some(*dir))
         }
         Ask::Link { dir, name, .. } | Ask::Remove { dir, name, .. } => hides((dir, name)),
         Ask::Rename { from, to, .. } => hides((&from.0, &from.1)) || hides((&to.0, &to.1)),

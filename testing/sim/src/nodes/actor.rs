@@ -154,7 +154,7 @@ impl Actor {
             if let Some(attr) = self.kernel.as_ref().and_then(|kernel| kernel.attr(file)) {
                 return Ok(attr);
             }
-            let Leased { value, valid_for } = self.client.getattr_for_reading(file).await?;
+            let Leased { value, valid_for } = self.client.stat(file).await?;
             let Inode { size, mtime, gid, nlink, parent, .. } = *value;
             let value = Attr { size: self.cells_in(size), mtime, gid, nlink, parent };
             self.kernel

@@ -158,6 +158,9 @@ impl Cluster {
             Options { name, cached_facts, dirty_bytes, inline_bytes, blocks, ..Options::default() };
         options.buffer_names = self.settings.buffer_names;
         adjust(&mut options);
+        if self.settings.witnesses && (options.dirsync || options.write_through) {
+            self.history.borrow_mut().wait_for_store.insert(number);
+        }
         Actor::start(self, number, drift, options)
     }
 

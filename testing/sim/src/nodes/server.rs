@@ -144,6 +144,7 @@ impl Driver {
                     term: status.term,
                     serving: status.serving,
                     stalled_for: status.stalled_for,
+                    is_refused: status.is_refused,
                 };
                 monitor.step(tick, Input::Running { shard, run }, &mut effects);
             }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::future::Future;
 use std::time::Duration;
 
+use baton_protocol::ShardId;
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_shard::Canary;
 use bytes::Bytes;
@@ -33,6 +34,8 @@ pub enum Room {
 pub enum Refusing {
     Blocks,
     Writes,
+    /// The appends of one shard.
+    Log(ShardId),
     Everything,
 }
 
@@ -159,6 +162,9 @@ impl Store {
         self.refusing.get().is_some_and(|refusing| match refusing {
             Refusing::Blocks => op.key().starts_with("data/"),
             Refusing::Writes => matches!(op, StoreOp::Put { .. } | StoreOp::Delete { .. }),
+            Refusing::Log(shard) => {
+                matches!(op, StoreOp::Put { key, .. } if key.starts_with(&format!("log/{shard}/")))
+            }
             Refusing::Everything => true,
         })
     }

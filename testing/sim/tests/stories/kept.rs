@@ -259,6 +259,23 @@ fn a_removal_by_anybody_discards_kept_writes_unless_the_file_is_open() {
 }
 
 #[test]
+fn a_frozen_reader_of_a_removed_file_gets_an_error_and_not_what_its_discarded_writes_replaced() {
+    tell(async |stage| {
+        let reader = stage.cluster.client();
+        let open = reader.open(stage.file, Access::Read);
+        open.read(0..1).await.unwrap();
+        let frozen = stage.cluster.pause_client(&reader);
+        let (writer, file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;
+        drop(file);
+        stage.operator.unlink(stage.shot, &name("file")).await.unwrap();
+        in_time(writer.sync_all()).await.unwrap();
+        frozen.heal();
+        assert_eq!(in_time(open.read(0..1)).await, Err(baton_protocol::Error::Stale.into()));
+        full.heal();
+    });
+}
+
+#[test]
 fn kept_writes_that_fill_the_buffers_hold_up_no_other_file_and_no_other_directory() {
     tell_with(Settings { dirty_bytes: 1, ..Settings::default() }, async |stage| {
         let (writer, _file, _, full) = keep_a_write(&stage, No::RoomForBlocks).await;

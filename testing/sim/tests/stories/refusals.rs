@@ -1,13 +1,13 @@
 //! A store that says no to a shard's log fails the calls that need it, and loses nothing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use baton_client::{Access, Error};
+use baton_client::{Access, Error, RenameMode};
 use baton_protocol::message::{IN_FLIGHT_MAX, ToShard};
 use baton_protocol::sabotage::Defence;
 use baton_protocol::store::StoreOp;
-use baton_protocol::{Kind, Timestamp};
+use baton_protocol::{Id, Kind, Timestamp};
 use baton_shard::Input;
 use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
@@ -247,14 +247,14 @@ fn a_shard_that_was_resigning_reads_on() {
 }
 
 #[test]
-fn a_refusal_is_believed_as_soon_as_it_has_lasted_a_read_lease() {
+fn a_refusal_is_believed_as_soon_as_it_has_lasted_half_a_read_lease() {
     tell(async |stage| {
         let (_writer, file) = stage.writer();
         file.write(0..1).await.and(file.sync().await).unwrap();
         let full = stage.cluster.fill_store(Room::None);
         let took =
             timed(failure_of(stage.operator.create(stage.shot, &name("new"), Kind::File))).await;
-        assert!((READ_LEASE - ms(20)..READ_LEASE + ms(100)).contains(&took), "{took:?}");
+        assert!((READ_LEASE / 2 - ms(20)..READ_LEASE / 2 + ms(100)).contains(&took), "{took:?}");
         full.heal();
     });
 }
@@ -284,6 +284,104 @@ fn a_refusal_that_is_known_is_not_waited_for_again() {
             refusing.heal();
         });
     }
+}
+
+#[test]
+fn a_client_that_wants_no_early_answers_is_shown_nothing_that_is_not_stored() {
+    tell_with(Settings { witnesses: true, ..Settings::default() }, async |stage| {
+        let (maker, shot) = (stage.bystander().await, stage.shot);
+        let reader = stage.cluster.client_with(0, |options| options.write_through = true);
+        let take = maker.create(shot, &name("take"), Kind::Directory).await.unwrap().id;
+        let note = maker.create(shot, &name("note"), Kind::File).await.unwrap().id;
+        sleep(2 * READ_LEASE).await;
+        let full = stage.cluster.fill_store(Room::None);
+        maker.create(shot, &name("new"), Kind::File).await.unwrap();
+        maker.chgrp(take).await.and(maker.chgrp(note).await).unwrap();
+
+        failure_of(reader.lookup(shot, &name("new"))).await;
+        failure_of(reader.list(shot)).await;
+        failure_of(reader.stat(take)).await;
+        failure_of(reader.stat(note)).await;
+        reader.stat(shot).await.and(reader.lookup(shot, &name("file")).await).unwrap();
+        reader.open(stage.file, Access::Read).read(0..4).await.unwrap();
+        assert!(stage.operator.lookup(shot, &name("new")).await.unwrap().is_some());
+        full.heal();
+    });
+}
+
+#[test]
+fn calls_fail_in_time_on_a_shard_that_the_store_lets_nobody_take_over() {
+    for refusing in [Refusing::Writes, Refusing::Log(A)] {
+        tell(async move |stage| {
+            let (writer, file) = stage.writer();
+            file.write(0..1).await.and(file.sync().await).unwrap();
+            let refusing = stage.cluster.make_store_refuse(refusing);
+            let stamp = file.write(0..1).await.unwrap();
+            let death = stage.cluster.kill_server(stage.server_of(A));
+            failure_of(file.sync()).await;
+            failure_of(stage.cluster.client().stat(stage.file)).await;
+            failure_of(writer.create(stage.shot, &name("new"), Kind::File)).await;
+            let (from, to) = ((Id::ROOT, name("shot")), (Id::ROOT, name("final")));
+            failure_of(stage.operator.rename(from, to, RenameMode::Replace)).await;
+            refusing.heal();
+            death.heal();
+            sleep(2 * READ_LEASE).await;
+            assert_eq!((file.sync().await, file.read(0..1).await), (Ok(()), Ok(vec![stamp])));
+        });
+    }
+}
+
+/// The log of either shard is refused from each of its appends in turn.
+#[test]
+fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_time() {
+    let was_caught = Rc::new(Cell::new(false));
+    for (shard, appends) in [A, B].into_iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+        let was_caught = was_caught.clone();
+        tell(async move |stage| {
+            let (shot, there, reader) = (stage.shot, stage.anchors[2], stage.cluster.client());
+            let (open, other) = (reader.open(stage.file, Access::Read), name("other"));
+            for dir in [shot, there] {
+                stage.operator.create(dir, &other, Kind::File).await.unwrap();
+            }
+            sleep(2 * READ_LEASE).await;
+            let (from, to) = ((shot, name("file")), (there, name("file")));
+            let (seen, gate) = (Cell::new(0), Gate::default());
+            let is_append = is_append_of(if shard == A { "log/1/" } else { "log/2/" });
+            let last = Rule::hold(&gate, move |it| {
+                is_append(it) && seen.replace(seen.get() + 1) + 1 == appends
+            });
+            let mut refusing =
+                (appends == 0).then(|| stage.cluster.make_store_refuse(Refusing::Log(shard)));
+            let mover = stage.cluster.client();
+            let rename =
+                mover.spawn(async move |it| it.rename(from, to, RenameMode::Replace).await);
+            if refusing.is_none() {
+                within(ms(500), gate.reached()).await;
+                refusing = Some(stage.cluster.make_store_refuse(Refusing::Log(shard)));
+            }
+            drop(last);
+            gate.open();
+            within(ms(2000), rename).await.expect("the rename is still waiting");
+
+            let looks = async {
+                for dir in [shot, there] {
+                    drop((reader.lookup(dir, &name("file")).await, reader.list(dir).await));
+                    reader.stat(dir).await.and(reader.lookup(dir, &other).await).unwrap();
+                }
+                was_caught.set(reader.stat(stage.file).await.is_err() || was_caught.get());
+                open.read(0..4).await.unwrap();
+                let again = reader.rename(
+                    (shot, other.clone()),
+                    (there, name("file")),
+                    RenameMode::Replace,
+                );
+                again.await.unwrap_err();
+            };
+            within(secs(4), looks).await.expect("the reads are still waiting");
+            refusing.unwrap().heal();
+        });
+    }
+    assert!(was_caught.get());
 }
 
 /// An append was stored although its writer was told otherwise, so a successor shows it at once.
