@@ -9,7 +9,7 @@ Keeping the writes is easy. The work is in everything that used to wait for them
 
 ## What waits, and for how long
 A refusal is an event. It fails every write and sync that is waiting, and answers every reader. A later write or sync has the store tried again, and waits for that one answer.
-We considered failing those at once, but then a program that frees room and syncs would fail for no reason. Readers do not wait for a try, since `rm` makes several calls and a refusal of keys takes a read lease to confirm.
+We considered failing those at once, but then a program that frees room and syncs would fail for no reason. Readers do not wait for a try, since `rm` makes several calls and a refusal of keys takes time to confirm.
 
 - **Other files.** Kept writes can fill all 64 MiB of a mount's buffers. We considered an allowance of their own, which only moves the limit, and refusing all writes, which is wrong when a small file
   would fit. Instead, nothing new is buffered while anything is kept. That needs no room, and each write hears its own fate. Its price is a round trip for each write meanwhile.
@@ -18,13 +18,29 @@ We considered failing those at once, but then a program that frees room and sync
 - **Buffered creates** could have been kept too, but every request in their directory waits for them. The shard now makes them from the reserve and recalls the delegation, which has at most 64 under way.
 
 ## What another mount sees
-Its reads fail. But `rm` begins with a lookup, and Linux wants attributes with that.
+Its reads fail. But `rm` begins with a lookup, and Linux wants attributes with that. At first we gave the committed attributes to everybody. GNU `tar` does not open a file whose size is zero,
+so it archived a kept frame as empty and reported success. And the independent check saw `sendfile` end before an append that was being kept.
+
+We traced the programs that make room. `rm -rf`, `find -delete` and `shutil.rmtree` call only `unlinkat`, which needs the lookup alone. `rm FILE` calls `fstatat` first, and gives up on an error if it might have to ask its user.
+Every truncate by path begins with a check of permissions, for which Linux sends the very request that it sends for `stat`.
 
 | `stat` from another mount | Why not |
 |---|---|
-| Fails | Neither `rm` nor `du` would work on the very files that fill the store |
-| Shows the writer's size, as NFSv4 does with `CB_GETATTR` | The size would go backward if the writer then expired |
-| **Shows the committed attributes** | The kernel would end a `read` at that size without asking. So an `open` for reading, and the `GETATTR` that precedes a read, fail instead |
+| Shows the committed attributes | `tar`, and `rsync`'s quick check, go wrong without a word |
+| Fails, as does every such request | No mount could truncate the file, and `rm` would fail at a terminal |
+| Shows the writer's size, as NFSv4 does with `CB_GETATTR` | The size would go backward if the writer then expired or fell silent, against the third promise |
+| Shows that size, and the shard commits it | A frame would have its full length and zeros inside if the writer then died |
+| **Fails if `/proc` shows a `stat` by anything but `rm`, or shows nothing** | It names one program. A caller that the mount cannot see can remove the file, but not truncate it |
+
+For such a caller one of three things must go: a true `stat`, a size that never goes back, or the truncate. Only the last is an error and not a wrong answer.
+
+The kernel does get the writer's size, with a timeout of zero, so that `splice` asks for a page and fails. A writer whose flush is refused has the file's other holders catch up at once, which costs one request for each refusal.
+Nobody tells them if the writes are lost, so a mount asks twice a second while it has such a file open. Meanwhile it fails a short read of pages, which the kernel could ignore and fill with zeros.
+We first meant to give the committed size and one byte. But for a moment after the commit, a reader would then have had the first byte of a record and the end of the file.
+
+## Damage and the quarantine
+A flush that met either used to lose its writes. Both can be mended, so those writes are now kept too. Two things had to follow. A renewal no longer fails for a damaged inode, or the hold would have lapsed.
+And a kept flush is sent again under a new number, which would have killed a second server, so the quarantine refuses all flushes of that session to that file.
 
 ## Overtaking
 A truncate from another mount must be atomic with the discarding. If the writer discarded first and the truncate then failed, a write would be lost with nobody told. If the writer made the truncate on the other's behalf,
@@ -33,6 +49,7 @@ takes the writer's capability, so a writer without one asks.
 
 A removed file may be open elsewhere without a hold, for up to a read lease, or longer on a frozen mount. To wait until that is ruled out would keep the writes for 22 s, and send them into the room that `rm` had just made.
 So the shard frees the file at once if nobody else holds it, and such a reader gets `ESTALE` and not old bytes.
+Its read needs the writes that the removal has discarded, so no right answer is left to give.
 
 ## Mending a loss
 Lost ranges are now an exact set, with a million pieces for the whole mount. Beyond that a range is not split, so a loss can always be mended by writing in order. A mapping mends the bytes that it is known to have changed.
@@ -61,5 +78,5 @@ It also passed SQLite's own sync of a database that an unsynced `cp` had left wi
 - A flush from before an expiry that was answered `PastGrant` was sent again as a new request. That was so before, and keeping would have made it common.
 
 ## How we know
-The simulator's checkers used to excuse every write near a full store. They now excuse none, allow `ENOSPC` only within a write lease of the fault, and let only a `stat` miss kept writes.
+The simulator's checkers used to excuse every write near a full store. They now excuse none, allow `ENOSPC` only within a write lease of the fault, and let no call miss kept writes.
 `RefusedWritesAreKept` and `TruncatesCutKeptWrites` show that they can fail. `testing/sim/tests/stories/kept.rs` has the stories, and `testing/cluster/tests/expiry/losses.rs` those that need a kernel.

@@ -32,8 +32,8 @@ Calls took up to 4.7 s to fail, against a bound of 4 s, because their steps each
 | Each upload took a read lease to believe a refusal | The client's uploads share what they have found out |
 | An `open` waited half a read lease for a hold that could not be logged | It waits for the shard's word |
 
-The first refusal still takes a read lease to confirm, since keys may be being replaced. The slowest refused step in four later runs of the check took 2.5, 2.6, 3.2 and 4.03 s. The last began 1.1 s before the store was full.
-The try that confirms a refusal could come 0.3 s late, so it is now made on time.
+The first refusal still took a read lease to confirm, since keys may be being replaced. The slowest refused step in four later runs of the check took 2.5, 2.6, 3.2 and 4.03 s. The last began 1.1 s before the store was full.
+A call may rightly have waited a read lease for something else, so that left no margin. A refusal is now believed after half a read lease, and the shard then stops serving at once, so that reads need not wait for its lease to end.
 
 ## What the simulator found
 Its checker now fails a read that the store refuses although no change of what it reads was under way. That found a shard which had begun to resign just before the refusal. It had capped its leases, could not log its leaving, and served nobody.
@@ -43,7 +43,17 @@ A listing also failed because it carried, unasked, the inode of a file with an u
 
 Changes in a region whose export was stuck all ended as "outcome unknown", 145 of them in one run, until the checker of names could no longer search their orders. The exporter has the region's completion records in its outbox, so it now refuses them for good.
 
-On real mounts, the one without a loop device still failed. It declines early answers, and the last of those are never stored. It cannot be shown an older state than others have seen, so its reads may now be early while the log is refused.
+On real mounts, the one without a loop device still failed. It declines early answers, and the last of those are never stored. It cannot be shown an older state than others have seen, so we let its reads be early while the log is refused.
+But `sync` does not reach it, and so vouched for changes that were not stored. Now a read of its fails if the very key that it needs was changed early.
+A directory's times do not count, since one `mkdir` would close every path again. Showing the stored times instead would tell `make` or `git` that nothing had changed.
 
-## What is left
-A transaction between shards hides its names and inodes until its verdict is logged. The other shard may have shown its half already, so those reads still fail.
+## Waiting for another shard
+Only the shard whose appends were refused knew of it, so whatever waited for it by way of another shard waited without limit.
+
+**Transactions.** We considered a refusing vote that is not logged. But a participant may equally wait for a refused coordinator's verdict, and a third transaction for that participant.
+So the refused shard tells all others sixteen times in a read lease, and each fails what it has that needs an id there. A transaction without a verdict is aborted, which uncovers its names.
+
+One that has its verdict hides its names until it ends, since the other shard may have shown its half. It also hid the file's inode, though it changes only the link count and ctime. Now only `stat` fails, and the bytes can be read.
+
+**Takeovers.** A server that was refused the claim did drop requests, and the simulator, whose clients dial any server that runs the shard, showed no wait. Real clients dial the server that the claim names, which was dead.
+To raise the term for the candidate would leave a hint that nothing corrects if the candidate dies. So it is named apart, as a claimant, and each survey replaces the last.

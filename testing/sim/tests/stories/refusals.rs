@@ -343,8 +343,10 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
             for dir in [shot, there] {
                 stage.operator.create(dir, &other, Kind::File).await.unwrap();
             }
+            // The file stays with its shard, so that its own part is not the coordinator's.
+            let (from, to) = ((there, name("file")), (shot, name("file")));
+            stage.operator.rename(to.clone(), from.clone(), RenameMode::Replace).await.unwrap();
             sleep(2 * READ_LEASE).await;
-            let (from, to) = ((shot, name("file")), (there, name("file")));
             let (seen, gate) = (Cell::new(0), Gate::default());
             let is_append = is_append_of(if shard == A { "log/1/" } else { "log/2/" });
             let last = Rule::hold(&gate, move |it| {
