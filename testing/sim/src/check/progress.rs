@@ -43,10 +43,7 @@ fn passes_the_documented_bound(history: &History, call: &Call) -> bool {
     if !is_bounded(call) || call.end - call.start <= per_fault {
         return false;
     }
-    let outages = [Victim::Service, Victim::Store, Victim::Room, Victim::Client(call.client)];
-    // A full store fails calls in time, unless it keeps a shard from being taken over.
-    let has_lost_a_server = !history.troubled(Victim::Service, Duration::ZERO..call.end).is_zero();
-    let outages = outages.into_iter().filter(|it| *it != Victim::Room || has_lost_a_server);
+    let outages = [Victim::Service, Victim::Store, Victim::Client(call.client)].into_iter();
     let unserved: Duration = outages.map(|it| history.troubled(it, call.start..call.end)).sum();
     let lately = call.start.saturating_sub(per_fault);
     let faults =

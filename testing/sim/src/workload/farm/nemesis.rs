@@ -322,7 +322,8 @@ impl Nemesis {
             }
             Kind::StallStore => return Some(cluster.stall_store(duration)),
             Kind::RefusingStore => {
-                let refusals = [Refusing::Blocks, Refusing::Writes, Refusing::Everything];
+                let one_log = Refusing::Log(dice.pick(&Vec::from_iter(cluster.shards())));
+                let refusals = [Refusing::Blocks, Refusing::Writes, one_log, Refusing::Everything];
                 return Some(cluster.make_store_refuse(dice.pick(&refusals)));
             }
             Kind::FillStore => {
