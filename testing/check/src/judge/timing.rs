@@ -83,7 +83,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             continue;
         }
         // Those ahead are judged themselves, so only the time between and after them is this call's.
-        let ahead = queues.ahead_of(op).filter(|&(_, to)| begin < to && to < end);
+        // A kill ends a whole queue at once, and then only its first call has nobody ahead.
+        let ahead = queues.ahead_of(op).filter_map(|(from, to)| {
+            let died_together = end < op.end && end <= to && from < op.begin;
+            (begin < to && to < end || died_together).then_some((from, to.min(end)))
+        });
         let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
         breaks.sort();
         let mut from = begin;

@@ -197,3 +197,19 @@ fn a_truncate_by_path_counts_as_new_only_behind_a_call_that_held_its_path_throug
     assert!(lands_behind(by_path(), ANN, 1400, 9000, neighbour()));
     assert!(lands_behind(by_path(), ANN, 1400, 30_050, ReadAsset(0)));
 }
+
+#[test]
+fn of_a_queue_that_a_kill_ends_only_the_first_call_is_late() {
+    let queue = |first_begins| {
+        let mut story = Story::new().under(Effect::Killed(ANN), 20_000, 20_000);
+        story.begin(ANN, first_begins, Write(CELLS, 0..1));
+        let copy = story.begin(ANN, 3000, Read(CELLS, 0));
+        story.lines.push(Line::By(copy, Means::CopyFileRange));
+        story.and(CAT, 30_000, Stat(LOG), stat(0, 0))
+    };
+    let behind_a_dead_writer =
+        |story: Story| story.and(BOB, 0, Open(CELLS), Done).under(Effect::Killed(BOB), 500, 500);
+    behind_a_dead_writer(queue(1000)).is_lawful();
+    behind_a_dead_writer(queue(3100)).breaks(Promise::NoHang);
+    queue(1000).breaks(Promise::NoHang);
+}
