@@ -85,3 +85,7 @@ write that never waits under that lock, and we know of none that keeps appends a
 
 A third look found nothing either. The direct reader tests the page and takes the lock before it sends anything, and the cached reader locks the page before it sends anything. We
 can shorten the time for which the page is locked, but a reader that has once seen it locked is already queued on the inode. Filling the page by a notice locks it too.
+
+The fourth look asked why a page was being fetched at all, since nobody can change the file during such a wait. The reason was ours. A silent writer's file gives no lease, and we dropped
+pages without a lease every 50 ms, so one stall had 400 fetches. Now they stay for as long as each sweep hears the same data version. With 24 files, each with a stalled append and a reader of each kind,
+all 24 direct readers were held up before, and one after, in one run each. We also weighed giving all readers of a file the same mode. That would have put readers of busy files on the cached side, and so traded time for the risk of a wrong answer.

@@ -124,17 +124,18 @@ impl Caches {
         }
     }
 
-    /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless a
-    /// lease covers them.
+    /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless we hear
+    /// that they are current. Without a lease that holds only until the next sweep.
     pub(super) async fn check_pages(self: Arc<Self>, client: Client, node: NodeId, id: Id) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(MARGIN, client.getattr(id)).await.ok().and_then(|attr| attr.ok());
-        let covered = attr.as_ref().is_some_and(|attr| {
+        let attr = timeout(MARGIN, client.getattr_for_reading(id)).await;
+        let attr = attr.ok().and_then(|attr| attr.ok());
+        let are_current = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();
             let until = ledger.until(&context, &Stale::Inode(id), attr.valid_for);
-            until > now() && ledger.pages(node).is_some_and(|it| it.confirm(&attr.value, until))
+            ledger.pages(node).is_some_and(|it| it.confirm(&attr.value, until))
         });
-        if !covered {
+        if !are_current {
             self.drop_pages(node, attr.map(|attr| attr.value.data_version)).await;
         }
         self.pages(node, Pages::end_check);

@@ -239,6 +239,32 @@ fn a_sync_returns_although_a_mount_that_has_the_file_open_is_frozen() {
     farm.cluster.resume("mount-1");
 }
 
+/// Each fetch locks a page, and a direct read that finds one locked waits behind any write.
+#[test]
+fn the_pages_of_a_file_whose_writer_is_frozen_are_not_fetched_again_and_again() {
+    let farm = Farm::start();
+    let mount = farm.cluster.pid("mount-1");
+    let said = farm.bash(&format!(
+        "python3 - <<END
+import mmap, os, resource, signal, time
+writer = os.open('$THERE/f', os.O_WRONLY | os.O_CREAT)
+os.write(writer, b'x'); os.fsync(writer); os.write(writer, b'y')
+os.kill({mount}, signal.SIGSTOP)
+try:
+    page = mmap.mmap(os.open('f', os.O_RDONLY), 1, prot=mmap.PROT_READ)
+    faults = lambda: resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+    def is_kept():
+        before = page[0], faults()
+        time.sleep(0.3)
+        return (page[0], faults()) == before
+    print(any(is_kept() for _ in range(20)))
+finally:
+    os.kill({mount}, signal.SIGCONT)
+END"
+    ));
+    assert_eq!(said, "True\n");
+}
+
 #[test]
 fn a_failed_asynchronous_write_leaves_another_mounts_data_alone() {
     let farm = Farm::start();
