@@ -50,6 +50,23 @@ because otherwise a gateway that had lost the store would look well for as long 
 The store itself and the servers are routes in the same list. That replaced the separate detour for a client that is cut off from the store. Our first version
 avoided any route whose probe had timed out. After an outage of the whole store, clients with keys would then have sent their blocks by the servers for a while.
 
+### A gateway with too little bandwidth
+It answers probes and sends heartbeats, so it was never passed over. These options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Hedge a request that is late | That is the timer again, which doubles a busy store's work |
+| Have the gateway fall silent while a body crawls | A client on a thin link of its own would blame every gateway |
+| Time the client's writes to its socket | The socket takes megabytes at once, and hides the link |
+| **Time bodies on the wire where they arrive, and compare gateways** | |
+
+A body is sent when all of it is at hand, so its time on the wire says nothing of the store. A link is thin if 60 ms have not carried a block and another gateway's is eight times as fast.
+No single pause counts for more than 20 ms, since a process that is not scheduled would look the same. A probe cannot show that a link is still thin, so the gateway is tried again after 1 s, and then twice as long each time, up to 16 s.
+Blocks do not move to the servers for this reason, because a farm that saturates its gateways would then crowd out the leases.
+
+In the simulator, with one of four gateways at 1 to 49 MB/s, no request of 1,000 took more than 87 ms, and at most 11 were hedged. A client's own thin link before a slow store caused none, after a first try of another gateway.
+Our first version let each gateway that had not been measured yet stand in for the last, and a new client on a thin link went round all of them.
+
 ## Who deletes?
 A writer on a full store deletes the blocks of a flush that failed, or it would fill whatever is freed with its own garbage. But a gateway that deleted on a client's
 word would let that client destroy what it had published earlier. And a modified client can upload blocks that it never commits, which no listing shows.

@@ -5,7 +5,7 @@ With one stolen credential, a client could keep a file's readers waiting for eve
 wrote 900 MiB of log in 14 s. And all of a shard's limits were for one session, while a session costs one connection to make.
 
 ## A writer that does not flush
-A deadline alone would take an honest writer's data whenever the store is slow, and [a busy store](busy-gateways.md) can take minutes. These options were reasoned about, and only the last was built.
+A deadline alone would take an honest writer's data whenever the store is slow, and [a busy store](busy-gateways.md) can take minutes. These options were reasoned about, and the last two were built.
 
 | Option | Why not |
 |---|---|
@@ -13,21 +13,34 @@ A deadline alone would take an honest writer's data whenever the store is slow, 
 | Let readers go on without the flush | They would miss writes that had returned, and the writer would not be told |
 | Start the count again at each commit | A byte now and then would do for ever, and an honest batch on a thin link can take longer than a lease |
 | Have the writer prove that it uploads | A hostile one can upload slowly too, so the proof shows nothing |
-| **Count only time in which a canary is stored promptly, and give longer to a writer that says it is flushing** | |
+| Count only time in which a canary is stored promptly, and give sixteen leases to a writer that says it is flushing | We built this first. Every liar said so, and got sixteen |
+| **Count that time unless a gateway speaks for the writer, and have honest writers buffer only what they can flush** | |
 
-We began by looking for a rule that stops every hostile writer after one write lease and no honest one ever. There is none, since a hostile client can do exactly what an honest one on a thin link does.
-So there are two limits. A client that ignores the shard gets one lease. One that answers gets sixteen, which is time for full buffers at 2 Mbit/s, and gateways need more than that anyway.
-An attacker who has read this page gets sixteen.
+We had thought that no rule could stop every hostile writer after one write lease and no honest one ever, since a hostile client can do exactly what an honest one on a thin link does.
+What we had missed is that the honest one chooses what it owes. It now starts with 8 MiB of buffers, grows them to what its quickest large batch would carry in a quarter of a lease, and halves them after a batch that took longer.
+A small block counts as 16 KiB more, so that there are about 4,096 at most. The client's word was then of no use, and both of its messages are gone. The price is that a new mount's first large file waits for one upload after 8 MiB.
+We did not also send the wanted file first, since all of a mount's buffers now fit into the time.
+
+A store can be prompt for one block and still need long for all of them: at 1.5 s each, one after another, 64 MiB take 24 s. So the limit grows by 64 times the canary's own time, or the log's if that is longer.
 
 The canary is an ordinary upload under the root directory's name, which gateways already had deleted as garbage. Four things were not obvious.
 
 - A refusal starts the count again. A store that is all but full takes a block now and then, and such moments would add up against a writer whose own blocks it never takes.
 - No canary is sent to a store with less than 64 MiB left, where it would take the room that the writer is waiting for.
-- No time counts while a gateway turns uploads away. The canary has a credential of its own, and would pass. One machine could then use up the farm's allowance, and turn its neighbours' wait into a loss.
-  The price is that an attacker can stop the clock in the same way.
+- The canary has a credential of its own, so it passes where the farm's uploads wait. At first no time counted while any gateway turned anything away, and an attacker could so stop the clock for good, with its own allowance.
+  Now each gateway names the sessions that it has kept waiting: for memory, for the store, for an overdraft that others of the credential have, or for a server that is slow to settle. It also had to ask for an overdraft, or small allowances kept it out.
 - The writer is evicted, and does not just lose the one hold. It has been renewing, so it believes in its locks, and an eviction is the one way that we have of telling it otherwise.
 
-We had eight mounts write 64 MiB each through two gateways to an emulated disk of 10 MB/s, while other mounts read their files. The write lease was 6 s.
+A thief can still have a gateway name it, by taking its credential's share from other sessions, and the gateway cannot tell that from an honest neighbour's plight. So the gateways' word is good for sixteen leases.
+Whoever can starve an honest writer for that long has its credential, and could overwrite its file anyway. Honest neighbours take turns. By our arithmetic the stretched limit covers 1,024 times what a gateway has in flight,
+which with the default memory is the full buffers of 3,000 mounts at once. We considered giving an overdue writer a share of its own, which would need no stretch. But a thief can make its own sessions overdue at will, so that share would have had no bound.
+
+An old story of the simulator's then failed, and rightly. A store can hang on one client's block and take every canary, as when one of its daemons is frozen, and for a client with keys no gateway knows of that.
+Such a client now sends a block that is a quarter of a lease late, and that somebody waits for, by a gateway or server as well, one at a time. That either stores it or becomes its witness.
+
+The test of a starved neighbour found another defect. The *reader's* hold expired, because its renewals waited for a `GetAttr` that was waiting for the flush. Had it held a lock there, its whole mount would have expired.
+
+With the first rule, we had eight mounts write 64 MiB each through two gateways to an emulated disk of 10 MB/s, while other mounts read their files. The write lease was 6 s.
 The reads waited for 34 to 63 s, and nobody was evicted or lost a write.
 
 The sweep used to give up altogether at a block under a live directory's name. A gateway that died with a canary would have left one, and so could any writer.
@@ -52,6 +65,19 @@ The reminders changed the course of its runs, and in one of them a sync took 17 
 late with each answer, and changes there wait for any recall. A hostile reader could have kept them out for ever. A directory is now not recalled while changes are waiting for its last recall.
 
 Our first test of a client that never reads passed on the old build too. Its own socket gave up after 2 s, because it could not send. It now sends little, and checks who hung up.
+
+## The attacks, on `cb817b4`
+The wire has changed since, so we ported each attack to that commit's own test harness, and ran it once on a debug build, with a directory as the store. All of them succeeded.
+
+| Attack | What happened on `cb817b4` | Its test now, in `testing/cluster/tests` |
+|---|---|---|
+| Replace a block of root's program | Another mount ran the forged script as root, and `fsck --deep` passed | `trust`: `a_block_that_was_forged_with_the_keys…` |
+| Delete blocks after a revocation | The client deleted 10 of 10, and readers got `EIO` | `trust`: `a_stolen_credential_replaces_and_deletes_no_block…` |
+| As squashed root, read a 0600 file, remove from a 0700 and a sticky directory, move root's directory, make a setgid-0 program | Each was done | `security`: `a_squashed_root_can_neither_read_nor_remove…` |
+| Park 40 requests with long `handled` lists | The server went from 38 to 2,005 MiB | `trust`: `a_request_that_would_swell…`, and `floods`: `the_requests_of_many_sessions…` |
+| Shared locks, with a read-only credential | The server wrote 19,432 bytes for each | `floods`: `a_flood_of_shared_locks…` |
+| Renew a hold and never flush | The reader still waited after twenty write leases | `floods`: `a_client_that_renews_its_hold…`, and `trust`: `a_writer_cannot_stop_its_clock…` |
+| Ask the web page under a foreign host name | It answered 200 | `operating`: `the_web_page_answers_only_to_its_own_names…` |
 
 ## What an attack costs others
 `cargo run --release -p baton-testing --example attacks` gives the p99 in milliseconds of a polite client with another credential, on the same shard. Quiet spells and attacks alternate, three times 1.5 s each.

@@ -40,7 +40,7 @@
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 //! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
 //!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
-//! 13. Answer [`ToClient::Overdue`] with [`ToShard::Flushing`], or be evicted.
+//! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -169,10 +169,6 @@ pub enum ToShard {
     /// First on a link, from a session that wants no early replies. While the store refuses the
     /// log it may still get one, which shows nothing unstored but the times of a directory.
     WaitForStore,
-    /// The answer to `Overdue`, from a client that is doing what it can.
-    Flushing {
-        id: Id,
-    },
 }
 
 /// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
@@ -323,10 +319,6 @@ pub enum ToClient {
     /// The store refuses the edits that a [`ToShard::Settle`] waits for. `Settled` may still follow.
     CannotSettle {
         is_full: bool,
-    },
-    /// A `FlushRequest` or a `Recall` has gone unmet for a while. Repeated until it is met.
-    Overdue {
-        id: Id,
     },
 }
 

@@ -3,8 +3,12 @@
 //! The store's conditional write is the only consensus in batonfs. It has three outcomes: won,
 //! lost ([`StoreError::Lost`]) and unknown ([`StoreError::Unavailable`]).
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::SessionId;
 
 /// Names one state of one object. Only the backend knows what is inside.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,3 +88,22 @@ pub enum StoreError {
 }
 
 pub type StoreResult = Result<StoreReply, StoreError>;
+
+/// The sessions whose uploads a gateway has lately kept waiting, through no fault of their own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delayed {
+    pub sessions: BTreeSet<SessionId>,
+    /// There were too many to list.
+    pub is_incomplete: bool,
+}
+
+impl Delayed {
+    pub fn may_include(&self, session: SessionId) -> bool {
+        self.is_incomplete || self.sessions.contains(&session)
+    }
+
+    pub fn merge(&mut self, other: Delayed) {
+        self.sessions.extend(other.sessions);
+        self.is_incomplete |= other.is_incomplete;
+    }
+}

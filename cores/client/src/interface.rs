@@ -13,7 +13,7 @@ pub struct Config {
     pub leases: Leases,
     /// Names and inodes in the cache. Inline data counts as one for every 256 bytes.
     pub cached_facts: usize,
-    /// Writes wait while this much is buffered.
+    /// Writes wait while this much is buffered, or less if it could not be flushed in time.
     pub dirty_bytes: usize,
     /// Up to this much of one window travels in the flush instead of a block.
     pub inline_bytes: usize,

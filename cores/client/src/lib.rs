@@ -15,6 +15,7 @@
 //! | `cache` | names, attributes and layouts, by home |
 //! | `upper` | what the cache above us has yet to drop |
 //! | `losses` | the files that lack a lost write |
+//! | `pace` | how much may be buffered, given how fast it has been flushed |
 //! | `retries` | when the writes that the store has refused are tried again |
 //! | `unsettled` | the early replies that are not known to be stored |
 //! | `session` | all of those together |
@@ -31,6 +32,7 @@ mod interface;
 mod lane;
 mod links;
 mod losses;
+mod pace;
 mod requests;
 mod retries;
 mod route;

@@ -9,6 +9,7 @@ use crate::answer::Learned;
 use crate::cache::{Cache, Source};
 use crate::links::Links;
 use crate::losses::{Losses, Missing};
+use crate::pace::Pace;
 use crate::requests::{Pending, Purpose, Requests};
 use crate::retries::Retries;
 use crate::turn::Turn;
@@ -26,6 +27,7 @@ pub(crate) struct Session {
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
+    pub pace: Pace,
     pub retries: Retries,
     pub unsettled: Unsettled,
     pub requests: Requests,
@@ -38,6 +40,7 @@ impl Session {
             turn: Turn::new(&config),
             losses: Losses::default(),
             has_expired: false,
+            pace: Pace::new(&config),
             retries: Retries::new(config.leases.read),
             unsettled: Unsettled::default(),
             links: Links::new(&config),

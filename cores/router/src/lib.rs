@@ -9,6 +9,11 @@
 //! a reason to send again. A gateway gives signs of life for as long as its store answers anything,
 //! and a request is hedged only when its route has been silent *and* another route has just
 //! answered a probe much sooner. A budget limits what mistakes can cost.
+//!
+//! A gateway with too little bandwidth is never silent. It is passed over when bodies cross its link far
+//! more slowly than another gateway's, which says nothing of the store either.
+
+mod bandwidth;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,12 +22,21 @@ use std::time::Duration;
 use baton_protocol::{Leases, Tick};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use crate::bandwidth::Direction;
+use crate::bandwidth::{Gauge, Sample};
+
 /// A gateway that has been silent for this long is passed over. Probes go out after half of it.
 const GATEWAY_PATIENCE: Duration = Duration::from_millis(80);
 /// A route must stay silent for this many round trips of another route's probe.
 const MARGIN: u32 = 3;
 /// A route that is being avoided is probed no more often than this.
 const RECOVERY_GAP: Duration = Duration::from_secs(1);
+/// A link is thin if it crawls, and another is this many times as fast. Links that share the client's own
+/// thin one differ by less.
+const THINNER: f64 = 8.0;
+/// A probe cannot show that a link is still thin, and a request that does costs a hedge. So the time
+/// for which it is avoided doubles from [`RECOVERY_GAP`] to this.
+const THIN_GAP_MAX: Duration = Duration::from_secs(16);
 /// The shortest pause between two looks at a request that waits for the outcome of a probe.
 const LOOK: Duration = Duration::from_millis(5);
 /// How many other routes a waiting request may probe. More would have every client connect to
@@ -123,6 +137,17 @@ struct Route {
     probing_since: Option<Tick>,
     /// When the last probe that succeeded was sent, and its round trip.
     last_probe: Option<(Tick, Duration)>,
+    /// For each [`Direction`].
+    gauges: [Gauge; 2],
+    thin: Option<Thin>,
+}
+
+/// The latest finding that a route's link is thin.
+#[derive(Clone, Copy)]
+struct Thin {
+    direction: Direction,
+    found: Tick,
+    avoided_for: Duration,
 }
 
 /// One is shared by all the requests of a process.
@@ -143,8 +168,18 @@ impl Router {
     pub fn set_routes(&mut self, routes: impl IntoIterator<Item = (RouteId, Tier)>) {
         let mut before = std::mem::take(&mut self.routes);
         for (id, tier) in routes {
-            let (heard, answered_up_to, avoided, probing_since, last_probe) = Default::default();
-            let new = Route { tier, heard, answered_up_to, avoided, probing_since, last_probe };
+            let (heard, answered_up_to, avoided, probing_since, last_probe, gauges, thin) =
+                Default::default();
+            let new = Route {
+                tier,
+                heard,
+                answered_up_to,
+                avoided,
+                probing_since,
+                last_probe,
+                gauges,
+                thin,
+            };
             self.routes.insert(id, Route { tier, ..before.remove(&id).unwrap_or(new) });
         }
     }
@@ -181,6 +216,46 @@ impl Router {
         self.routes.entry(route).and_modify(|route| route.heard = now);
     }
 
+    /// The route's link has taken so long to carry these bytes of bodies.
+    pub fn carried(
+        &mut self,
+        now: Tick,
+        id: RouteId,
+        direction: Direction,
+        bytes: u64,
+        took: Duration,
+    ) {
+        let Some(route) = self.routes.get_mut(&id) else { return };
+        match route.gauges[direction as usize].add(bytes, took) {
+            Some(Sample::Crawling(rate)) if self.has_a_faster_peer(id, direction, rate) => {
+                let route = self.route(id);
+                let avoided_for = match (route.thin, route.avoided) {
+                    (None, _) => RECOVERY_GAP,
+                    (Some(thin), None) => THIN_GAP_MAX.min(thin.avoided_for * 2),
+                    (Some(thin), Some(_)) => thin.avoided_for,
+                };
+                route.thin = Some(Thin { direction, found: now, avoided_for });
+                route.avoided = Some(now + avoided_for);
+            }
+            Some(_) => _ = self.route(id).thin.take_if(|thin| thin.direction == direction),
+            None => {}
+        }
+    }
+
+    /// While no other link has carried anything, one is worth a try.
+    fn has_a_faster_peer(&self, id: RouteId, direction: Direction, rate: f64) -> bool {
+        let rate_of = |route: &Route| route.gauges[direction as usize].rate();
+        let others = || self.routes.iter().filter(|(other, _)| **other != id);
+        let is_first = others().all(|(_, other)| rate_of(other).is_none());
+        let mut peers = others().filter(|(other, _)| self.may_stand_in(**other, id));
+        peers.any(|(_, peer)| is_first || rate_of(peer).is_some_and(|it| it >= rate * THINNER))
+    }
+
+    fn may_stand_in(&self, other: RouteId, id: RouteId) -> bool {
+        let peer = &self.routes[&other];
+        other != id && peer.avoided.is_none() && peer.tier == self.routes[&id].tier
+    }
+
     pub fn ended(&mut self, now: Tick, trip: &mut Trip, id: RouteId, ending: Ending) {
         let at = trip.attempts.iter().position(|(route, _)| *route == id);
         let (_, sent) = trip.attempts.remove(at.expect("only an attempt that was made can end"));
@@ -214,7 +289,8 @@ impl Router {
             // route that has done better, or every outage would send all blocks by the servers.
             None => has_succeeded || route.heard > sent || route.tier == Tier::Store,
         };
-        route.avoided = (!is_well).then_some(now + RECOVERY_GAP);
+        let thin_until = route.thin.map(|it| it.found + it.avoided_for).filter(|it| now < *it);
+        route.avoided = (!is_well).then_some(now + RECOVERY_GAP).max(thin_until);
     }
 
     /// For a trip that no route has at present.
@@ -235,6 +311,9 @@ impl Router {
 
     /// For a trip whose latest attempt was sent by the route `id`, and has not ended.
     fn watch(&mut self, now: Tick, trip: &Trip, (id, sent): (RouteId, Tick)) -> Step {
+        if let Some(other) = self.way_round_a_thin_link(trip, (id, sent)) {
+            return self.hedge(other);
+        }
         // The store gives no signs of life but its answers, so it is given longer.
         let store_patience = self.read_lease / 4;
         let route = self.routes.get(&id);
@@ -248,7 +327,10 @@ impl Router {
         let heard = route.map_or(sent, |route| route.heard.max(sent));
         let since = if is_overtaken { sent } else { heard };
         if now - since < patience / 2 {
-            return Step::Wait(since + patience / 2);
+            // A link can be found thin while it gives signs of life, so a young trip looks more often.
+            let is_young = (patience / 2..patience * 5 / 4).contains(&(now - sent));
+            let quiet_at = since + patience / 2;
+            return Step::Wait(if is_young { quiet_at.min(now + 2 * LOOK) } else { quiet_at });
         }
         if trip.store_failures > 0 && now - heard >= self.read_lease {
             return Step::GiveUp;
@@ -279,9 +361,7 @@ impl Router {
                     if self.credits < HEDGE_COST && now - heard < self.read_lease {
                         break;
                     }
-                    self.credits = self.credits.saturating_sub(HEDGE_COST);
-                    self.stats.hedges += 1;
-                    return Step::Send(other);
+                    return self.hedge(other);
                 }
                 (None, None) if route.may_probe(now) => return Step::Probe(other),
                 (None, Some(probe_sent)) if now - probe_sent < patience / 4 => break,
@@ -290,6 +370,24 @@ impl Router {
             }
         }
         Step::Wait(wake)
+    }
+
+    /// An upload whose answer is all that crawls has reached the store, and is not sent again.
+    fn way_round_a_thin_link(&self, trip: &Trip, (id, sent): (RouteId, Tick)) -> Option<RouteId> {
+        let thin = self.routes.get(&id)?.thin?;
+        let is_held_up =
+            sent <= thin.found && (thin.direction == Direction::Up || trip.weight == Weight::Light);
+        if !is_held_up || self.credits < HEDGE_COST || trip.attempts.len() == ATTEMPTS_MAX {
+            return None;
+        }
+        let mut others = self.alternatives(trip).into_iter();
+        others.find(|other| !trip.ended.contains(other) && self.may_stand_in(*other, id))
+    }
+
+    fn hedge(&mut self, route: RouteId) -> Step {
+        self.credits = self.credits.saturating_sub(HEDGE_COST);
+        self.stats.hedges += 1;
+        Step::Send(route)
     }
 
     /// The best few of the routes that do not have the request at present.

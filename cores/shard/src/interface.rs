@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
-use baton_protocol::store::{StoreOp, StoreResult};
+use baton_protocol::store::{Delayed, StoreOp, StoreResult};
 use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
 use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -159,10 +159,13 @@ pub enum Input {
 }
 
 /// What has become of a block that the driver sent to the store by the way that clients' blocks take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Canary {
-    /// It was stored within a read lease.
-    Prompt,
+    /// It was stored within a read lease. It vouches for every writer but those that were `delayed`.
+    Prompt {
+        took: Duration,
+        delayed: Delayed,
+    },
     Slow,
     /// The store is full, or says no.
     Refused,

@@ -151,7 +151,7 @@ impl Shard {
                     self.start_what_is_due();
                 }
             }
-            Input::Canary(canary) => clients.callbacks.debts().count_time(cx, canary),
+            Input::Canary(canary) => clients.callbacks.debts().count_time(cx, &canary),
             Input::Warn => self.cx.warn_of_takeover(),
             Input::Resign => self.resignation.ask(),
             Input::Witness(message) => self.witness_said(message),
@@ -234,7 +234,6 @@ impl Shard {
             ToShard::Keeping { id, is_full, end } => {
                 cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full, end));
             }
-            ToShard::Flushing { id } => clients.callbacks.debts().excuse(cx, id, session),
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark) if watermark.is_well_formed() => {

@@ -194,10 +194,11 @@ impl Timing {
         self.0.read * 2
     }
 
-    /// How long a writer that says it is flushing may take, while the store is well. With the default
-    /// lease, that is time for a mount's 64 MiB of buffers at 2 Mbit/s.
-    pub fn longest_flush(self) -> Duration {
-        self.0.write * 16
+    /// How long a writer has for a flush: a write lease, and what the store needs for a mount's
+    /// buffers if it takes `one_block` for each. Those are 64 whole blocks one after another at most,
+    /// or 4,096 small ones of which 64 are sent at once.
+    pub fn flush_limit(self, one_block: Duration) -> Duration {
+        self.0.write + one_block * 64
     }
 
     /// The age at which the shard renews a hold by itself for a client whose link is too full to do

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::store::Delayed;
 use baton_protocol::{BlockId, Id, SessionId, ShardId, Timestamp, stretch_for_drift};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -39,6 +40,8 @@ pub enum Request {
     Order(Order),
     /// From a gateway. Any server answers for all.
     Settle(Vec<Unsettled>),
+    /// From a server that waits for a writer's flush, to every gateway and every server.
+    Delayed,
 }
 
 /// A block that a gateway has created, and does not know to be committed.
@@ -76,6 +79,7 @@ pub enum Reply {
     GatewayStatus(Box<GatewayStatus>),
     /// The blocks that are committed, or are not in the store any more.
     Settled(Vec<(Id, BlockId)>),
+    Delayed(Delayed),
     Done,
     Failed(String),
 }
@@ -277,7 +281,7 @@ impl Dialer {
         self.ask_at(&server.address, request).await
     }
 
-    async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
+    pub async fn ask_at(&self, address: &str, request: &Request) -> Result<Reply, Error> {
         let patience = match request {
             Request::Order(_) => ORDER,
             Request::Settle(_) => SETTLEMENT,

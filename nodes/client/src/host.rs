@@ -59,7 +59,12 @@ pub trait Host: Send + Sync + 'static {
     fn store(&self, op: StoreOp) -> BoxFuture<'static, StoreResult>;
 
     /// One attempt to create a file's block.
-    fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>>;
+    fn upload(&self, upload: Upload) -> Uploading;
+
+    /// The same by way of a gateway or a server. `None` if uploads go that way anyhow.
+    fn upload_by_gateway(&self, _: Upload) -> Option<Uploading> {
+        None
+    }
 
     /// Like [`Host::store`], for a read that no cache on the way may answer.
     fn read_afresh(&self, op: StoreOp) -> BoxFuture<'static, StoreResult> {
@@ -81,6 +86,8 @@ pub struct Upload {
     /// The number of its batch, if that asks to go beyond a gateway's limit on uncommitted blocks.
     pub overdraft: Option<u64>,
 }
+
+pub type Uploading = BoxFuture<'static, Result<Uploaded, StoreError>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Uploaded {

@@ -56,7 +56,7 @@ pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, St
 pub use blocks::BlockCache;
 pub use client::{Client, Options};
 pub use file::File;
-pub use host::{Host, Link, Space, Storing, Upload, Uploaded, UpperCache};
+pub use host::{Host, Link, Space, Storing, Upload, Uploaded, Uploading, UpperCache};
 pub use losses::Unstored;
 pub use names::{Created, RenameMode};
 pub use paths::Paths;

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use crate::real_routes::RealRoutes;
 use crate::reporter::Reporter;
 use crate::routing::Routes;
-use crate::{Host, Link, Space, Upload, Uploaded};
+use crate::{Host, Link, Space, Upload, Uploaded, Uploading};
 
 /// One is enough for all the clients of a process.
 pub struct RealHost {
@@ -157,6 +157,10 @@ impl Host for RealHost {
 
     fn upload(&self, upload: Upload) -> BoxFuture<'static, Result<Uploaded, StoreError>> {
         self.routes.clone().upload(upload).boxed()
+    }
+
+    fn upload_by_gateway(&self, upload: Upload) -> Option<Uploading> {
+        self.routes.has_keys().then(|| self.routes.clone().upload_by_gateway(upload).boxed())
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::blocks::{BlockLink, Reply, Request};
+use baton_net::blocks::{BlockLink, Progress, Reply, Request, Sign};
 use baton_net::security::SessionSecret;
 use baton_net::{Dialer, clock};
 use baton_protocol::store::{StoreError, StoreOp, StoreReply, StoreResult, Version};
 use baton_protocol::{BlockId, Tick};
-use baton_router::{RouteId, Router, Tier, Weight};
+use baton_router::{Direction, RouteId, Router, Tier, Weight};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -76,6 +76,21 @@ impl RealRoutes {
         let weight = Weight::of_upload(upload.body.len());
         self.travel(&upload.routing_key(), weight, |route| self.attempt_upload(route, &upload))
             .await
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.store.is_some()
+    }
+
+    pub async fn upload_by_gateway(
+        self: Arc<Self>,
+        upload: Upload,
+    ) -> Result<Uploaded, StoreError> {
+        let attempt = async |route| match self.store_at(route) {
+            Some(_) => Err(Failure::Store(StoreError::Unavailable("it is being tried".into()))),
+            None => self.attempt_upload(route, &upload).await,
+        };
+        self.travel(&upload.routing_key(), Weight::of_upload(upload.body.len()), &attempt).await
     }
 
     pub async fn space(self: Arc<Self>) -> Result<Space, StoreError> {
@@ -207,7 +222,15 @@ impl RealRoutes {
         let Peer { address, link } = known.peers.get_mut(&route)?;
         if link.as_ref().is_none_or(|link| link.is_broken()) {
             let (_context, router) = (self.runtime.enter(), self.router.clone());
-            let heard = move || router.lock().heard(clock::tick(), route);
+            let heard = move |sign| {
+                let (now, mut router) = (clock::tick(), router.lock());
+                let (direction, Progress { bytes, took }) = match sign {
+                    Sign::Life => return router.heard(now, route),
+                    Sign::Sent(progress) => (Direction::Up, progress),
+                    Sign::Received(progress) => (Direction::Down, progress),
+                };
+                router.carried(now, route, direction, bytes, took);
+            };
             *link = Some(Arc::new(BlockLink::dial(self.dialer.clone(), address.clone(), heard)));
         }
         link.clone()

@@ -5,6 +5,7 @@
 //! full, or that goes on refusing, is an error.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use baton_protocol::store::{StoreError, StoreOp, StoreReply};
 use baton_protocol::{BlockId, Id, Tick, block};
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::select;
+use futures::future::{Either, pending, select};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -23,12 +24,14 @@ use crate::{Error, Result, Upload, Uploaded};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Scattered small writes can make a hundred thousand blocks at once. The rest wait in order.
+/// Scattered small writes can make thousands of blocks at once. The rest wait in order.
 const UPLOADS_UNDER_WAY: usize = 256;
 
 /// The uploads that are not being sent at present. The client's limit on dirty bytes bounds them.
 pub(crate) struct UploadQueue {
     under_way: Semaphore,
+    /// One upload at a time gets a second opinion, so that a busy store has little more to do.
+    second_opinion: Semaphore,
     /// Those that have met a gateway's limit, and wait until their batch is their file's next.
     parked: Mutex<BTreeMap<(Id, BlockId), oneshot::Sender<()>>>,
     /// The first and the last of a run of refusals, with no upload stored in between.
@@ -38,7 +41,8 @@ pub(crate) struct UploadQueue {
 impl Default for UploadQueue {
     fn default() -> UploadQueue {
         let (parked, refusals) = Default::default();
-        UploadQueue { under_way: Semaphore::new(UPLOADS_UNDER_WAY), parked, refusals }
+        let (under_way, second_opinion) = (Semaphore::new(UPLOADS_UNDER_WAY), Semaphore::new(1));
+        UploadQueue { under_way, second_opinion, parked, refusals }
     }
 }
 
@@ -82,7 +86,16 @@ impl Driver {
     pub async fn upload(self: Arc<Self>, file: Id, block: BlockId, pieces: Vec<Bytes>) {
         let (body, hash) = block::encode(&pieces);
         drop(pieces);
-        match self.put(Upload { file, block, body, overdraft: None }).await.transpose() {
+        let upload = Upload { file, block, body, overdraft: None };
+        let result =
+            match select(pin!(self.put(upload.clone())), pin!(self.second_opinion(upload))).await {
+                Either::Left((result, _)) => result,
+                Either::Right(((), _)) => {
+                    self.uploads.parked.lock().remove(&(file, block));
+                    Ok(Some(()))
+                }
+            };
+        match result.transpose() {
             Some(result) => {
                 self.with(|core| core.uploaded(file, block, result.map(|()| hash)));
                 self.unpark(file);
@@ -125,6 +138,31 @@ impl Driver {
             if self.urgency(file, block)? == Urgency::Unwanted {
                 return Ok(None);
             }
+        }
+    }
+
+    /// Returns only if a gateway or a server has stored the block for a client that has keys.
+    ///
+    /// A store can be slow with one block and quick with the shard's canaries, as when one of its
+    /// daemons hangs. The shard does not take our word for that. So a late block that another client
+    /// waits for is sent by a gateway too, which either stores it or tells the shard of the delay.
+    async fn second_opinion(&self, upload: Upload) {
+        let (file, block, lease) = (upload.file, upload.block, self.host.leases().write);
+        self.host.sleep(lease / 4).await;
+        loop {
+            if let Ok(Urgency::Next { batch }) = self.urgency(file, block)
+                && self.look(|core| core.is_awaited(file)) == Ok(true)
+            {
+                let _turn = self.uploads.second_opinion.acquire().await;
+                let upload = Upload { overdraft: Some(batch), ..upload.clone() };
+                let Some(uploading) = self.host.upload_by_gateway(upload) else {
+                    return pending().await;
+                };
+                if uploading.await == Ok(Uploaded::Stored) {
+                    return;
+                }
+            }
+            self.host.sleep(PAUSE_MAX).await;
         }
     }
 

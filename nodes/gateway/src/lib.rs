@@ -10,15 +10,17 @@
 //! | [`budget`] | The memory that calls may hold, by link, by credential and in all |
 //! | [`cache`] | Hot ranges of blocks, each fetched once however many ask |
 //! | [`uploads`] | The blocks that it has created and has not yet seen committed |
+//! | [`delays`] | The sessions whose uploads it keeps waiting |
 //! | [`backend`] | The store, and whether it is answering |
 
 mod backend;
 mod budget;
 mod cache;
+pub mod delays;
 mod link;
 pub mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,7 +30,8 @@ use baton_net::blocks::{Reply, Request};
 use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
-use baton_protocol::{BlockId, Id};
+use baton_protocol::store::Delayed;
+use baton_protocol::{BlockId, Id, SessionId, Tick};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -38,6 +41,7 @@ use tokio::time::{sleep, timeout};
 use crate::backend::Backend;
 use crate::budget::Budgets;
 use crate::cache::Cache;
+use crate::delays::{Delays, SLOW, Wait};
 use crate::uploads::{AUDIT_GAP, Uploads};
 
 /// Less than a client waits for a probe, so that probes do not pile up while the store is away.
@@ -84,7 +88,19 @@ pub struct Gateway {
     cache: Arc<Cache>,
     budgets: Budgets,
     uploads: Mutex<Uploads>,
+    /// When each question about uploads was asked that no server has answered yet.
+    questions: Mutex<BTreeSet<Tick>>,
+    delays: Mutex<Delays>,
     counts: Counts,
+}
+
+/// An upload waits for as long as this lives.
+struct Waiting<'a>(&'a Mutex<Delays>, Wait);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().end(clock::tick(), self.1);
+    }
 }
 
 #[derive(Default)]
@@ -105,6 +121,8 @@ impl Gateway {
             cache: Cache::new(backend.clone(), limits.cache),
             budgets: Budgets::new(limits.buffers),
             uploads: Mutex::new(Uploads::new(limits)),
+            questions: Mutex::default(),
+            delays: Mutex::default(),
             counts: Counts::default(),
             backend,
         });
@@ -120,6 +138,10 @@ impl Gateway {
     /// Whether the store answers anything soon.
     pub async fn reaches_the_store(&self) -> bool {
         timeout(PROBE_PATIENCE, self.backend.next_answer()).await.is_ok()
+    }
+
+    pub fn delayed(&self) -> Delayed {
+        self.delays.lock().lately(clock::tick())
     }
 
     pub fn traffic(&self) -> BlockTraffic {
@@ -200,17 +222,34 @@ impl Gateway {
         let (key, bytes) = ((file, block), body.len() as u64);
         if !self.uploads.lock().begin(clock::tick(), caller.credential, key, bytes, overdraft) {
             self.count_throttled();
+            if overdraft.is_some() && self.is_not_at_fault(caller, block.session) {
+                self.delays.lock().note(clock::tick(), block.session);
+            }
             // The blocks that are in its way may be waiting for room, which could take any time.
             let is_full = overdraft.is_some()
                 && self.backend.usage().await.is_ok_and(|usage| usage.available < bytes);
             return if is_full { Err(StoreError::Full) } else { Ok(Reply::OverLimit) };
         }
+        let waiting = self.keep_waiting(block.session, SLOW);
         let created = self.backend.create(block.key(file), body).await;
+        drop(waiting);
         self.uploads.lock().end(clock::tick(), key);
         created?;
         self.counts.writes.fetch_add(1, Relaxed);
         self.counts.written_bytes.fetch_add(bytes, Relaxed);
         Ok(Reply::Done)
+    }
+
+    /// For a session that is refused an overdraft. Its own may be long committed, if servers are slow
+    /// to say so.
+    fn is_not_at_fault(&self, caller: Caller, session: SessionId) -> bool {
+        self.uploads.lock().waits_for_neighbours(session, caller.credential)
+            || self.questions.lock().first().is_some_and(|asked| clock::tick() - *asked > SLOW)
+    }
+
+    /// The first `grace` of the wait is no delay.
+    fn keep_waiting(&self, session: SessionId, grace: Duration) -> Waiting<'_> {
+        Waiting(&self.delays, self.delays.lock().begin(session, clock::tick() + grace))
     }
 
     fn check_owner(
@@ -251,7 +290,10 @@ impl Gateway {
             }
             let (gateway, dialer, asked) = (self.clone(), dialer.clone(), server.clone());
             let mut question = tokio::spawn(async move {
-                match dialer.ask(&asked, &admin::Request::Settle(due)).await {
+                gateway.questions.lock().insert(asked_at);
+                let reply = dialer.ask(&asked, &admin::Request::Settle(due)).await;
+                gateway.questions.lock().remove(&asked_at);
+                match reply {
                     Ok(admin::Reply::Settled(blocks)) => {
                         gateway.uploads.lock().settle(asked_at, &blocks);
                     }

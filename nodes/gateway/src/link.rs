@@ -10,7 +10,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_net::blocks::{Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Reply, Request};
+use baton_net::blocks::{
+    Answer, Call, FrameReader, FrameWriter, HEARTBEAT, Progress, Reply, Request,
+};
 use baton_net::greeting::Welcome;
 use baton_net::{Connection, Error};
 use baton_protocol::block::OBJECT_MAX;
@@ -18,6 +20,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +39,8 @@ struct Link<'a> {
     under_way: watch::Sender<usize>,
     /// The memory that is kept for the call with this number.
     invitation: watch::Sender<Option<(u64, Room<'a>)>>,
+    /// Since the last answer.
+    received: Mutex<Progress>,
 }
 
 /// The calls of one kind that wait for memory, in order.
@@ -62,7 +67,14 @@ pub async fn serve(
     timeout(TRANSFER, connection.send(&Welcome::Accepted { term: 0 })).await??;
     let (reader, writer) = connection.into_frames()?;
     let (under_way, invitation) = (watch::Sender::new(0), watch::Sender::new(None));
-    let link = Link { gateway, caller, budget: &budget, under_way, invitation };
+    let link = Link {
+        gateway,
+        caller,
+        budget: &budget,
+        under_way,
+        invitation,
+        received: Mutex::default(),
+    };
     let ((arrive, arrived), (answer, answered)) = (mpsc::unbounded(), mpsc::unbounded());
     let ((reads, waiting_reads), (writes, waiting_writes)) = (Waiting::new(), Waiting::new());
 
@@ -167,7 +179,11 @@ impl<'a> Link<'a> {
                 }
             };
             if may_run {
-                let body = timeout(TRANSFER, reader.body(len, || ())).await??;
+                let count = |Progress { bytes, took }| {
+                    let sum = &mut *self.received.lock();
+                    (sum.bytes, sum.took) = (sum.bytes + bytes, sum.took + took);
+                };
+                let body = timeout(TRANSFER, reader.body(len, count)).await??;
                 let _ = arrive.unbounded_send((call, body, room));
             } else {
                 self.gateway.count_throttled();
@@ -185,7 +201,11 @@ impl<'a> Link<'a> {
     ) -> Result<Infallible, Error> {
         loop {
             let (call, mut room, _place) = waiting.next().await.ok_or(Error::Closed)?;
-            room.fill().await;
+            if !room.try_to_fill() {
+                let session = call.request.uploader().expect("only uploads are invited").session();
+                let _waiting = self.gateway.keep_waiting(session, Duration::ZERO);
+                room.fill().await;
+            }
             self.invitation.send_replace(Some((call.number, room)));
             let _ = answer.unbounded_send((call.number, Reply::Invited, Vec::new(), None));
             let mut invitation = self.invitation.subscribe();
@@ -218,7 +238,8 @@ impl<'a> Link<'a> {
                 () = self.heartbeat_is_due() => (None, Vec::new(), None),
             };
             let is_stalled = reply.is_some() && self.gateway.backend.is_stalled();
-            let answer = Answer { reply, is_stalled };
+            let received = std::mem::take(&mut *self.received.lock());
+            let answer = Answer { reply, is_stalled, received };
             timeout(TRANSFER, writer.send(&answer, &body)).await??;
         }
     }

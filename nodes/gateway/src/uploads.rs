@@ -110,6 +110,15 @@ impl Uploads {
         charge.is_some()
     }
 
+    /// Whether the session's own limit would allow it another overdraft, while its credential's does not.
+    pub fn waits_for_neighbours(&self, session: SessionId, credential: u64) -> bool {
+        let has_all = |owner| {
+            self.accounts.used(Item::Overdrafts, owner)
+                >= self.accounts.limit(Item::Overdrafts, owner)
+        };
+        !has_all(Owner::Session(session)) && has_all(Owner::Credential(credential))
+    }
+
     pub fn end(&mut self, now: Tick, key: Key) {
         let upload = self.unsettled.get_mut(&key).expect("nothing is settled during its put");
         (upload.puts, upload.changed, upload.asked) = (upload.puts - 1, now, now);
@@ -374,6 +383,7 @@ mod tests {
         assert!(uploads.discard(Tick(1), 7, key(2, 99)));
 
         assert!(!overdraw(&mut uploads, key(2, 1), MIB, 1), "the credential has one overdraft");
+        assert_eq!([1, 2].map(|it| uploads.waits_for_neighbours(SessionId(it), 7)), [false, true]);
         uploads.check_invariants();
         uploads.settle(Tick(2), &Vec::from_iter((1..10).map(|number| key(1, number))));
         assert!(overdraw(&mut uploads, key(2, 1), MIB, 1));

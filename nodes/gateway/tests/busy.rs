@@ -82,7 +82,7 @@ impl Site {
     }
 
     fn link(&self, address: &str) -> Arc<BlockLink> {
-        Arc::new(BlockLink::dial(self.dialer.clone(), address.into(), || ()))
+        Arc::new(BlockLink::dial(self.dialer.clone(), address.into(), drop))
     }
 }
 
@@ -126,6 +126,8 @@ async fn uploads_wait_their_turn_for_a_busy_store_and_hold_up_no_read_or_probe()
         assert_eq!([ask(Request::Probe).await, ask(read).await], [Reply::Done, Reply::Missing]);
     }
 
+    until(|| site.gateway.delayed().sessions.len() == LINKS).await;
+
     let admitted = puts().len();
     assert_eq!(admitted, 6);
     for turn in 1..=2 * LINKS {
@@ -140,6 +142,7 @@ async fn uploads_wait_their_turn_for_a_busy_store_and_hold_up_no_read_or_probe()
     timeout(HANG, join_all(uploads)).await.unwrap().into_iter().for_each(Result::unwrap);
     assert_eq!(puts().len(), LINKS * BLOCKS);
     until(|| site.gateway.traffic().buffer_bytes == 0).await;
+    until(|| site.gateway.delayed().sessions.is_empty()).await;
 }
 
 #[tokio::test]
@@ -152,7 +155,7 @@ async fn a_client_that_announces_writes_and_sends_none_stalls_no_other_credentia
         let connection = site.dialer.call_at(&stolen, Purpose::Blocks).await.unwrap();
         let (mut reader, mut writer) = connection.into_frames().unwrap();
         for number in 0..50 {
-            let request = Request::Announce { len: MIB as u32 };
+            let request = Request::Announce { len: MIB as u32, secret: SessionSecret::random() };
             writer.send(&Call { number, request }, &[]).await.unwrap();
         }
         while reader.header::<Answer>().await.unwrap().0.reply.is_none() {}

@@ -171,6 +171,7 @@ async fn answer(node: &Node, request: Request) -> Reply {
         Request::Settle(uploads) => {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
         }
+        Request::Delayed => Reply::Delayed(node.gateway.delayed()),
         Request::Order(order) => {
             match Roster::update(&*node.store, |roster| roster.obey(&order)).await {
                 Ok(roster) => {

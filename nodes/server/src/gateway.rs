@@ -115,7 +115,8 @@ impl GatewayProcess {
                     connection.send(&Welcome::Accepted { term: 0 }).await?;
                     let reply = match connection.recv().await? {
                         Request::Status => Reply::GatewayStatus(Box::new(self.status())),
-                        _ => Reply::Failed("a gateway tells only its status".into()),
+                        Request::Delayed => Reply::Delayed(self.gateway.delayed()),
+                        _ => Reply::Failed("a gateway tells only of itself".into()),
                     };
                     connection.send(&reply).await
                 };

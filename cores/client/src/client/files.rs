@@ -128,6 +128,11 @@ impl Core {
         self.files.view(id, (attr, &layout), range).map(Some).ok_or(Error::BadAnswer)
     }
 
+    /// Whether another client has asked for writes to the file that are not committed yet.
+    pub fn is_awaited(&self, id: Id) -> bool {
+        self.files.is_awaited(id)
+    }
+
     pub fn urgency(&self, id: Id, block: BlockId) -> Urgency {
         self.files.urgency(id, block)
     }

@@ -91,10 +91,6 @@ impl Core {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
-            ToClient::Overdue { id } if self.files.has(id) => {
-                turn.send(link, ToShard::Flushing { id })
-            }
-            ToClient::Overdue { .. } => {}
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
             ToClient::StoreRefuses { seq, is_full, fate } => {

@@ -20,11 +20,17 @@ const INLINE_PER_BATCH: u64 = FLUSH_INLINE_MAX / 4;
 /// What one piece and one batch cost in memory, roughly, beside their data.
 const PIECE_COST: usize = 128;
 const BATCH_COST: usize = 4096;
+/// A block takes time to store however small it is, so each of a batch's blocks after the first counts
+/// as this much more. Scattered writes could otherwise buffer a hundred thousand blocks.
+const BLOCK_COST: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Buffer {
     pub data: Extents,
     pub cost: usize,
+    /// The window of the last write, and how often that has changed.
+    window: Option<u64>,
+    jumps: usize,
     /// When the oldest write in it was made.
     pub since: Option<Tick>,
     pub marks: Marks,
@@ -80,6 +86,8 @@ pub(super) struct Batch {
     pub is_all_sent: bool,
     pub waiters: Vec<Waiter>,
     pub cost: usize,
+    /// `None` unless it was made from a buffer.
+    pub sealed: Option<Tick>,
 }
 
 /// Whether a batch's writers have been answered. Only a file's first batch can be unanswered.
@@ -124,8 +132,15 @@ impl Buffer {
     pub fn write(&mut self, now: Tick, offset: u64, data: Bytes, mtime: Timestamp) {
         self.since.get_or_insert(now);
         self.cost += PIECE_COST + data.len();
+        let window = offset / WINDOW;
+        self.jumps += usize::from(self.window.replace(window).is_some_and(|last| last != window));
         self.marks.wrote(mtime);
         self.data.write(Extent::inline(offset, data));
+    }
+
+    /// With the blocks that it may become.
+    pub fn cost_to_flush(&self) -> usize {
+        self.cost + BLOCK_COST * self.jumps.min((self.data.end() / WINDOW) as usize)
     }
 
     /// Whether these would still fit into one flush with what is here.
@@ -164,7 +179,7 @@ impl Buffer {
     }
 
     /// Its blocks are numbered on from `last_block`.
-    pub fn seal(self, inline_bytes: usize, last_block: &mut u64) -> Batch {
+    pub fn seal(self, now: Tick, inline_bytes: usize, last_block: &mut u64) -> Batch {
         let mut batch = Batch::new(Standing::Accepted, self.marks);
         // The other half is ample for the blocks' proofs.
         debug_assert!(self.cost as u64 <= BATCH_BYTES_MAX / 2, "no gateway need take so much");
@@ -193,7 +208,8 @@ impl Buffer {
                 at += (end - offset) as u32;
             }
         }
-        batch.data = self.data;
+        batch.cost += BLOCK_COST * batch.uploads.len().saturating_sub(1);
+        (batch.data, batch.sealed) = (self.data, Some(now));
         batch
     }
 }
@@ -212,6 +228,7 @@ impl Batch {
             is_all_sent: false,
             waiters: Vec::new(),
             cost: BATCH_COST,
+            sealed: None,
         }
     }
 

@@ -75,6 +75,8 @@ pub(super) struct File {
     rests_until: Tick,
     pub batches: VecDeque<Batch>,
     pub last_block: u64,
+    /// The shard has asked for a flush since the file last had nothing to flush.
+    pub is_awaited: bool,
     pub kept: Kept,
     /// The upper cache is writing a mapping back in order to drop its pages.
     pub is_storing: bool,
@@ -117,6 +119,7 @@ impl File {
             rests_until: Tick(0),
             batches: VecDeque::new(),
             last_block: 0,
+            is_awaited: false,
             kept: Kept::default(),
             is_storing: false,
             contents_changed: session.requests.last(),
@@ -185,8 +188,9 @@ impl File {
             return false;
         }
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
+        self.is_awaited &= self.has_unflushed();
         self.advance_kept(session, others);
-        let room = session.config.dirty_bytes.max(1).saturating_sub(others);
+        let room = session.pace.limit().saturating_sub(others);
         let mut progress = Progress::Done;
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
             progress = self.try_next_job(session, room);

@@ -23,7 +23,7 @@ const GROUP_MAX: usize = 256;
 
 impl File {
     pub fn cost(&self) -> usize {
-        self.buffer.cost + self.batches.iter().map(|batch| batch.cost).sum::<usize>()
+        self.buffer.cost_to_flush() + self.batches.iter().map(|batch| batch.cost).sum::<usize>()
     }
 
     pub fn has_unflushed(&self) -> bool {
@@ -147,7 +147,7 @@ impl File {
             self.acquire(session, Some(end));
         } else if may_buffer && !std::mem::replace(&mut self.guard.regained, true) {
             self.refresh(session);
-        } else if !(may_buffer && self.guard.refreshing) {
+        } else if !(may_buffer && self.guard.renewing) {
             self.write_through(session);
             return Progress::Done;
         }
@@ -208,7 +208,8 @@ impl File {
         if batch.append {
             batch.extents.push(Extent::inline(0, appended.into()));
         } else if !data.is_empty() {
-            let sealed = data.seal(session.config.inline_bytes, &mut self.last_block);
+            let sealed =
+                data.seal(session.turn.now, session.config.inline_bytes, &mut self.last_block);
             batch = Batch { standing, mends: batch.mends, waiters: batch.waiters, ..sealed };
         }
         self.batches.push_back(batch);
@@ -218,7 +219,11 @@ impl File {
     pub fn seal(&mut self, session: &mut Session) {
         if !self.buffer.is_empty() && self.unregistered == 0 {
             let buffer = std::mem::take(&mut self.buffer);
-            self.batches.push_back(buffer.seal(session.config.inline_bytes, &mut self.last_block));
+            self.batches.push_back(buffer.seal(
+                session.turn.now,
+                session.config.inline_bytes,
+                &mut self.last_block,
+            ));
         }
     }
 
@@ -371,6 +376,9 @@ impl File {
             Ok(Outcome::Flushed { offset: landed, watched, .. }) => {
                 session.turn.effects.extend(watched.then_some(Effect::Watched(self.id)));
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
+                    if let Some(sealed) = batch.sealed {
+                        session.pace.committed(batch.cost, session.turn.now - sealed);
+                    }
                     let base = if batch.append { landed } else { 0 };
                     if batch.mends {
                         batch

@@ -43,8 +43,10 @@ pub(super) struct OpenFileGuard {
     lapsed: bool,
     /// A hold was refused, so there is no use in asking again.
     pub hopeless: bool,
-    /// A `RenewHold` or `GetAttr` is in flight.
-    pub refreshing: bool,
+    /// A `GetAttr` is in flight. It may wait long for another client's flush, so no renewal waits for it.
+    looking: bool,
+    /// A `RenewHold` is in flight.
+    pub renewing: bool,
     /// A change has been in flight since that was sent, so its answer may be out of date.
     pub overtaken: bool,
     /// The write at the head of the queue has tried to get the `Cap::Inode` back.
@@ -52,13 +54,18 @@ pub(super) struct OpenFileGuard {
 }
 
 impl OpenFileGuard {
+    fn in_flight(&mut self, is_renewal: bool) -> &mut bool {
+        if is_renewal { &mut self.renewing } else { &mut self.looking }
+    }
+
     pub fn new(now: Tick) -> OpenFileGuard {
         OpenFileGuard {
             covered: now,
             asked: false,
             lapsed: false,
             hopeless: false,
-            refreshing: false,
+            looking: false,
+            renewing: false,
             overtaken: false,
             regained: false,
         }
@@ -185,13 +192,12 @@ impl File {
     pub fn refresh(&mut self, session: &mut Session) {
         // A directory's hold is renewed even so: its creates may be waiting for just that.
         let is_unborn = self.unregistered > 0 && !(self.id.is_directory() && self.hold.is_some());
-        if is_unborn || std::mem::replace(&mut self.guard.refreshing, true) {
+        if is_unborn || std::mem::replace(self.guard.in_flight(self.hold.is_some()), true) {
             return;
         }
-        self.guard.overtaken = self.change.is_some();
         let op = match &mut self.hold {
             Some(hold) => {
-                hold.renewed = session.turn.now;
+                (hold.renewed, self.guard.overtaken) = (session.turn.now, self.change.is_some());
                 Op::RenewHold { id: self.id, token: hold.token }
             }
             None => Op::GetAttr { id: self.id, whole: false },
@@ -200,7 +206,7 @@ impl File {
     }
 
     pub fn refreshed(&mut self, session: &mut Session, token: Option<Token>, answer: Answered) {
-        self.guard.refreshing = false;
+        *self.guard.in_flight(token.is_some()) = false;
         if token.is_none() {
             self.watch_unless_cached(session);
             self.check_cover(session);

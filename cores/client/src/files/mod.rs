@@ -94,10 +94,6 @@ impl Files {
         self.files.is_empty()
     }
 
-    pub fn has(&self, id: Id) -> bool {
-        self.files.contains_key(&id)
-    }
-
     pub fn is_open(&self, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.handles > 0)
     }
@@ -129,6 +125,10 @@ impl Files {
         } else {
             session.turn.done(ticket, Ok(Answer::at(0)));
         }
+    }
+
+    pub fn is_awaited(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.is_awaited)
     }
 
     pub fn urgency(&self, id: Id, block: BlockId) -> Urgency {
@@ -211,6 +211,7 @@ impl Files {
         }
         if self.files.get(&id).is_some_and(File::has_unflushed) {
             self.update(session, id, |file, session| {
+                file.is_awaited = true;
                 file.reconcile_if_overtaken(session);
                 file.flush_and_wait(session, Waiter::FlushRequest { link, nonce });
             });
@@ -246,6 +247,7 @@ impl Files {
 
     pub fn recalled(&mut self, session: &mut Session, id: Id, link: LinkId) {
         self.update(session, id, |file, session| {
+            file.is_awaited = true;
             file.recall(session);
             // If the writes are refused only later, the shard will have repeated its recall.
             if file.is_kept() {
@@ -300,7 +302,7 @@ impl Files {
     fn update(&mut self, session: &mut Session, id: Id, act: impl FnOnce(&mut File, &mut Session)) {
         self.update_one(session, id, act);
         // While some writes are kept the others go straight through, and need no room.
-        while (self.dirty < session.config.dirty_bytes.max(1) || !session.retries.is_empty())
+        while (self.dirty < session.pace.limit() || !session.retries.is_empty())
             && let Some(id) = self.stalled.pop_first()
         {
             self.update_one(session, id, |_, _| {});

@@ -106,3 +106,20 @@ fn a_holder_whose_link_breaks_finds_out_at_once_that_it_needs_a_new_hold() {
     grant_the_hold(&mut story);
     assert_ne!(story.catch_ups, 0);
 }
+
+#[test]
+fn a_hold_is_renewed_while_a_question_about_its_file_waits_for_another_clients_flush() {
+    let mut story = Story::new();
+    story.learn(vec![name_fact("frame", Some(frame()))]);
+    story.act(|core| core.open(frame().id, Access::Read));
+    story.wait(1200);
+    let asked = Vec::from_iter(story.requests().into_iter().map(|(_, request)| request));
+    assert!(matches!(asked[0].op, Op::GetAttr { .. }));
+    let acquire = asked.iter().find(|it| matches!(it.op, Op::Acquire { .. })).unwrap();
+    story.reply(A, acquire, Outcome::Held { token: Token(acquire.seq.0), grant: None }, Vec::new());
+    for _ in 0..6 {
+        story.wait(1000);
+        story.hear(A, ToClient::Renewed { nonce: u64::MAX, lease: LEASE });
+    }
+    assert!(story.requests().iter().any(|(_, it)| matches!(it.op, Op::RenewHold { .. })));
+}

@@ -1,4 +1,4 @@
-use baton_client_core::{Access, Error, Write};
+use baton_client_core::{Access, Error, Handle, Write};
 use baton_protocol::message::{Greeting, Request, ToClient, ToShard};
 use baton_protocol::{
     AttrChange, Error as Refusal, Extent, Flush, Grant, Lock, LockKind, LockMode, Op, Outcome,
@@ -142,8 +142,8 @@ fn blocks_upload_side_by_side_and_commit_in_order() {
 fn blocks_that_a_full_store_keeps_from_being_committed_are_deleted_only_if_they_are_cut_off() {
     let mut story = Story::new();
     let (handle, _) = story.start_writing(BUFFERING);
-    for window in 0..4 {
-        let write = Write::At(window * WINDOW, vec![7; WINDOW as usize].into());
+    for (window, len) in (1..).zip([WINDOW, WINDOW / 4, WINDOW / 4, WINDOW / 4]) {
+        let write = Write::At(window * WINDOW - len, vec![7; len as usize].into());
         story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
     }
     let [sent, refused, early, late] = story.uploads[..] else { panic!("{:?}", story.uploads) };
@@ -175,6 +175,43 @@ fn a_writer_waits_while_too_much_is_buffered() {
     let making_room = story.request(A);
     story.commit(&making_room, 0, 3, 1);
     assert_eq!(story.outcome(second), Some(Ok(3)));
+}
+
+/// Writes so much at the start of each new window, until a write has to wait. Then stores and commits
+/// all of it quickly. Returns how many writes were buffered.
+fn fill_and_flush(story: &mut Story, handle: Handle, len: u64) -> usize {
+    let (data, first) = (bytes::Bytes::from(vec![7; len as usize]), story.cached_size().unwrap());
+    let offsets = (first.div_ceil(WINDOW)..).map(|window| window * WINDOW);
+    let buffered = offsets.take_while(|offset| {
+        let write = Write::At(*offset, data.clone());
+        let ticket = story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+        story.outcome(ticket).is_some()
+    });
+    let buffered = buffered.count();
+    story.freeze(10);
+    let size = (first.div_ceil(WINDOW) + buffered as u64 + 1) * WINDOW;
+    // The write that had to wait needs a second round.
+    for _ in 0..2 {
+        let flushed = flush_and_wait(story);
+        while story.outcome(flushed).is_none() {
+            for block in std::mem::take(&mut story.uploads) {
+                story.act(|core| core.uploaded(frame().id, block, Ok(Default::default())));
+            }
+            for (_, request) in story.requests() {
+                story.commit(&request, 0, size, size);
+            }
+        }
+    }
+    buffered
+}
+
+#[test]
+fn a_writer_buffers_only_what_it_has_shown_that_it_can_flush_in_a_quarter_of_a_write_lease() {
+    let mut story = Story::new();
+    let (handle, _) = story.start_writing(Grant { size: 1 << 40, ..BUFFERING });
+    let mut round = |len| fill_and_flush(&mut story, handle, len);
+    assert_eq!([round(WINDOW), round(WINDOW)], [2, 16]);
+    assert!(round(100) < 4096, "each small block takes time too");
 }
 
 #[test]

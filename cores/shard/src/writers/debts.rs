@@ -2,11 +2,11 @@
 //!
 //! Renewing a hold must not be enough to keep a file's readers waiting for ever. But an honest writer
 //! can take any time if the store is slow, so only **good time** counts against a debt: time in which
-//! the server's own [`Canary`] blocks were stored promptly.
+//! the server's own [`Canary`] blocks were stored promptly, and no gateway kept this writer waiting.
+//! A writer defaults after a write lease of good time, whatever it says or sends.
 //!
-//! A writer defaults once it has ignored a debt for a write lease of good time. One that says that
-//! it is flushing may be on a thin link, and gets longer. Nobody can check what it says, and to ask
-//! for proof would gain nothing, since a hostile client can upload slowly too.
+//! A thief can have a gateway keep it waiting, by using up the share of its own credential from other
+//! sessions. So the gateways' word excuses a writer for only so long.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,10 @@ use crate::context::Context;
 use crate::interface::Canary;
 use crate::sessions::Sessions;
 use crate::state::ServiceTime;
+
+/// Links take turns at a gateway, so this is time for some thousands of honest mounts to empty their
+/// buffers through one.
+const LEASES_WHEN_DELAYED: u32 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owed {
@@ -35,31 +39,41 @@ struct Debt {
     overdue: Option<Overdue>,
 }
 
+/// Both are scaled to a store that takes no time.
 struct Overdue {
-    in_all: GoodTime,
-    /// Since the writer last said that it is flushing.
-    unexcused: GoodTime,
-}
-
-struct GoodTime {
-    counted: Duration,
+    /// The time in which canaries were prompt.
+    store_was_ready: Duration,
+    /// The part of that in which no gateway kept the writer waiting.
+    good: Duration,
     /// No canary has told of the time since then.
     until: ServiceTime,
 }
 
-impl GoodTime {
-    fn starting(cx: &Context) -> GoodTime {
-        GoodTime { counted: Duration::ZERO, until: cx.served() }
+impl Overdue {
+    fn starting(cx: &Context) -> Overdue {
+        Overdue { store_was_ready: Duration::ZERO, good: Duration::ZERO, until: cx.served() }
     }
 
-    fn count(&mut self, cx: &Context, canary: Canary) {
+    fn count(&mut self, cx: &Context, writer: SessionId, canary: &Canary) {
         let passed = cx.served().since(std::mem::replace(&mut self.until, cx.served()));
         match canary {
-            Canary::Prompt => self.counted += passed.min(cx.timing().canary_reach()),
+            Canary::Prompt { took, delayed } => {
+                let (timing, one_block) = (cx.timing(), cx.log.latency.max(*took));
+                let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));
+                let counted = passed.min(timing.canary_reach()).mul_f64(scale);
+                self.store_was_ready += counted;
+                if !delayed.may_include(writer) {
+                    self.good += counted;
+                }
+            }
             Canary::Slow => {}
             // A store that is all but full takes a block now and then, and may never take the writer's.
-            Canary::Refused => self.counted = Duration::ZERO,
+            Canary::Refused => *self = Overdue::starting(cx),
         }
+    }
+
+    fn has_defaulted(&self, write_lease: Duration) -> bool {
+        self.good >= write_lease || self.store_was_ready >= write_lease * LEASES_WHEN_DELAYED
     }
 }
 
@@ -92,13 +106,6 @@ impl Debts {
         }
     }
 
-    /// The writer says that it is flushing.
-    pub fn excuse(&mut self, cx: &Context, id: Id, writer: SessionId) {
-        if let Some(Debt { overdue: Some(overdue), .. }) = self.of(id, writer) {
-            overdue.unexcused = GoodTime::starting(cx);
-        }
-    }
-
     /// The shard itself has had no room for the writer's flush.
     pub fn forgive(&mut self, id: Id, writer: SessionId) {
         if self.of(id, writer).is_some() {
@@ -106,15 +113,14 @@ impl Debts {
         }
     }
 
-    pub fn count_time(&mut self, cx: &Context, canary: Canary) {
+    pub fn count_time(&mut self, cx: &Context, canary: &Canary) {
         let canary = match canary {
-            _ if cx.store_is_full() => Canary::Refused,
-            Canary::Prompt if cx.may_change().is_err() => Canary::Slow,
+            _ if cx.store_is_full() => &Canary::Refused,
+            Canary::Prompt { .. } if cx.may_change().is_err() => &Canary::Slow,
             _ => canary,
         };
-        for overdue in self.by_file.values_mut().filter_map(|debt| debt.overdue.as_mut()) {
-            overdue.in_all.count(cx, canary);
-            overdue.unexcused.count(cx, canary);
+        for Debt { writer, overdue, .. } in self.by_file.values_mut() {
+            overdue.iter_mut().for_each(|overdue| overdue.count(cx, *writer, canary));
         }
     }
 
@@ -129,10 +135,7 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
-            if debt.overdue.as_ref().is_some_and(|it| {
-                it.unexcused.counted >= timing.write_lease()
-                    || it.in_all.counted >= timing.longest_flush()
-            }) {
+            if debt.overdue.as_ref().is_some_and(|it| it.has_defaulted(timing.write_lease())) {
                 defaulters.insert(debt.writer, id);
             } else if cx.served().since(debt.asked) >= timing.reminder() {
                 debt.remind(cx, sessions, id, nonce);
@@ -160,17 +163,13 @@ impl Debt {
 
     fn remind(&mut self, cx: &mut Context, sessions: &mut Sessions, id: Id, nonce: u64) {
         self.asked = cx.served();
-        self.overdue.get_or_insert_with(|| Overdue {
-            in_all: GoodTime::starting(cx),
-            unexcused: GoodTime::starting(cx),
-        });
+        self.overdue.get_or_insert_with(|| Overdue::starting(cx));
         if let Some(client) = sessions.of_mut(self.writer).filter(|client| client.is_linked()) {
             let request = match self.owed {
                 Owed::Flush(_) => ToClient::FlushRequest { id, nonce },
                 Owed::Buffer => ToClient::Recall { id },
             };
             client.send(request, &mut cx.io);
-            client.send(ToClient::Overdue { id }, &mut cx.io);
         }
     }
 }

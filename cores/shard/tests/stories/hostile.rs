@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::store::Delayed;
 use baton_protocol::*;
 use baton_shard::{Canary, Event, Input, Limits};
 
@@ -32,7 +33,7 @@ impl Standoff {
     fn last(
         &mut self,
         time: Duration,
-        canary: Canary,
+        canary: &Canary,
         answer: impl Fn(&ToClient) -> Option<ToShard>,
     ) -> Option<Duration> {
         let Standoff { stage, id, token } = self;
@@ -42,7 +43,7 @@ impl Standoff {
                 stage.send(WRITER, A, message);
             }
             if stage.status(A).overdue_flushes > 0 {
-                stage.tell(A, Input::Canary(canary));
+                stage.tell(A, Input::Canary(canary.clone()));
             }
             stage.pass(SECOND);
             stage.events.contains(&Event::Defaulted { session: SessionId(WRITER.0), file: *id })
@@ -58,8 +59,13 @@ fn write(id: Id) -> Op {
     Op::Acquire { id, token: None, write_to: Some(1), to_keep: false }
 }
 
-fn says_it_is_flushing(message: &ToClient) -> Option<ToShard> {
-    if let ToClient::Overdue { id } = *message { Some(ToShard::Flushing { id }) } else { None }
+fn prompt(took: Duration, delayed: &[Client]) -> Canary {
+    let sessions = delayed.iter().map(|client| SessionId(client.0)).collect();
+    Canary::Prompt { took, delayed: Delayed { sessions, is_incomplete: false } }
+}
+
+fn ready() -> Canary {
+    prompt(Duration::ZERO, &[])
 }
 
 #[track_caller]
@@ -71,7 +77,7 @@ fn assert_about(evicted: Option<Duration>, time: Duration) {
 fn a_writer_that_renews_and_ignores_a_flush_request_or_a_recall_loses_its_hold() {
     for wanted in [read, write] {
         let (mut it, request) = Standoff::new(wanted);
-        assert_about(it.last(2 * LEASES.write, Canary::Prompt, |_| None), LEASES.write);
+        assert_about(it.last(2 * LEASES.write, &ready(), |_| None), LEASES.write);
         assert!(it.stage.await_reply(OTHER, A, &request).0.outcome.is_ok());
     }
 }
@@ -84,7 +90,7 @@ fn answering_flush_requests_does_not_meet_a_recall() {
         ToClient::FlushRequest { id, nonce } => Some(ToShard::FlushDone { id, nonce }),
         _ => None,
     };
-    assert_about(it.last(2 * LEASES.write, Canary::Prompt, done), LEASES.write);
+    assert_about(it.last(2 * LEASES.write, &ready(), done), LEASES.write);
 }
 
 #[test]
@@ -94,35 +100,47 @@ fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
         ToClient::FlushRequest { id, .. } => Some(ToShard::Keeping { id, is_full: true, end: 0 }),
         _ => None,
     };
-    for canary in [Canary::Refused, Canary::Prompt].repeat(4) {
+    for canary in [&Canary::Refused, &ready()].repeat(4) {
         assert_eq!(it.last(LEASES.write * 3 / 4, canary, keeps), None);
     }
     let refusal = it.stage.reply(OTHER, A, &request).unwrap().outcome;
     assert_eq!(refusal, Err(Error::Kept { is_full: true }));
-    assert_about(it.last(LEASES.write, Canary::Prompt, keeps), LEASES.write / 4);
+    assert_about(it.last(LEASES.write, &ready(), keeps), LEASES.write / 4);
 }
 
 #[test]
 fn time_in_which_the_store_is_slow_does_not_count() {
     let (mut it, _) = Standoff::new(read);
-    assert_eq!(it.last(20 * LEASES.write, Canary::Slow, |_| None), None);
-    assert_about(it.last(2 * LEASES.write, Canary::Prompt, |_| None), LEASES.write);
+    assert_eq!(it.last(20 * LEASES.write, &Canary::Slow, |_| None), None);
+    assert_about(it.last(2 * LEASES.write, &ready(), |_| None), LEASES.write);
 }
 
 #[test]
-fn a_writer_that_says_it_is_flushing_gets_sixteen_leases_and_no_more() {
+fn the_time_that_a_prompt_store_needs_for_full_buffers_does_not_count() {
     let (mut it, _) = Standoff::new(read);
-    assert_about(
-        it.last(20 * LEASES.write, Canary::Prompt, says_it_is_flushing),
-        16 * LEASES.write,
-    );
+    let evicted = it.last(20 * LEASES.write, &prompt(SECOND, &[]), |_| None);
+    assert_about(evicted, LEASES.write + 64 * SECOND);
+}
+
+#[test]
+fn a_gateway_excuses_only_the_writer_that_it_keeps_waiting_and_for_sixteen_leases_at_most() {
+    let with_delay_of = |client| prompt(Duration::ZERO, &[client]);
+    let (mut it, _) = Standoff::new(read);
+    assert_about(it.last(2 * LEASES.write, &with_delay_of(OTHER), |_| None), LEASES.write);
+
+    let (mut it, _) = Standoff::new(read);
+    assert_eq!(it.last(10 * LEASES.write, &with_delay_of(WRITER), |_| None), None);
+    assert_about(it.last(2 * LEASES.write, &ready(), |_| None), LEASES.write);
+
+    let (mut it, _) = Standoff::new(read);
+    assert_about(it.last(20 * LEASES.write, &with_delay_of(WRITER), |_| None), 16 * LEASES.write);
 }
 
 #[test]
 fn a_late_flush_or_release_ends_the_debt() {
     for wanted in [read, write] {
         let (mut it, _) = Standoff::new(wanted);
-        assert_eq!(it.last(LEASES.write * 3 / 4, Canary::Prompt, |_| None), None);
+        assert_eq!(it.last(LEASES.write * 3 / 4, &ready(), |_| None), None);
         let (id, token) = (it.id, it.token);
         let obeys = |message: &ToClient| match *message {
             ToClient::FlushRequest { id, nonce } => Some(ToShard::FlushDone { id, nonce }),
@@ -131,7 +149,7 @@ fn a_late_flush_or_release_ends_the_debt() {
         if matches!(wanted(id), Op::Acquire { .. }) {
             it.stage.call(WRITER, A, Op::Release { id, token, release: Release::Buffer });
         }
-        assert_eq!(it.last(2 * LEASES.write, Canary::Prompt, obeys), None);
+        assert_eq!(it.last(2 * LEASES.write, &ready(), obeys), None);
         assert_eq!(it.stage.status(A).overdue_flushes, 0);
     }
 }

@@ -1,23 +1,32 @@
 //! Frames on a link for blocks: the lengths of the header and of the body, and then those two.
 
 use std::io::IoSlice;
+use std::time::Duration;
 
 use baton_protocol::block::OBJECT_MAX;
 use baton_protocol::codec;
 use bytes::{BufMut, Bytes};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 
 use crate::transport::Transport;
-use crate::{Connection, Error};
+use crate::{Connection, Error, clock};
 
 const LENGTHS: usize = 8;
 const HEADER_MAX: usize = 16 << 10;
 /// Headers are read through a buffer of this size. Larger reads go straight to their destination.
 const BUFFER: usize = 2 << 10;
-/// The reader of a long body is told of its progress about this often.
+/// The reader of a long body is told of its progress after this many bytes, or after so long.
 const PROGRESS: usize = 256 << 10;
+const PROGRESS_GAP: Duration = Duration::from_millis(5);
+
+/// Some bytes of bodies, and the time that they took to arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub bytes: u64,
+    pub took: Duration,
+}
 
 pub struct FrameReader(BufReader<ReadHalf<Box<dyn Transport>>>);
 pub struct FrameWriter(WriteHalf<Box<dyn Transport>>);
@@ -43,15 +52,17 @@ impl FrameReader {
         Ok((codec::decode(&header).map_err(|_| Error::Junk)?, body_len))
     }
 
-    pub async fn body(&mut self, len: usize, progress: impl Fn()) -> Result<Bytes, Error> {
-        let mut body = Vec::with_capacity(len);
+    pub async fn body(&mut self, len: usize, progress: impl Fn(Progress)) -> Result<Bytes, Error> {
+        let (mut body, mut told, mut told_at) = (Vec::with_capacity(len), 0, clock::tick());
         while body.len() < len {
-            let before = body.len();
-            if self.0.read_buf(&mut (&mut body).limit(len - before)).await? == 0 {
+            let missing = len - body.len();
+            if self.0.read_buf(&mut (&mut body).limit(missing)).await? == 0 {
                 return Err(Error::Closed);
             }
-            if before / PROGRESS != body.len() / PROGRESS {
-                progress();
+            let (bytes, took) = (body.len() - told, clock::tick() - told_at);
+            if bytes >= PROGRESS || took >= PROGRESS_GAP || body.len() == len {
+                progress(Progress { bytes: bytes as u64, took });
+                (told, told_at) = (body.len(), told_at + took);
             }
         }
         Ok(body.into())

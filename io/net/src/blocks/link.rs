@@ -10,11 +10,20 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::{Answer, Call, FrameReader, FrameWriter, LINK_WINDOW, Reply, Request};
+use super::{Answer, Call, FrameReader, FrameWriter, LINK_WINDOW, Progress, Reply, Request};
 use crate::greeting::Purpose;
 use crate::{Dialer, Error};
 
 const GREETING: Duration = Duration::from_secs(5);
+
+/// What a link shows of its gateway.
+#[derive(Clone, Copy, Debug)]
+pub enum Sign {
+    /// It works, and reaches the store.
+    Life,
+    Sent(Progress),
+    Received(Progress),
+}
 
 /// One connection to one gateway, for all the sessions of a process. It closes when it is dropped.
 pub struct BlockLink {
@@ -55,12 +64,11 @@ struct Unanswered {
 }
 
 impl BlockLink {
-    /// Calls may be made at once, and wait for the connection. `heard` is called at each sign that
-    /// the gateway works and reaches the store.
+    /// Calls may be made at once, and wait for the connection.
     pub fn dial(
         dialer: Dialer,
         address: String,
-        heard: impl Fn() + Send + Sync + 'static,
+        heard: impl Fn(Sign) + Send + Sync + 'static,
     ) -> BlockLink {
         let lane = || {
             let (queue, queued) = mpsc::unbounded_channel();
@@ -124,8 +132,11 @@ impl Calls {
             // Any call with this number lets the gateway give the memory to another.
             (true, true) => Some((Request::Probe, Bytes::new())),
             (true, false) => self.remove(number).and(None),
-            (false, false) if self.is_crowded && call.request.is_upload() => {
-                Some((Request::Announce { len: call.body.len() as u32 }, Bytes::new()))
+            (false, false)
+                if self.is_crowded
+                    && let Some(secret) = call.request.uploader() =>
+            {
+                Some((Request::Announce { len: call.body.len() as u32, secret }, Bytes::new()))
             }
             (false, _) => Some((call.request, call.body.clone())),
         }
@@ -163,17 +174,20 @@ async fn receive(
     mut reader: FrameReader,
     calls: &Mutex<Calls>,
     invited: mpsc::WeakUnboundedSender<u64>,
-    heard: impl Fn(),
+    heard: impl Fn(Sign),
 ) -> Result<Infallible, Error> {
     loop {
-        let (Answer { reply, is_stalled }, len) = reader.header().await?;
-        let progress = || {
-            if !is_stalled {
-                heard();
-            }
+        let (Answer { reply, is_stalled, received }, len) = reader.header().await?;
+        let show_life = || (!is_stalled).then(|| heard(Sign::Life));
+        show_life();
+        if received.bytes > 0 {
+            heard(Sign::Sent(received));
+        }
+        let progress = |progress| {
+            show_life();
+            heard(Sign::Received(progress));
         };
-        progress();
-        let body = reader.body(len, &progress).await?;
+        let body = reader.body(len, progress).await?;
         let mut calls = calls.lock();
         match reply {
             None => {}

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use baton_protocol::store::StoreError;
 use baton_protocol::{BlockId, Id};
-pub use frame::{FrameReader, FrameWriter};
-pub use link::BlockLink;
+pub use frame::{FrameReader, FrameWriter, Progress};
+pub use link::{BlockLink, Sign};
 use serde::{Deserialize, Serialize};
 
 use crate::security::SessionSecret;
@@ -44,7 +44,7 @@ pub enum Request {
     /// that its file commits next, which has this number.
     Overdraw { file: Id, block: BlockId, secret: SessionSecret, batch: u64 },
     /// Asks for the memory that a write of this length needs. The reply is [`Reply::Invited`].
-    Announce { len: u32 },
+    Announce { len: u32, secret: SessionSecret },
     /// The caller will never commit this block of its own. A server deletes it if no extent uses it.
     Discard { file: Id, block: BlockId, secret: SessionSecret },
     /// How full the store is.
@@ -59,6 +59,8 @@ pub struct Answer {
     pub reply: Option<(u64, Reply)>,
     /// The gateway is waiting for a silent store, so this frame is no sign that it can do its work.
     pub is_stalled: bool,
+    /// Of the client's bodies, since the last answer. The client's own socket would hide how slow they are.
+    pub received: Progress,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,13 +85,23 @@ impl Request {
     /// What the call counts for in windows and limits, given the length of its frame's body.
     pub fn cost(&self, body: usize) -> u32 {
         let to_come = match *self {
-            Request::Read { len, .. } | Request::Announce { len } => len,
+            Request::Read { len, .. } | Request::Announce { len, .. } => len,
             _ => 0,
         };
         CALL_COST_MIN.max(to_come).max(body as u32)
     }
 
     pub fn is_upload(&self) -> bool {
-        matches!(self, Request::Write { .. } | Request::Overdraw { .. } | Request::Announce { .. })
+        self.uploader().is_some()
+    }
+
+    /// The secret of the session that uploads, if this is an upload.
+    pub fn uploader(&self) -> Option<SessionSecret> {
+        match *self {
+            Request::Write { secret, .. }
+            | Request::Overdraw { secret, .. }
+            | Request::Announce { secret, .. } => Some(secret),
+            _ => None,
+        }
     }
 }

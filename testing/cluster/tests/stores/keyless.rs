@@ -1,7 +1,10 @@
 //! Mounts that hold no keys to the store, and the deployments that docs/operations.md describes.
 
-use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
 use baton_test_stores::LocalCeph;
 use baton_testing::{Clients, Cluster, binary, command, eventually};
@@ -51,6 +54,55 @@ fn mounts_go_round_dead_and_frozen_gateways_and_in_the_end_by_the_servers() {
     cluster.baton(&["fsck", "--deep"]);
 }
 
+/// Passes connections on to `behind`, at 2 MB/s each way. Returns its own address.
+fn thin_link_to(behind: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let trickle = |mut from: TcpStream, mut to: TcpStream| {
+        let mut piece = [0; 8000];
+        while let Ok(len @ 1..) = from.read(&mut piece)
+            && to.write_all(&piece[..len]).is_ok()
+        {
+            thread::sleep(Duration::from_micros(len as u64 / 2));
+        }
+        drop(to.shutdown(Shutdown::Both));
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&behind) else { continue };
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                to.set_nodelay(true).unwrap();
+                thread::spawn(move || trickle(from, to));
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn a_gateway_that_answers_at_once_but_has_too_little_bandwidth_is_passed_over() {
+    let cluster = Cluster::builder().servers(1).gateways(1).mounts(0).start();
+    let (store, address) = (cluster.dir().join("store"), free_address());
+    let mut thin = command(&["gateway", store.to_str().unwrap(), "--name=thin"]);
+    thin.args(["--listen", &address, "--advertise", &thin_link_to(address.clone())]);
+    cluster.spawn("thin", thin);
+    let carried = || {
+        let gateway = cluster.status().gateways.into_iter().find(|it| it.name == "thin" && it.up);
+        gateway.map(|it| it.blocks)
+    };
+    eventually("it has joined", || carried().is_some());
+
+    // Half of the 48 blocks belong to each gateway.
+    let (writer, plate) = (Clients::of(&cluster), Bytes::from(noise(1, 192 * MIB)));
+    writer.run(writer.client().paths().write("/plate", plate.clone()));
+    let reader = Clients::of(&cluster);
+    assert!(reader.run(reader.client().paths().read("/plate")) == plate);
+    let hedges = [&writer, &reader].map(|it| it.host.routing_stats().hedges);
+    let writes = carried().unwrap().writes;
+    assert!(writes < 12 && !hedges.contains(&0), "{writes} writes, and {hedges:?} hedges");
+}
+
 #[test]
 fn a_texture_that_many_clients_read_is_fetched_from_the_store_once() {
     let cluster = Cluster::builder().servers(1).gateways(3).mounts(0).start();
@@ -92,7 +144,7 @@ fn documented_policy(id: &str) -> &'static str {
 }
 
 fn free_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
 
 /// Runs a script in a mount that is made from an fstab line, on a machine that has only `keys`.
@@ -180,7 +232,7 @@ fn a_new_user_deploys(site: Site) {
 #[test]
 fn a_new_user_deploys_on_ceph_with_cephx_and_on_s3_with_the_documented_rights() {
     let ceph = LocalCeph::with_authentication();
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         scope.spawn(|| {
             let [metadata, data] = ["batonfs-meta", "batonfs-data"].map(|it| ceph.new_pool(it));
             let [server, gateway, farm] =

@@ -11,12 +11,14 @@ use std::time::Duration;
 use baton_client::routing::{Failure, Routes, route};
 use baton_client::{Client, Upload, Uploaded};
 use baton_gateway::Limits;
+use baton_gateway::delays::{Delays, SLOW};
 use baton_gateway::uploads::{AUDIT_GAP, Key, Uploads};
 use baton_net::admin::{SETTLE_PATIENCE, Unsettled};
 use baton_net::blocks::HEARTBEAT;
-use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult};
+use baton_protocol::store::{Condition, Delayed, StoreError, StoreOp, StoreReply, StoreResult};
 use baton_protocol::{BlockId, Id, Tick};
 use baton_router::{RouteId, Router, Tier, Weight};
+use baton_shard::Canary;
 use futures::channel::{mpsc, oneshot};
 use futures::future::{BoxFuture, Either, join_all, select};
 use futures::{FutureExt, StreamExt};
@@ -43,6 +45,9 @@ pub struct Gateways {
 struct Gateway {
     pid: Pid,
     uploads: RefCell<Uploads>,
+    delays: RefCell<Delays>,
+    /// When the question about uploads was asked that is not answered yet.
+    question: Cell<Option<Tick>>,
 }
 
 #[derive(Clone)]
@@ -71,6 +76,28 @@ impl Cluster {
         gateways.running.replace((0..count).map(|number| gateways.start(number)).collect());
         self.gateways.get_or_init(|| gateways).clone()
     }
+
+    /// Real clients go by the servers when no gateway works. These cannot, so nor does their canary.
+    pub(super) fn canary(&self) -> Canary {
+        let Some(all) = self.gateways.get() else {
+            return world().store.canary(Duration::ZERO, Delayed::default());
+        };
+        let (running, mut delayed) = (all.running.borrow(), Delayed::default());
+        let live = || running.iter().filter(|it| it.pid.is_alive() && !it.pid.is_paused());
+        live().for_each(|it| delayed.merge(it.delays.borrow_mut().lately(it.tick())));
+        let works = |gateway: &Rc<Gateway>| {
+            let reaches = |other| world().net.reaches(gateway.pid.machine(), other);
+            reaches(Machine::Store) && self.clients().all(reaches)
+        };
+        match world().store.canary(all.backlog() + all.upload_time.get(), delayed) {
+            Canary::Prompt { took, .. }
+                if took > self.settings.leases.read || !live().any(works) =>
+            {
+                Canary::Slow
+            }
+            canary => canary,
+        }
+    }
 }
 
 impl Gateways {
@@ -92,7 +119,12 @@ impl Gateways {
 
     fn start(&self, number: usize) -> Rc<Gateway> {
         let pid = Pid::start(Machine::Gateway(number), 0);
-        let gateway = Rc::new(Gateway { pid, uploads: Uploads::new(self.limits).into() });
+        let gateway = Rc::new(Gateway {
+            pid,
+            uploads: Uploads::new(self.limits).into(),
+            delays: RefCell::default(),
+            question: Cell::default(),
+        });
         pid.detach(gateway.clone().audit(self.auditor.clone()));
         gateway
     }
@@ -195,6 +227,12 @@ impl Gateway {
         ) {
             trace!(self.pid.machine(), "{key} is over the limit, with overdraft {overdraft:?}");
             world().trace.count("gateways: uploads over the limit");
+            let is_not_at_fault =
+                self.uploads.borrow().waits_for_neighbours(block.session, credential)
+                    || self.question.get().is_some_and(|asked| self.tick() - asked > SLOW);
+            if overdraft.is_some() && is_not_at_fault {
+                self.delays.borrow_mut().note(self.tick(), block.session);
+            }
             let is_full = overdraft.is_some() && world().store.room.get() != Room::Plenty;
             return if is_full { Err(StoreError::Full) } else { Ok(Uploaded::OverLimit) };
         }
@@ -229,7 +267,9 @@ impl Gateway {
             }
             let settle =
                 |(file, uploads)| within(SETTLE_PATIENCE, self.settle(&auditor, file, uploads));
+            self.question.set(Some(asked_at));
             let settled = join_all(files.into_iter().map(settle)).await;
+            self.question.set(None);
             let settled: Vec<Key> = settled.into_iter().flatten().flatten().flatten().collect();
             self.uploads.borrow_mut().settle(asked_at, &settled);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Host, Link, Space, Upload, Uploaded};
+use baton_client::{Host, Link, Space, Upload, Uploaded, Uploading};
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
 use futures::channel::{mpsc, oneshot};
@@ -107,6 +107,13 @@ impl Host for SimulatedHost {
                 Store::execute(self.pid, upload.into_put()).map_ok(|_| Uploaded::Stored).boxed()
             }
         }
+    }
+
+    fn upload_by_gateway(&self, upload: Upload) -> Option<Uploading> {
+        self.routes.is_none().then(|| {
+            let put = Store::execute_for(self.pid, upload.block.session, upload.into_put());
+            put.map_ok(|_| Uploaded::Stored).boxed()
+        })
     }
 
     fn space(&self) -> BoxFuture<'static, Result<Space, StoreError>> {

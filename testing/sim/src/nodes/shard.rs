@@ -98,7 +98,7 @@ impl Running {
             if now() >= next_canary {
                 next_canary = now() + cluster.settings.leases.read / 2;
                 if self.status().overdue_flushes > 0 {
-                    self.step(Input::Canary(world().store.canary()), &mut effects);
+                    self.step(Input::Canary(cluster.canary()), &mut effects);
                 }
             }
             let wake = self.core.borrow_mut().poll(self.pid.now(), &mut effects);

@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use std::future::Future;
 use std::time::Duration;
 
-use baton_protocol::ShardId;
-use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
+use baton_gateway::delays::{Delays, SLOW};
+use baton_protocol::store::{
+    Condition, Delayed, StoreError, StoreOp, StoreReply, StoreResult, Version,
+};
+use baton_protocol::{SessionId, ShardId, Tick};
 use baton_shard::Canary;
 use bytes::Bytes;
 
@@ -51,6 +54,8 @@ pub struct Store {
     /// Each key that was ever damaged, with the true object until it is put back, replaced or deleted.
     damaged: RefCell<BTreeMap<String, Option<(Bytes, Version)>>>,
     writes: Cell<u64>,
+    /// What the servers would say of the uploads that clients with keys have handed to them.
+    delays: RefCell<Delays>,
 }
 
 impl Default for Store {
@@ -64,6 +69,7 @@ impl Default for Store {
             objects: RefCell::default(),
             damaged: RefCell::default(),
             writes: Cell::default(),
+            delays: RefCell::default(),
         }
     }
 }
@@ -104,6 +110,21 @@ impl Store {
             }
             answer.unwrap_or_else(unknown)
         }
+    }
+
+    /// A server's put for this client. The store is as slow with it as with the client's own.
+    pub fn execute_for(
+        by: Pid,
+        session: SessionId,
+        op: StoreOp,
+    ) -> impl Future<Output = StoreResult> + Send + 'static {
+        let put = Pid::DIRECTOR.spawn(async move {
+            let wait = world().store.delays.borrow_mut().begin(session, Tick(0) + now() + SLOW);
+            let result = Store::execute(by, op).await;
+            world().store.delays.borrow_mut().end(Tick(0) + now(), wait);
+            result
+        });
+        async { put.await.unwrap_or_else(unknown) }
     }
 
     async fn carry_out(caller: Pid, op: StoreOp) -> Option<StoreResult> {
@@ -147,14 +168,15 @@ impl Store {
         Some(result)
     }
 
-    /// What would become of a block, were it not for gateways and the network.
-    pub fn canary(&self) -> Canary {
+    /// What would become of a block, were it not for the network, if it waited so long in a gateway.
+    pub fn canary(&self, queued: Duration, mut delayed: Delayed) -> Canary {
+        delayed.merge(self.delays.borrow_mut().lately(Tick(0) + now()));
         if self.refusing.get().is_some() || self.room.get() != Room::Plenty {
             Canary::Refused
         } else if now() < self.stalled_until.get() {
             Canary::Slow
         } else {
-            Canary::Prompt
+            Canary::Prompt { took: queued, delayed }
         }
     }
 

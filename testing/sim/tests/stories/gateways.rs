@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::routing::{Failure, Routes, route};
-use baton_protocol::{Leases, Tick};
-use baton_router::{RouteId, Router, Tier, Weight};
+use baton_protocol::{Leases, Tick, WINDOW};
+use baton_router::{Direction, RouteId, Router, Tier, Weight};
 use baton_sim::world::{Machine, Pid, ms, now, secs, simulate, sleep, world};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, join_all, select};
@@ -48,6 +48,25 @@ struct Farm {
     latency: Mutex<Latency>,
     /// How many requests for blocks have reached the store.
     store_load: Mutex<usize>,
+    wires: Mutex<Wires>,
+}
+
+/// For the stories in which blocks have a size. Rates are in MB/s.
+#[derive(Default)]
+struct Wires {
+    /// Of the client's own link, which the routes that are busy share.
+    own: f64,
+    thin: Option<(RouteId, f64)>,
+    /// Each route carries one body at a time.
+    busy: BTreeSet<RouteId>,
+}
+
+impl Wires {
+    /// In bytes a second.
+    fn rate_of(&self, route: RouteId) -> f64 {
+        let limit = self.thin.filter(|(it, _)| *it == route).map_or(self.own, |(_, rate)| rate);
+        1e6 * limit.min(self.own / self.busy.len() as f64)
+    }
 }
 
 struct Outcome {
@@ -68,6 +87,7 @@ impl Farm {
             health: Mutex::new(routes.iter().map(|id| (*id, Health::Well)).collect()),
             latency: Mutex::new(QUICK),
             store_load: Mutex::new(0),
+            wires: Mutex::default(),
             routes,
         })
     }
@@ -115,14 +135,59 @@ impl Farm {
         ended.inspect(|()| self.router.lock().heard(self.now(), route)).map(|()| route)
     }
 
+    /// A whole block crosses the route's link, and the client hears of that with each heartbeat.
+    async fn carry(&self, route: RouteId, direction: Direction) {
+        struct Turn<'a>(&'a Mutex<Wires>, RouteId);
+        impl Drop for Turn<'_> {
+            fn drop(&mut self) {
+                self.0.lock().busy.remove(&self.1);
+            }
+        }
+        while !self.wires.lock().busy.insert(route) {
+            sleep(ms(1)).await;
+            self.router.lock().heard(self.now(), route);
+        }
+        let (_turn, mut left) = (Turn(&self.wires, route), WINDOW);
+        while left > 0 {
+            let rate = self.wires.lock().rate_of(route);
+            let bytes = left.min((rate * HEARTBEAT.as_secs_f64()) as u64);
+            let took = Duration::from_secs_f64(bytes as f64 / rate);
+            sleep(took).await;
+            left -= bytes;
+            let mut router = self.router.lock();
+            router.heard(self.now(), route);
+            router.carried(self.now(), route, direction, bytes, took);
+        }
+    }
+
     /// Asks for so many blocks, one every `gap`, and returns when all have been answered.
     async fn read(self: &Arc<Farm>, blocks: u32, gap: Duration) -> Vec<Outcome> {
+        self.ask(blocks, gap, Weight::Light, |route| self.attempt(route)).await
+    }
+
+    /// The same, with whole blocks that travel in this direction.
+    async fn stream(self: &Arc<Farm>, blocks: u32, gap: Duration, way: Direction) -> Vec<Outcome> {
+        let attempt = async |route| match way {
+            Direction::Up => self.carry(route, way).then(|()| self.attempt(route)).await,
+            Direction::Down => {
+                self.attempt(route).then(|it| self.carry(route, way).map(|()| it)).await
+            }
+        };
+        let weight = if way == Direction::Up { Weight::LargeUpload } else { Weight::Light };
+        self.ask(blocks, gap, weight, &attempt).await
+    }
+
+    async fn ask<F: Future<Output = Result<RouteId, Failure>>>(
+        self: &Arc<Farm>,
+        blocks: u32,
+        gap: Duration,
+        weight: Weight,
+        attempt: impl Fn(RouteId) -> F,
+    ) -> Vec<Outcome> {
         let read = async |number: u32| {
             sleep(gap * number).await;
             let (began, key) = (now(), format!("data/{number}"));
-            let by = route(self, &key, Weight::Light, |route| self.attempt(route))
-                .await
-                .expect("a route works");
+            let by = route(self, &key, weight, &attempt).await.expect("a route works");
             Outcome {
                 by: self.routes.iter().position(|it| *it == by).unwrap(),
                 took: now() - began,
@@ -200,6 +265,51 @@ fn a_dead_frozen_or_slow_gateway_costs_no_request_more_than_100_ms_and_is_taken_
         farm.afflict(victim, Health::Well);
         farm.read(500, ms(10)).await;
         assert_eq!(routes_of(&farm.read(1000, ms(1)).await), before);
+    });
+}
+
+#[test]
+fn a_gateway_with_too_little_bandwidth_costs_no_request_more_than_100_ms_and_is_taken_back() {
+    with_every_seed(|| async {
+        let (farm, dice) = (Farm::new(0), &world().dice);
+        let way = dice.pick(&[Direction::Up, Direction::Down]);
+        farm.wires.lock().own = 1200.0;
+        let before = routes_of(&farm.stream(200, ms(20), way).await);
+        let (victim, rate) = (dice.below(GATEWAYS as u64) as usize, dice.among(1..50) as f64);
+        farm.wires.lock().thin = Some((farm.routes[victim], rate));
+        let during = farm.stream(1000, ms(20), way).await;
+        for (outcome, usual) in during.iter().zip(&before) {
+            assert!(outcome.by < GATEWAYS && (outcome.by == *usual || *usual == victim));
+        }
+        let (longest, hedges) =
+            (during.iter().map(|it| it.took).max(), farm.router.lock().stats().hedges);
+        println!("{rate} MB/s {way:?} cost {longest:?}, and {hedges} hedges");
+        assert!(
+            longest <= Some(ms(100)) && hedges < 25,
+            "{rate} MB/s: {longest:?}, {hedges} hedges"
+        );
+
+        farm.wires.lock().thin = None;
+        farm.stream(200, ms(100), way).await;
+        assert_eq!(routes_of(&farm.stream(200, ms(20), way).await), before);
+    });
+}
+
+#[test]
+fn neither_the_clients_own_thin_link_nor_a_slow_store_is_blamed_on_a_gateways_bandwidth() {
+    with_every_seed(|| async {
+        let (farm, dice) = (Farm::new(0), &world().dice);
+        let way = dice.pick(&[Direction::Up, Direction::Down]);
+        let own = dice.pick(&[12.0, 120.0, 1200.0]);
+        farm.wires.lock().own = own;
+        *farm.latency.lock() = Latency { blocks: SLOW, ..QUICK };
+        let gap = Duration::from_secs_f64(WINDOW as f64 / 1e6 / own);
+        // A client that knows nothing of the other gateways yet gives each one try.
+        farm.stream(20, gap, way).await;
+        let hedges = || farm.router.lock().stats().hedges;
+        let at_first = hedges();
+        farm.stream(200, gap, way).await;
+        assert!(at_first < GATEWAYS as u64 && hedges() == at_first, "{at_first}, {}", hedges());
     });
 }
 

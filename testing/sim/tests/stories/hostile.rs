@@ -23,7 +23,7 @@ fn a_rogue_that_sits_on_a_file_is_evicted_after_a_write_lease() {
 }
 
 #[test]
-fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_else() {
+fn a_writer_whose_blocks_are_stuck_keeps_its_hold_while_the_store_is_well_for_everybody_else() {
     tell(async |stage| {
         let ((writer, file), link) = (stage.writer(), Gate::default());
         let (machine, slowness) = (writer.machine(), stage.cluster.trouble(Victim::Store));
@@ -38,4 +38,25 @@ fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_
         file.sync().await.unwrap();
         assert_eq!(world().trace.counted(EVICTED), 0);
     });
+}
+
+#[test]
+fn a_writer_keeps_its_hold_however_long_a_busy_store_takes_with_its_blocks() {
+    for upload_time in [READ_LEASE / 2, 2 * WRITE_LEASE] {
+        tell(async move |stage| {
+            let gateways = stage.cluster.start_gateways(2, Default::default(), 1);
+            let ((_writer, file), slowness) =
+                (stage.writer(), stage.cluster.trouble(Victim::Service));
+            gateways.upload_time.set(upload_time);
+            for number in 0..40 {
+                file.write(number * 100..number * 100 + 20).await.unwrap();
+                drop(within(READ_LEASE / 100, file.sync()).await);
+            }
+            assert!(stage.publish().await > 3 * WRITE_LEASE / 2);
+            gateways.upload_time.set(Default::default());
+            slowness();
+            file.sync().await.unwrap();
+            assert_eq!(world().trace.counted(EVICTED), 0);
+        });
+    }
 }

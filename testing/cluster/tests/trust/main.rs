@@ -1,5 +1,7 @@
 //! What somebody who has taken over one render node tries to do to the film's data.
 
+mod holds;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -106,7 +108,7 @@ impl Thief {
         let (_inside, cluster) = (self.runtime.enter(), self.dialer.cluster());
         let gateways = cluster.gateways.iter().map(|it| it.address.clone());
         let addresses = gateways.chain(cluster.servers.iter().map(|it| it.address.clone()));
-        self.links = addresses.map(|it| BlockLink::dial(self.dialer.clone(), it, || ())).collect();
+        self.links = addresses.map(|it| BlockLink::dial(self.dialer.clone(), it, drop)).collect();
     }
 
     /// What each gateway and server replies, or `None` if its link is broken.
