@@ -68,6 +68,11 @@ impl Op {
 impl Reply {
     /// The memory that its lists and data take, or zero if that is small.
     pub fn bulk_bytes(&self) -> usize {
+        if_bulk(self.bytes())
+    }
+
+    /// The memory that its lists and data take.
+    pub fn bytes(&self) -> usize {
         let outcome = match &self.outcome {
             Ok(Outcome::Names { names, .. }) => {
                 names.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
@@ -86,7 +91,7 @@ impl Reply {
             }
             Fact::Listing { listing, .. } => listing.len(),
         });
-        if_bulk(outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>())
+        outcome + size_of_val(&self.facts[..]) + facts.sum::<usize>()
     }
 }
 

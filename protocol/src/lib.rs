@@ -7,6 +7,7 @@ pub mod block;
 pub mod codec;
 mod error;
 pub mod flow;
+mod holdings;
 mod id;
 mod inode;
 mod layout;
@@ -25,6 +26,7 @@ pub mod witness;
 
 pub use block::BlockHash;
 pub use error::Error;
+pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use inode::{
     AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, XATTR_BYTES_MAX,

@@ -72,9 +72,16 @@ pub struct Limits {
     /// others have taken the rest.
     pub holds: usize,
     /// One credential's requests that are waiting. Its clients are told to send any more again later.
+    /// All credentials together have twice as much.
     pub waiting_bytes: usize,
-    /// One credential's completion records. It may have an eighth as many sessions.
+    /// One credential's completion records, and half of those of all. A session counts as eight at least.
     pub records: usize,
+    /// Replies that have been made and that no socket has taken yet. Requests wait for room here.
+    pub reply_bytes: usize,
+    /// Messages that the driver has begun to read, and has yet to hand over.
+    pub arriving_bytes: usize,
+    /// Listings that are kept ready to be sent.
+    pub listing_bytes: usize,
     /// A directory with this many leaves takes nothing new, since its head is rewritten whole.
     pub leaves: usize,
 }
@@ -94,7 +101,32 @@ impl Default for Limits {
             holds: 1 << 19,
             waiting_bytes: 256 << 20,
             records: 1 << 21,
+            reply_bytes: 1 << 30,
+            arriving_bytes: 256 << 20,
+            listing_bytes: 64 << 20,
             leaves: 1 << 16,
+        }
+    }
+}
+
+impl Limits {
+    /// What a shard takes, besides its cache of pages, when it is at all of the default limits at once.
+    const BYTES: u128 = 3800 << 20;
+
+    /// The default limits, made smaller alike until the shard takes no more than this besides its cache.
+    pub fn within(bytes: usize) -> Limits {
+        let most = Limits::default();
+        let part = |of: usize| of.min((of as u128 * bytes as u128 / Limits::BYTES) as usize);
+        Limits {
+            dirty_bytes: part(most.dirty_bytes),
+            capabilities: part(most.capabilities),
+            holds: part(most.holds),
+            waiting_bytes: part(most.waiting_bytes),
+            records: part(most.records),
+            reply_bytes: part(most.reply_bytes),
+            arriving_bytes: part(most.arriving_bytes),
+            listing_bytes: part(most.listing_bytes),
+            ..most
         }
     }
 }

@@ -11,7 +11,7 @@ use baton_protocol::{Id, Now, Region, ShardId, Tick};
 use crate::commit::Clients;
 use crate::context::Context;
 use crate::format::{Claim, PageId};
-use crate::interface::{ClientStatus, Config, Effect, Input, LinkId, Status, Stop};
+use crate::interface::{ClientStatus, Config, Effect, Input, Limits, LinkId, Status, Stop};
 use crate::io::{Answer, LogIo, Purpose};
 use crate::log::{Recovered, Recovery};
 use crate::maintenance::{
@@ -91,6 +91,31 @@ impl Shard {
     /// that take room.
     pub fn set_room(&mut self, room: u64) {
         self.cx.set_room(room, self.routing.peers().len());
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.cx.config.limits
+    }
+
+    /// A server that comes to run more shards gives each less. What a shard holds already, it keeps.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.cx.set_limits(limits);
+    }
+
+    /// One of the credential's links had so many bytes that its socket had not taken, and now has so many.
+    pub fn count_unsent(&mut self, credential: u64, before: usize, now: usize) {
+        self.clients.sessions.room_mut().count_unsent(credential, before, now);
+    }
+
+    pub fn has_room_for_replies(&self, credential: u64) -> bool {
+        self.clients.sessions.room().has(credential, self.limits().reply_bytes, false)
+    }
+
+    /// Whether [`Shard::poll`] would find work that can go on, as it may once sockets have taken replies.
+    pub fn has_work(&self) -> bool {
+        let (waiting, has_room) = (&self.cx.waiting, |it| self.has_room_for_replies(it));
+        !self.cx.io.stopped
+            && (!waiting.ready.is_empty() || waiting.may_use_room(has_room).is_some())
     }
 
     /// The shards that exist, to be told what this one owns and to be moved to.
@@ -202,7 +227,8 @@ impl Shard {
         out.append(&mut self.cx.io.effects);
         self.cx.budget.begin_turn();
         self.cx.waiting.begin_turn();
-        if !self.cx.waiting.ready.is_empty() && !self.cx.io.stopped {
+        self.clients.sessions.room_mut().begin_turn();
+        if self.has_work() {
             return now.tick;
         }
         let sooner =
@@ -236,7 +262,10 @@ impl Shard {
             }
             ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
-            ToShard::Answered(watermark) if watermark.is_well_formed() => {
+            ToShard::Answered(watermark)
+                if watermark.is_well_formed()
+                    && clients.records.take_room_for(cx, credential, &watermark) =>
+            {
                 if clients.records.admits(cx, credential, session) {
                     cx.advance_watermark(session, &watermark)
                 }
@@ -463,13 +492,15 @@ impl Shard {
             self.forget_pages(&region);
         }
         self.cx.set_stranded_bytes(self.cache.damaged().stranded_bytes());
-        while !self.cx.io.stopped
-            && (!self.cx.waiting.ready.is_empty()
-                || self
-                    .transactions
-                    .send_messages(&mut self.cx, (&self.routing, &self.clients.sessions)))
-        {
-            let Some(mut work) = self.cx.waiting.ready.pop_front() else { continue };
+        while !self.cx.io.stopped {
+            let (room, limit) = (self.clients.sessions.room(), self.cx.config.limits.reply_bytes);
+            let Some(mut work) = self.cx.waiting.next(|it| room.has(it, limit, false)) else {
+                let peers = (&self.routing, &self.clients.sessions);
+                match self.transactions.send_messages(&mut self.cx, peers) {
+                    true => continue,
+                    false => break,
+                }
+            };
             let has_room = self.cx.budget.begin_work(matches!(work, Work::Maintenance(_)));
             let tried = match &work {
                 _ if !has_room => Err(Wait::Untried),

@@ -38,6 +38,8 @@ pub enum Wait {
     Grace,
     /// For the client to acknowledge the replies that fill its window.
     Ack(ClientId),
+    /// For sockets to take some of the replies that this credential's links have been given.
+    Room(u64),
     /// For the next turn, because the work has spent its own budget.
     Turn,
     /// For the next turn, because others had spent this turn's budget before it was tried.
@@ -218,6 +220,21 @@ impl Waiting {
     pub fn wake_some(&mut self, wait: Wait, count: usize) {
         if let Some(parked) = self.parked.get_mut(&wait) {
             self.ready.extend(parked.drain(..count.min(parked.len())));
+        }
+    }
+
+    /// The first credential that has work waiting for room, and that `has_room`.
+    pub fn may_use_room(&self, has_room: impl Fn(u64) -> bool) -> Option<Wait> {
+        let waiting = self.parked.range(Wait::Room(0)..=Wait::Room(u64::MAX));
+        let mut waits = waiting.filter(|(_, work)| !work.is_empty()).map(|(wait, _)| *wait);
+        waits.find(|wait| matches!(wait, Wait::Room(credential) if has_room(*credential)))
+    }
+
+    /// Work that has waited for room goes before newcomers, one piece at a time while there is any.
+    pub fn next(&mut self, has_room: impl Fn(u64) -> bool) -> Option<Work> {
+        match self.may_use_room(has_room) {
+            Some(wait) => self.parked.get_mut(&wait)?.pop_front(),
+            None => self.ready.pop_front(),
         }
     }
 

@@ -24,7 +24,7 @@ use crate::{Error, clock};
 const LENGTH: usize = 4;
 /// What an idle buffer may keep. A process holds up to 20,000 connections.
 const IDLE_BYTES: usize = 1024;
-/// A stranger gets to send this much, until [`Connection::limit`] allows more.
+/// The other end gets to send this much, until [`Connection::limit`] allows more.
 const GREETING_MAX: usize = 256 << 10;
 /// Senders bound their own backlogs. The connection is broken only if the other end has stopped
 /// reading: more than this waits for it, and it has taken nothing for [`STALL`].
@@ -35,7 +35,8 @@ pub struct Connection {
     /// `None` once closed.
     transport: Option<Box<dyn Transport>>,
     message_max: usize,
-    last_length: usize,
+    /// The most that one flush writes.
+    pace: usize,
     inbox: Buffer,
     outbox: Buffer,
     /// Since when the backlog has been over [`BACKLOG_MAX`] with none of it taken.
@@ -56,6 +57,10 @@ impl Buffer {
         &self.bytes[self.consumed..]
     }
 
+    fn memory(&self) -> usize {
+        if self.bytes.is_empty() { 0 } else { self.bytes.capacity() }
+    }
+
     fn consume(&mut self, count: usize) {
         self.consumed += count;
         if self.consumed >= self.unread().len() {
@@ -73,7 +78,7 @@ impl Connection {
         Connection {
             transport: Some(transport),
             message_max: GREETING_MAX,
-            last_length: 0,
+            pace: usize::MAX,
             inbox: Buffer::default(),
             outbox: Buffer::default(),
             stalled_since: None,
@@ -85,6 +90,13 @@ impl Connection {
     /// Sets the length of the longest message that may arrive.
     pub fn limit(mut self, message_max: usize) -> Connection {
         self.message_max = message_max;
+        self
+    }
+
+    /// A flush writes no more than this, and wakes the receiver to go on later. So a long backlog
+    /// does not keep the thread from other connections.
+    pub fn pace(mut self, bytes: usize) -> Connection {
+        self.pace = bytes;
         self
     }
 
@@ -137,22 +149,46 @@ impl Connection {
 
     fn poll_flush(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
         let mut transport = Pin::new(self.transport.as_mut().ok_or(Error::Closed)?);
-        while !self.outbox.unread().is_empty() {
-            match ready!(transport.as_mut().poll_write(cx, self.outbox.unread()))? {
-                0 => return Poll::Ready(Err(Error::Closed)),
-                written => self.outbox.consume(written),
+        let mut allowed = self.pace;
+        while let unsent @ [_, ..] = self.outbox.unread() {
+            if allowed == 0 {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
             }
-            self.stalled_since = None;
+            let piece = &unsent[..unsent.len().min(allowed)];
+            let written = ready!(transport.as_mut().poll_write(cx, piece))?;
+            if written == 0 {
+                return Poll::Ready(Err(Error::Closed));
+            }
+            self.outbox.consume(written);
+            (allowed, self.stalled_since) = (allowed - written, None);
         }
         transport.poll_flush(cx).map_err(Error::Io)
     }
 
     fn poll_recv<T: DeserializeOwned>(&mut self, cx: &mut Context) -> Poll<Result<T, Error>> {
+        let end = LENGTH + ready!(self.poll_length(cx))?;
+        ready!(self.poll_fill(cx, end))?;
+        let message = codec::decode(&self.inbox.unread()[LENGTH..end]).map_err(|_| Error::Junk)?;
+        self.inbox.consume(end);
+        Poll::Ready(Ok(message))
+    }
+
+    fn poll_length(&mut self, cx: &mut Context) -> Poll<Result<usize, Error>> {
+        ready!(self.poll_fill(cx, LENGTH))?;
+        let length = self.inbox.unread().first_chunk().expect("it has been filled");
+        let length = u32::from_le_bytes(*length) as usize;
+        Poll::Ready(if length > self.message_max {
+            Err(Error::TooLong(length))
+        } else {
+            Ok(length)
+        })
+    }
+
+    /// Reads until so many bytes are at hand.
+    fn poll_fill(&mut self, cx: &mut Context, wanted: usize) -> Poll<Result<(), Error>> {
         self.waker.clone_from(cx.waker());
-        loop {
-            if let Some(message) = self.take_buffered()? {
-                return Poll::Ready(Ok(message));
-            }
+        while self.inbox.unread().len() < wanted {
             // What a dying peer sent last can still be read, so the read reports the failure.
             let _ = self.poll_flush(cx);
             let mut scratch = [MaybeUninit::uninit(); 32 << 10];
@@ -162,22 +198,16 @@ impl Connection {
             if read.filled().is_empty() {
                 return Poll::Ready(Err(Error::Closed));
             }
-            self.inbox.bytes.extend_from_slice(read.filled());
+            // Doubling would give a long message up to twice the room that was counted for it.
+            let bytes = &mut self.inbox.bytes;
+            let needed = (self.inbox.consumed + wanted).min(2 * bytes.len());
+            if bytes.capacity() < bytes.len() + read.filled().len() {
+                bytes.reserve_exact(needed.saturating_sub(bytes.len()) + read.filled().len());
+            }
+            bytes.extend_from_slice(read.filled());
             self.silence.iter().for_each(|silence| silence.heard());
         }
-    }
-
-    fn take_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
-        let Some((length, rest)) = self.inbox.unread().split_first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*length) as usize;
-        if length > self.message_max {
-            return Err(Error::TooLong(length));
-        }
-        let Some(body) = rest.get(..length) else { return Ok(None) };
-        let message = codec::decode(body).map_err(|_| Error::Junk)?;
-        self.inbox.consume(LENGTH + length);
-        self.last_length = length;
-        Ok(Some(message))
+        Poll::Ready(Ok(()))
     }
 
     pub(crate) fn close(&mut self) {
@@ -220,14 +250,15 @@ impl<T: Serialize> Sender<T> {
         self.0.lock().outbox.unread().len()
     }
 
-    /// The memory that the connection holds, in both directions.
-    pub fn buffered(&self) -> usize {
+    /// The memory that the connection holds for what it has received, and for what it has yet to send.
+    pub fn buffered(&self) -> (usize, usize) {
         let connection = self.0.lock();
-        connection.inbox.bytes.len() + connection.outbox.bytes.len()
+        (connection.inbox.memory(), connection.outbox.memory())
     }
 
     /// Sends what the socket takes at once, and hangs up.
     pub fn close(&self) {
+        self.0.lock().pace = usize::MAX;
         self.flush();
         self.0.lock().close();
     }
@@ -251,9 +282,9 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.0.lock().poll_recv(cx)
     }
 
-    /// How many bytes the last message took on the wire.
-    pub fn last_length(&self) -> usize {
-        self.0.lock().last_length
+    /// How many bytes the next message takes on the wire. Little of it has been read yet.
+    pub fn poll_length(&mut self, cx: &mut Context) -> Poll<Result<usize, Error>> {
+        self.0.lock().poll_length(cx)
     }
 
     /// The same as [`Sender::backlog`].

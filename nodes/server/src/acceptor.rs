@@ -17,17 +17,20 @@ use tokio::time::{sleep, timeout};
 
 use crate::failover::News;
 use crate::host::{Command, Hosted};
+use crate::memory::STRANGERS;
 use crate::{Node, Roster, settlement};
 
-/// Connections that have yet to say what they want. More wait in the kernel's queue.
-const GREETINGS_MAX: usize = 4096;
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
 const EVICTION: Duration = Duration::from_millis(1500);
 const CLIENT_NAME_MAX: usize = 255;
+/// The longest request of an operator or a gateway.
+const ADMIN_REQUEST_MAX: usize = 256 << 10;
 
 pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
-    greet_callers(gate, listener, move |arrival, place| admit(node.clone(), arrival, place)).await;
+    let places = node.memory.greetings();
+    let admit = move |arrival, place| admit(node.clone(), arrival, place);
+    greet_callers(gate, listener, places, admit).await;
 }
 
 /// Runs `admit` in a task of its own for each caller that passes the gate. It is given the caller's
@@ -35,9 +38,10 @@ pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
 pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
     gate: Arc<Gate>,
     listener: TcpListener,
+    places: usize,
     admit: impl Fn(Arrival, OwnedSemaphorePermit) -> F + Clone + Send + Sync + 'static,
 ) {
-    let greetings = Arc::new(Semaphore::new(GREETINGS_MAX));
+    let greetings = Arc::new(Semaphore::new(places));
     while let Ok(place) = greetings.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, from)) => {
@@ -70,6 +74,7 @@ async fn admit(
             serve(&node, connection, hello, rights, place).await
         }
         Arrival::Relay(relay) => {
+            let _seat = node.seats.take(STRANGERS)?;
             drop(place);
             let server = node.dialer.cluster().server(relay.server).cloned();
             relay.run(&server.ok_or(Error::Junk)?.address).await
@@ -93,7 +98,8 @@ async fn serve(
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
         }
         Purpose::Link { shard, session, name } => {
-            let link = |connection| Command::Link { connection, session, name, rights };
+            let seat = node.seats.take(rights.credential)?;
+            let link = |connection| Command::Link { connection, seat, session, name, rights };
             hand_over(node, shard, connection, link).await
         }
         Purpose::Peer { from, to } => {
@@ -108,6 +114,7 @@ async fn serve(
             node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
         }
         Purpose::Blocks => {
+            let _seat = node.seats.take(rights.credential)?;
             drop(place);
             node.gateway.serve(connection, Caller::from(rights)).await
         }
@@ -118,6 +125,7 @@ async fn serve(
         }
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
+            connection = connection.limit(ADMIN_REQUEST_MAX);
             let request = timeout(GREETING, connection.recv()).await??;
             let reply = answer(node, request).await;
             timeout(GREETING, connection.send(&reply)).await?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use baton_gateway::{Caller, Gateway, Limits};
+use baton_gateway::{Caller, Gateway};
 use baton_net::admin::{GatewayStatus, Order, Reply, Request};
 use baton_net::greeting::{Arrival, Purpose, Welcome};
 use baton_net::problems::{DATA_STORE, Kind, Problems};
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::acceptor::{self, GREETING};
 use crate::credentials::Security;
+use crate::memory::{Memory, Seats};
 use crate::{Roster, Superblock, reachable, resident_bytes, store, wait_for_store};
 
 const ENROL_AGAIN: Duration = Duration::from_millis(200);
@@ -28,7 +29,7 @@ pub struct GatewayOptions {
     pub name: Option<String>,
     pub listen: String,
     pub advertise: Option<String>,
-    pub limits: Limits,
+    pub memory: Memory,
     pub security: Security,
 }
 
@@ -36,6 +37,7 @@ pub struct GatewayProcess {
     me: baton_net::Gateway,
     started: Tick,
     gateway: Arc<Gateway>,
+    seats: Seats,
     store: Arc<Counted>,
     dialer: Dialer,
     problems: Arc<Problems>,
@@ -45,7 +47,7 @@ impl GatewayProcess {
     /// Returns once it listens, however long the store takes. It joins the roster as soon as a
     /// server runs.
     pub async fn start(options: GatewayOptions) -> anyhow::Result<Arc<GatewayProcess>> {
-        let GatewayOptions { url, name, listen, advertise, limits, security } = options;
+        let GatewayOptions { url, name, listen, advertise, memory, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let problems = Arc::<Problems>::default();
@@ -65,14 +67,21 @@ impl GatewayProcess {
         let establish = || security.clone().establish(&store, &me.name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
         let dialer = Dialer::knowing(Cluster { id, leases, ..Cluster::default() }, &[], credential);
-        let gateway = Gateway::start(store, dialer.clone(), limits);
-        let started = clock::tick();
-        let process =
-            Arc::new(GatewayProcess { me, started, gateway, store: counted, dialer, problems });
+        let gateway = Gateway::start(store, dialer.clone(), memory.blocks);
+        let (started, seats) = (clock::tick(), memory.seats());
+        let process = Arc::new(GatewayProcess {
+            me,
+            started,
+            gateway,
+            seats,
+            store: counted,
+            dialer,
+            problems,
+        });
         tokio::spawn(process.clone().follow_roster());
         let admitting = process.clone();
         let admit = move |arrival, place| admitting.clone().admit(arrival, place);
-        tokio::spawn(acceptor::greet_callers(gate, listener, admit));
+        tokio::spawn(acceptor::greet_callers(gate, listener, memory.greetings(), admit));
         Ok(process)
     }
 
@@ -107,6 +116,7 @@ impl GatewayProcess {
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
             Purpose::Blocks if is_ours => {
+                let _seat = self.seats.take(rights.credential)?;
                 drop(place);
                 self.gateway.serve(connection, Caller::from(rights)).await
             }

@@ -15,6 +15,7 @@ mod gateway;
 mod gossip;
 mod history;
 mod host;
+mod memory;
 mod objects;
 mod ownership;
 mod patrol;
@@ -41,11 +42,11 @@ use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::witness::WitnessId;
 use baton_protocol::{ShardId, Tick};
-pub use baton_shard::Limits;
 use baton_store::{Counted, Store};
 use baton_witness::Witness;
 pub use gateway::{GatewayOptions, GatewayProcess};
 pub use host::record_last_task;
+pub use memory::Memory;
 pub use ownership::adopt;
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
@@ -60,6 +61,7 @@ use crate::credentials::Security;
 use crate::gossip::Gossip;
 use crate::history::History;
 use crate::host::Hosted;
+use crate::memory::Seats;
 
 /// Whoever runs it also does what one server does for all: balancing, and sweeping the store.
 const FIRST_SHARD: ShardId = ShardId(0);
@@ -73,10 +75,7 @@ pub struct Options {
     pub listen: String,
     /// Where others find it, if not at `listen`.
     pub advertise: Option<String>,
-    /// For each shard that it runs.
-    pub limits: Limits,
-    /// For the gateway inside it, which carries blocks when no other gateway does.
-    pub gateway_limits: GatewayLimits,
+    pub memory: Memory,
     /// Tells clients not to open the store, even while there is no gateway.
     pub keyless: bool,
     pub security: Security,
@@ -90,7 +89,8 @@ pub struct Server(Arc<Node>);
 /// What the threads of a server share.
 struct Node {
     me: baton_net::Server,
-    limits: Limits,
+    memory: Memory,
+    seats: Seats,
     permit_key: PermitKey,
     started: Tick,
     store: Arc<dyn Store>,
@@ -123,8 +123,7 @@ impl Server {
     /// Returns once it listens and is in the roster, however long the store takes. Its shard
     /// follows within seconds.
     pub async fn start(options: Options) -> anyhow::Result<Server> {
-        let Options { url, name, listen, advertise, limits, gateway_limits, keyless, security } =
-            options;
+        let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
         let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let problems = Arc::<Problems>::default();
@@ -163,10 +162,11 @@ impl Server {
             me,
             witness: Mutex::new(witness),
             witness_callers,
-            limits,
+            memory,
+            seats: memory.seats(),
             permit_key,
             started: clock::tick(),
-            gateway: Gateway::start(store.clone(), dialer.clone(), gateway_limits),
+            gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),
             store,
             spare_store,
             main: tokio::runtime::Handle::current(),

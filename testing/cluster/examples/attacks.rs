@@ -106,7 +106,9 @@ fn main() {
     assert!(cores.len() >= 8, "this needs eight cores");
     let (for_server, for_polite, for_thief) = (&cores[..4], &cores[4..6], &cores[6..8]);
 
-    println!("The p99 in ms when quiet and under attack, their ratio, and the median under attack.");
+    println!(
+        "The p99 in ms when quiet and under attack, their ratio, and the median under attack."
+    );
     println!("{:16} {:^29}  {:^29}  samples  thief/s   MiB  load", "attack", "reads", "syncs");
     for (name, role, attack) in ATTACKS {
         if !chosen.is_empty() && !chosen.iter().any(|it| name.contains(it)) {

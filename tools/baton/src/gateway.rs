@@ -1,4 +1,4 @@
-use baton_server::{GatewayOptions, GatewayProcess, Roster};
+use baton_server::{GatewayOptions, GatewayProcess, Memory, Roster};
 use bytesize::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,9 +20,9 @@ pub struct Args {
     /// A gateway that starts under an earlier one's name takes its place [default: its address]
     #[arg(long)]
     name: Option<String>,
-    /// Memory for hot blocks
-    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
-    cache: ByteSize,
+    /// Memory for hot blocks [default: a sixteenth of --memory]
+    #[arg(long, value_name = "SIZE")]
+    cache: Option<ByteSize>,
     #[command(flatten)]
     limits: LimitArgs,
     #[command(flatten)]
@@ -37,9 +37,13 @@ pub struct Args {
 /// What clients can make a gateway hold. Servers have these too, since each has a gateway inside.
 #[derive(clap::Args)]
 pub struct LimitArgs {
-    /// Memory for blocks on their way. One credential gets three quarters of it at most
-    #[arg(long, env = "BATON_BLOCK_BUFFERS", default_value = "512MiB", value_name = "SIZE")]
-    block_buffers: ByteSize,
+    /// The most memory that the process takes, whatever clients do. The caches and buffers are parts
+    /// of it, and the other limits follow from what they leave [default: 16GiB, and more if they are larger]
+    #[arg(long, env = "BATON_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Memory for blocks on their way. One credential gets three quarters of it at most [default: 1/32 of --memory]
+    #[arg(long, env = "BATON_BLOCK_BUFFERS", value_name = "SIZE")]
+    block_buffers: Option<ByteSize>,
     /// Uploads wait while one session has this much that is not known to be committed
     #[arg(
         long,
@@ -58,11 +62,27 @@ pub struct LimitArgs {
     uncommitted_per_credential: ByteSize,
 }
 
+const MEMORY: u64 = 16 << 30;
+
 impl LimitArgs {
-    pub fn with_cache(&self, cache: ByteSize) -> baton_server::GatewayLimits {
+    /// The size that was given, or else this part of the memory.
+    pub fn part(&self, given: Option<ByteSize>, part: u64) -> u64 {
+        given.map_or(self.memory.map_or(MEMORY, |it| it.as_u64()) / part, |it| it.as_u64())
+    }
+
+    /// Unless it was given, it grows by whatever the caches and buffers take beyond their defaults.
+    /// Each of `caches` is a size, and the part of the memory that it is by default.
+    pub fn memory(&self, caches: &[(Option<ByteSize>, u64)]) -> u64 {
+        let buffers = [(self.block_buffers, 32); 2];
+        let beyond = |&(given, part)| self.part(given, part).saturating_sub(MEMORY / part);
+        let grown = MEMORY + caches.iter().chain(&buffers).map(beyond).sum::<u64>();
+        self.memory.map_or(grown, |it| it.as_u64())
+    }
+
+    pub fn with_cache(&self, cache: u64) -> baton_server::GatewayLimits {
         baton_server::GatewayLimits {
-            cache: cache.as_u64(),
-            buffers: self.block_buffers.as_u64(),
+            cache,
+            buffers: self.part(self.block_buffers, 32),
             uncommitted_per_session: self.uncommitted_per_session.as_u64(),
             uncommitted_per_credential: self.uncommitted_per_credential.as_u64(),
         }
@@ -84,8 +104,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     };
     let endpoint = Endpoint::bind(&watching).await?;
-    let (limits, security) = (limits.with_cache(cache), security.read()?);
-    let options = GatewayOptions { url, name, listen, advertise, limits, security };
+    let blocks = limits.with_cache(limits.part(cache, 16));
+    let memory = Memory::for_gateway(limits.memory(&[(cache, 16)]), blocks)?;
+    let security = security.read()?;
+    let options = GatewayOptions { url, name, listen, advertise, memory, security };
     endpoint.serve(GatewayProcess::start(options).await?);
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

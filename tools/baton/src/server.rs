@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use baton_net::security::Credential;
 use baton_server::credentials::Security;
-use baton_server::{Limits, Options, Server};
+use baton_server::{Memory, Options, Server};
 use bytesize::ByteSize;
 use signal_hook::consts::SIGABRT;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,16 +27,16 @@ pub struct Args {
     /// Where clients and other servers find it, if not at --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// Memory for directories, for each shard that it runs
-    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
-    cache: ByteSize,
+    /// Memory for directories, for each shard that it runs [default: 1/16 of --memory]
+    #[arg(long, value_name = "SIZE")]
+    cache: Option<ByteSize>,
     /// Mounts hold no keys to the store: while there is no gateway, the servers carry their blocks.
     /// Give it to all servers or to none
     #[arg(long)]
     keyless: bool,
-    /// Memory for hot blocks that it carries
-    #[arg(long, default_value = "256MiB", value_name = "SIZE")]
-    block_cache: ByteSize,
+    /// Memory for hot blocks that it carries [default: 1/64 of --memory]
+    #[arg(long, value_name = "SIZE")]
+    block_cache: Option<ByteSize>,
     #[command(flatten)]
     gateway: LimitArgs,
     #[command(flatten)]
@@ -100,10 +100,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         watching,
     } = args;
     let endpoint = Endpoint::bind(&watching).await?;
-    let (security, gateway_limits) = (security.read()?, gateway.with_cache(block_cache));
-    let limits = Limits { cache_bytes: usize::try_from(cache.as_u64())?, ..Limits::default() };
-    let options =
-        Options { url, name, listen, advertise, limits, gateway_limits, keyless, security };
+    let all = gateway.memory(&[(cache, 16), (cache, 16), (block_cache, 64)]);
+    let blocks = gateway.with_cache(gateway.part(block_cache, 64));
+    let memory = Memory::for_server(all, gateway.part(cache, 16), blocks)?;
+    let security = security.read()?;
+    let options = Options { url, name, listen, advertise, memory, keyless, security };
     let server = Server::start(options).await?;
     endpoint.serve(server.clone());
     let mut terminate = signal(SignalKind::terminate())?;

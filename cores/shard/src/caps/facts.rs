@@ -22,7 +22,6 @@ const LEAN_LAYOUT: u64 = 512;
 const LISTING_NAMES: usize = 4096;
 const LISTING_LEAVES: usize = 24;
 const LISTINGS_KEPT: Duration = Duration::from_secs(10);
-const LISTINGS_BYTES: usize = 64 << 20;
 /// Data that nobody has asked for yet must not fill the link on which leases are renewed.
 const GUESSED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const GUESSED_AHEAD: Duration = Duration::from_secs(1);
@@ -76,6 +75,7 @@ pub struct Facts<'a> {
     client: ClientId,
     session: SessionId,
     now: Tick,
+    listing_bytes: usize,
     /// Nothing that is read from the stored state may be cached, so nothing is told of it unasked.
     pub may_grant: bool,
     is_for_mapping: bool,
@@ -95,6 +95,7 @@ impl<'a> Facts<'a> {
         let (client, session) = (admitted.client, admitted.session);
         let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
         let (is_for_mapping, left_out) = (false, None);
+        let listing_bytes = cx.config.limits.listing_bytes;
         Facts {
             view,
             caps,
@@ -104,6 +105,7 @@ impl<'a> Facts<'a> {
             now,
             may_grant,
             is_for_mapping,
+            listing_bytes,
             told,
             left_out,
         }
@@ -189,7 +191,7 @@ impl<'a> Facts<'a> {
         }
         if !self.listings.by_dir.contains_key(&dir) {
             let encoded = self.encode_listing(dir, LEAN_LAYOUT)?;
-            if self.listings.bytes > LISTINGS_BYTES {
+            if self.listings.bytes > self.listing_bytes {
                 *self.listings = Listings::default();
             }
             self.listings.bytes += encoded.as_ref().map_or(0, |it| it.bytes.len());

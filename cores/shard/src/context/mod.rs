@@ -265,10 +265,19 @@ impl Context {
         let share = room / (4 * shards as u64 + 4);
         let share = usize::try_from(share).unwrap_or(usize::MAX).max(DIRTY_BYTES_MIN);
         self.share_of_room = share;
-        let limits = &mut self.config.0.limits;
+        self.fit_into_room();
+        self.store_is_full = room <= 2 * self.state.own.dirty.bytes() as u64;
+    }
+
+    pub fn set_limits(&mut self, limits: Limits) {
+        (self.configured, self.config.0.limits) = (limits, limits);
+        self.fit_into_room();
+    }
+
+    fn fit_into_room(&mut self) {
+        let (share, limits) = (self.share_of_room, &mut self.config.0.limits);
         limits.dirty_bytes = share.min(self.configured.dirty_bytes);
         limits.log_records = (share as u64 / RECORD_ROOM).min(self.configured.log_records);
-        self.store_is_full = room <= 2 * self.state.own.dirty.bytes() as u64;
     }
 
     pub fn begin_recovery(&mut self) -> Recovery {

@@ -1,8 +1,8 @@
 //! Takes requests on as they arrive, and counts them: for the balancer, and against the share of their
 //! credential while they wait.
 
-use baton_protocol::Id;
 use baton_protocol::message::Request;
+use baton_protocol::{Holdings, Id};
 use rustc_hash::FxHashMap;
 
 use crate::commit::Clients;
@@ -19,7 +19,7 @@ pub struct Intake {
     /// Requests since the balancer last asked, by the directory that they were about.
     load: FxHashMap<Id, u64>,
     /// The bytes of the requests that have had to wait, by credential.
-    waiting: FxHashMap<u64, usize>,
+    waiting: Holdings,
 }
 
 impl Intake {
@@ -73,10 +73,7 @@ impl Intake {
         }
         let (Request { seq, op, .. }, credential) = (&request.request, request.rights.credential);
         let is_over = wait == Wait::Share
-            || self
-                .waiting
-                .get(&credential)
-                .is_some_and(|it| *it >= cx.config.limits.waiting_bytes);
+            || !self.waiting.has_room(credential, 2 * cx.config.limits.waiting_bytes);
         // Keeping those that have begun is what bounds the transactions that one session can have.
         if is_over && !cx.state.own.transactions.contains_key(&(op.target(), request.call())) {
             let client = clients.sessions.get_mut(request.client);
@@ -87,7 +84,7 @@ impl Intake {
         }
         if request.charged == 0 {
             request.charged = size_of::<Admitted>() + op.bytes();
-            *self.waiting.entry(credential).or_default() += request.charged;
+            self.waiting.take(credential, request.charged);
         }
         true
     }
@@ -95,12 +92,7 @@ impl Intake {
     /// The request has been answered or dropped.
     pub fn release(&mut self, request: &Admitted) {
         if request.charged > 0 {
-            let credential = request.rights.credential;
-            let bytes = self.waiting.get_mut(&credential).expect("it has been charged");
-            *bytes -= request.charged;
-            if *bytes == 0 {
-                self.waiting.remove(&credential);
-            }
+            self.waiting.give_back(request.rights.credential, request.charged);
         }
     }
 
@@ -112,7 +104,7 @@ impl Intake {
     pub fn check_invariants(&self, cx: &Context) {
         let charged = |work: &Work| if let Work::Request(it) = work { it.charged } else { 0 };
         let all = cx.waiting.iter().chain(&cx.waiting.ready);
-        assert_eq!(all.map(charged).sum::<usize>(), self.waiting.values().sum::<usize>());
+        assert_eq!(all.map(charged).sum::<usize>(), self.waiting.total());
         assert!(self.load.len() <= HOMES_COUNTED);
     }
 }

@@ -85,6 +85,10 @@ impl Handler<'_> {
             return Err(Wait::Ack(admitted.client));
         }
         let Request { seq, ref op, .. } = admitted.request;
+        let (credential, limit) = (admitted.rights.credential, self.cx.config.limits.reply_bytes);
+        if !self.clients.sessions.room().has(credential, limit, op.is_urgent()) {
+            return Err(Wait::Room(credential));
+        }
         let is_ours = self.cx.owns(op.target()) || self.cx.is_leaving(op.target());
         let is_refused = self.cx.stored_state_since().is_some();
         // Past its own lease the shard may have been deposed, and a successor be changing things.

@@ -137,9 +137,8 @@ impl Handler<'_> {
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
             }),
             Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
-            Wait::Claim | Wait::Grace | Wait::Ack(_) | Wait::Turn | Wait::Untried | Wait::Share => {
-                None
-            }
+            Wait::Claim | Wait::Grace | Wait::Ack(_) | Wait::Room(_) => None,
+            Wait::Turn | Wait::Untried | Wait::Share => None,
         }
     }
 

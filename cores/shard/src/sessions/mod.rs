@@ -7,6 +7,7 @@
 mod client;
 mod records;
 mod replies;
+mod room;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use self::client::Link;
 pub use self::records::RecordShares;
 pub use self::replies::Keeper;
 use self::replies::{EarlyReplies, tell_what_is_stored};
+use self::room::ReplyRoom;
 use self::window::FlowWindow;
 use crate::context::Context;
 use crate::ids::ClientId;
@@ -43,6 +45,7 @@ pub struct Sessions {
     unstored_contents: BTreeMap<Id, Lsn>,
     /// The edits that the store does not have yet, and that change more of a directory than its times.
     unstored_directories: BTreeSet<(Id, Lsn)>,
+    room: ReplyRoom,
 }
 
 impl Sessions {
@@ -52,6 +55,14 @@ impl Sessions {
 
     pub fn get_mut(&mut self, id: ClientId) -> Option<&mut ClientSession> {
         self.all.get_mut(&id)
+    }
+
+    pub fn room(&self) -> &ReplyRoom {
+        &self.room
+    }
+
+    pub fn room_mut(&mut self) -> &mut ReplyRoom {
+        &mut self.room
     }
 
     pub fn contains(&self, id: ClientId) -> bool {
@@ -147,7 +158,9 @@ impl Sessions {
     pub fn unlink(&mut self, link: LinkId) {
         if let Some(client) = self.by_link.remove(&link).and_then(|id| self.all.get_mut(&id)) {
             (client.link, client.owed_renewal, client.deadline) = (Link::Broken, None, None);
-            client.parked.clear();
+            for (_, reply) in std::mem::take(&mut client.parked) {
+                self.room.dropped(client.rights.credential, &reply);
+            }
             (client.window, client.early) = (FlowWindow::default(), EarlyReplies::default());
         }
     }

@@ -11,6 +11,7 @@ use baton_protocol::witness::LogMark;
 
 use super::Sessions;
 use super::client::ClientSession;
+use super::room::ReplyRoom;
 use crate::context::Context;
 use crate::ids::ClientId;
 use crate::io::StoreRefusal;
@@ -43,11 +44,12 @@ impl Sessions {
         let shows_contents = reply.facts.iter().any(|fact| self.shows_unstored_contents(fact));
         let Some(client) = self.all.get_mut(&id) else { return };
         client.window.reply_made(reply.bulk_bytes());
+        self.room.made(client.rights.credential, &reply);
         // A read of the stored state has been checked key by key.
         let declines = client.early.is_refused && cx.stored_state_since().is_none();
         let keeper = if declines || shows_contents { Keeper::Store } else { keeper };
         if may_reveal(cx, (keeper, after)) {
-            return send(cx, client, reply, after);
+            return send(cx, (client, &mut self.room), reply, after);
         }
         match keeper {
             Keeper::Store => cx.need_store(after),
@@ -105,7 +107,7 @@ impl Sessions {
                 let Some(client) = self.all.get_mut(&id) else { continue };
                 while let Some(at) = client.parked.iter().position(|it| may_reveal(cx, it.0)) {
                     let ((_, after), reply) = client.parked.remove(at);
-                    send(cx, client, reply, after);
+                    send(cx, (client, &mut self.room), reply, after);
                 }
             }
         }
@@ -160,12 +162,14 @@ impl Sessions {
             let Some(client) = self.all.get_mut(&id) else { continue };
             for (_, reply) in std::mem::take(&mut client.parked) {
                 client.window.reply_dropped(reply.bulk_bytes());
+                self.room.dropped(client.rights.credential, &reply);
                 client.drop_request(reply.seq, cause, Fate::Unknown, &mut cx.io);
             }
         }
     }
 
     pub(super) fn check_replies(&self, cx: &Context) {
+        self.room.check_invariants(self.all.values().flat_map(|it| &it.parked).map(|it| &it.1));
         for (id, client) in &self.all {
             for (awaited, _) in &client.parked {
                 assert!(!may_reveal(cx, *awaited), "a reply that may leave is still parked");
@@ -199,7 +203,13 @@ pub(super) fn tell_what_is_stored(cx: &mut Context, client: &mut ClientSession) 
 }
 
 /// A reply also renews its client's lease, as of the moment at which it leaves.
-fn send(cx: &mut Context, client: &mut ClientSession, mut reply: Reply, after: Lsn) {
+fn send(
+    cx: &mut Context,
+    (client, room): (&mut ClientSession, &mut ReplyRoom),
+    mut reply: Reply,
+    after: Lsn,
+) {
+    room.sent(client.rights.credential, &reply);
     client.complete_request(reply.seq);
     if client.is_linked() {
         tell_what_is_stored(cx, client);

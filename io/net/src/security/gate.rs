@@ -22,6 +22,9 @@ use crate::{Connection, Error, clock};
 const MISSING: &str = "this cluster wants a credential; get one from `baton credential issue`, \
                        and name its file in --credential or BATON_CREDENTIAL";
 
+/// The longest message that a caller may send, until whoever serves it allows more.
+const HELLO_MAX: usize = 16 << 10;
+
 pub struct Gate {
     acceptor: TlsAcceptor,
     /// Otherwise a caller without a credential may do anything.
@@ -74,7 +77,7 @@ impl Gate {
             false if admitted => (Box::new(socket) as _, Ok(None)),
             false => (Box::new(socket) as _, Err(Error::Refused(MISSING.into()))),
         };
-        let mut connection = Connection::new(transport);
+        let mut connection = Connection::new(transport).limit(HELLO_MAX);
         let hello = connection.recv().await?;
         let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
         match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {

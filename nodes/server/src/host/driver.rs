@@ -2,7 +2,8 @@
 //!
 //! Each **turn** gives the core what has arrived, lets it make one append for all of it, and writes
 //! to each link once. Credentials get equal [`shares`](super::shares) of the time, and so do the links
-//! of each, so a client that floods the shard delays mostly itself.
+//! of each, so a client that floods the shard delays mostly itself. While credentials compete, a turn is
+//! cut into **slices**, and between those the driver looks for a credential that should go first.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -13,13 +14,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_failover::Run;
+use baton_net::clock;
 use baton_net::problems::Kind;
-use baton_net::{Error, Sender, clock};
-use baton_protocol::message::{MESSAGE_MAX, Reply, Request, ToClient, ToShard};
+use baton_protocol::message::{Request, ToShard};
 use baton_protocol::store::StoreOp;
 use baton_protocol::witness::ToWitness;
-use baton_protocol::{Op, Seq, ShardId, Tick};
-use baton_shard::{Canary, Config, Effect, Event, Input, LinkId, Shard, Stop, Task};
+use baton_protocol::{Op, ShardId, Tick};
+use baton_shard::{Canary, Config, Effect, Event, Input, Shard, Stop, Task};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -27,23 +28,19 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
-use super::link::{Inbox, Waiting, flush_all};
+use super::links::{Core, Links};
 use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
-use super::shares::{Shares, Weight, overfull};
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
 use crate::{Node, history, objects, witness};
 
-/// The messages that a link may hand over in one visit.
-const SHARE: usize = 8;
-/// How many ready links are queued for each one that is visited, while credentials compete. A link
-/// gets its credential's turn only once it is queued.
-const LOOKAHEAD: usize = 16;
-/// How often the links' buffers are held against their credentials' limits.
-const WEIGHING: Duration = Duration::from_millis(200);
+/// How often the shard's limits are reviewed, and links are closed that keep too much memory.
+const REVIEW: Duration = Duration::from_millis(200);
 /// How long answers and the store's results may wait for more requests to be taken.
 const TURN: Duration = Duration::from_micros(500);
+/// How long one credential's links are read, or written, before the sockets of others are looked at.
+const SLICE: Duration = Duration::from_micros(20);
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
 /// How long damage is shown after the shard last reported it.
@@ -61,12 +58,10 @@ pub struct Driver {
     /// The tasks that have killed servers.
     fatal: watch::Receiver<Vec<Task>>,
     effects: Vec<Effect>,
-    links: FxHashMap<LinkId, Link>,
-    links_made: u64,
-    inboxes: FuturesUnordered<Waiting>,
-    shares: Shares<Box<Inbox>>,
-    next_weighing: Tick,
-    unflushed: Vec<LinkId>,
+    links: Links,
+    /// When the turn began, if it has slices left.
+    turn_began: Option<Tick>,
+    next_review: Tick,
     peers: FxHashMap<ShardId, peer::Outbox>,
     witnesses: FxHashMap<ShardId, mpsc::Sender<ToWitness>>,
     shards_known: usize,
@@ -84,17 +79,6 @@ pub struct Driver {
     alarm: Tick,
 }
 
-struct Link {
-    sender: Sender<ToClient>,
-    name: String,
-    credential: u64,
-    /// When its buffers were last seen to be empty.
-    last_empty: Tick,
-    unflushed: bool,
-    /// The one request whose latency is being measured, and when it was taken.
-    timed: Option<(Seq, Tick)>,
-}
-
 impl Driver {
     pub fn new(
         node: Arc<Node>,
@@ -110,12 +94,9 @@ impl Driver {
             nonce,
             shard,
             effects: Vec::new(),
-            links: FxHashMap::default(),
-            links_made: 0,
-            inboxes: FuturesUnordered::new(),
-            shares: Shares::new(),
-            next_weighing: Tick(0),
-            unflushed: Vec::new(),
+            links: Links::new(),
+            turn_began: None,
+            next_review: Tick(0),
             peers: FxHashMap::default(),
             witnesses: FxHashMap::default(),
             shards_known: 0,
@@ -170,29 +151,36 @@ impl Driver {
         }
         self.shard.set_room(self.node.room.load(Relaxed));
         self.take_store_results(cx);
-        let more = self.take_commands(cx, commands) | self.visit_links(cx, began + TURN);
-        let wake = self.shard.poll(clock::now(), &mut self.effects);
+        let more = self.take_commands(cx, commands);
+        let slice = if self.links.is_contested() { SLICE } else { TURN };
+        let turn_ends = *self.turn_began.get_or_insert(began) + TURN;
+        let is_cut_short = self.visit_links(cx, turn_ends.min(clock::tick() + slice));
+        let mut wake = Tick(0);
+        if !is_cut_short || clock::tick() >= turn_ends {
+            (wake, self.turn_began) = (self.shard.poll(clock::now(), &mut self.effects), None);
+        }
         if let Err(stop) = self.carry_out() {
-            self.flush();
+            self.links.close_all();
             return Poll::Ready(ControlFlow::Break(stop));
         }
         // The append goes before the answers, which take a system call each.
         let more = more | self.take_store_results(cx);
-        self.flush();
+        self.links.flush(&mut self.shard, if self.links.is_contested() { SLICE } else { REPORT });
+        let more = more | self.links.poll_ready(cx, &self.shard) | self.shard.has_work();
 
         let now = clock::tick();
         if now >= self.next_report || !self.reading.borrow().status.serving {
             self.report(now);
         }
         let wake = wake.min(self.next_report);
+        if more || !self.effects.is_empty() || wake <= now {
+            return Poll::Ready(ControlFlow::Continue(()));
+        }
         if wake < self.alarm || timer.is_elapsed() {
             self.alarm = wake;
             timer.as_mut().reset(Instant::now() + (wake - now));
         }
-        if more || !self.effects.is_empty() || wake <= now || timer.poll(cx).is_ready() {
-            return Poll::Ready(ControlFlow::Continue(()));
-        }
-        Poll::Pending
+        timer.poll(cx).map(ControlFlow::Continue)
     }
 
     fn step(&mut self, input: Input) {
@@ -220,24 +208,9 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Link { mut connection, session, name, rights } => {
-                let credential = rights.credential;
-                if connection.adopt().is_ok() && self.shares.link(credential) {
-                    self.links_made += 1;
-                    let link = LinkId(self.links_made);
-                    let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
-                    self.links.insert(
-                        link,
-                        Link {
-                            sender,
-                            name: name.clone(),
-                            credential,
-                            last_empty: clock::tick(),
-                            unflushed: false,
-                            timed: None,
-                        },
-                    );
-                    self.inboxes.push(Inbox::new(link, credential, receiver).into());
+            Command::Link { mut connection, seat, session, name, rights } => {
+                if connection.adopt().is_ok() {
+                    let link = self.links.add((connection, seat), name.clone(), rights.credential);
                     self.step(Input::Linked { link, session, name, rights });
                 }
             }
@@ -255,104 +228,41 @@ impl Driver {
         }
     }
 
-    /// Returns whether more may be waiting.
+    /// Returns whether the time ran out.
     fn visit_links(&mut self, cx: &mut Context, until: Tick) -> bool {
-        loop {
-            let mut wanted = if self.shares.is_contested() { LOOKAHEAD } else { 1 };
-            while wanted > 0
-                && let Poll::Ready(Some(inbox)) = self.inboxes.poll_next_unpin(cx)
-            {
-                if self.links.contains_key(&inbox.id) {
-                    self.shares.push(inbox.credential, inbox);
-                    wanted -= 1;
-                }
+        let observe = &mut |message: &ToShard, client: &str| {
+            if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = message {
+                self.pending_moves.explain(*dir, format!("asked for by {client}"));
             }
-            let Some(inbox) = self.shares.pop() else { return false };
-            if self.links.contains_key(&inbox.id) {
-                let (credential, began) = (inbox.credential, self.visit(inbox));
-                if self.shares.is_contested() {
-                    self.shares.charge(credential, clock::tick() - began);
-                }
-                if began >= until {
-                    return true;
-                }
-            }
-        }
-    }
-
-    fn remove_link(&mut self, id: LinkId) -> Option<Link> {
-        self.links.remove(&id).inspect(|link| self.shares.unlink(link.credential))
-    }
-
-    fn close_overfull_links(&mut self, now: Tick) {
-        let queued: FxHashMap<_, _> = self.shares.ready().map(|it| (it.id, it.bytes())).collect();
-        let weigh = |(id, link): (&LinkId, &mut Link)| {
-            let bytes = link.sender.buffered() + queued.get(id).unwrap_or(&0);
-            if bytes == 0 {
-                link.last_empty = now;
-            }
-            Weight { bytes, age: now - link.last_empty, credential: link.credential, link: *id }
         };
-        let overfull = overfull(self.links.iter_mut().map(weigh).collect());
+        self.links.poll_ready(cx, &self.shard);
+        self.links
+            .visit(Core { shard: &mut self.shard, effects: &mut self.effects, observe }, until)
+    }
+
+    fn review_memory(&mut self, now: Tick) {
+        self.shard.set_limits(self.node.memory.for_each_of(self.node.shards.lock().len()));
+        let overfull = self.links.overfull(now, &self.shard);
         if !overfull.is_empty() {
             let links = overfull.len();
             tracing::warn!(shard = %self.id, links, "closed links whose credential held too much");
         }
         for id in overfull {
-            self.remove_link(id).inspect(|link| link.sender.close());
+            self.links.close(id, &mut self.shard);
             self.step(Input::Unlinked(id));
         }
-        self.shares.retain(|inbox| self.links.contains_key(&inbox.id));
-    }
-
-    /// Returns the time at which it began.
-    fn visit(&mut self, mut inbox: Box<Inbox>) -> Tick {
-        let (link, now) = (inbox.id, clock::now());
-        for message in std::iter::from_fn(|| inbox.pop()).take(SHARE) {
-            if let ToShard::Request(Request { op: Op::Move { dir, .. }, .. }) = &message {
-                self.pending_moves
-                    .explain(*dir, format!("asked for by {}", self.links[&link].name));
-            } else if let ToShard::Request(request) = &message
-                && let Some(link) = self.links.get_mut(&link)
-            {
-                link.timed.get_or_insert((request.seq, now.tick));
-            }
-            self.shard.step(now, Input::Client { link, message }, &mut self.effects);
-        }
-        match &inbox.end {
-            Some(why) if inbox.is_empty() => {
-                let name = self.remove_link(link).map(|link| link.name);
-                if let Error::Junk | Error::TooLong(_) = why {
-                    tracing::warn!(shard = %self.id, client = name, %why, "closed a link");
-                }
-                self.step(Input::Unlinked(link));
-            }
-            _ => self.inboxes.push(inbox.into()),
-        }
-        now.tick
     }
 
     fn carry_out(&mut self) -> Result<(), Stop> {
         let (mut effects, now) = (std::mem::take(&mut self.effects), clock::tick());
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send { link: id, message } => {
-                    let Some(link) = self.links.get_mut(&id) else { continue };
-                    if let ToClient::Reply(Reply { seq, .. })
-                    | ToClient::Redirect { seq, .. }
-                    | ToClient::Parked { seq, kept: false } = message
-                        && let Some((_, taken)) = link.timed.take_if(|(timed, _)| *timed == seq)
-                    {
-                        self.node.waits.requests.record(now - taken);
-                    }
-                    link.sender.queue(&message);
-                    if !std::mem::replace(&mut link.unflushed, true) {
-                        self.unflushed.push(id);
+                Effect::Send { link, message } => {
+                    if let Some(took) = self.links.queue(link, &message, now) {
+                        self.node.waits.requests.record(took);
                     }
                 }
-                Effect::Close(link) => {
-                    self.remove_link(link).iter().for_each(|link| link.sender.close());
-                }
+                Effect::Close(link) => self.links.close(link, &mut self.shard),
                 Effect::Peer { to, message } => {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
                     self.peers.entry(to).or_insert_with(speak).send(message);
@@ -393,15 +303,6 @@ impl Driver {
         Ok(())
     }
 
-    fn flush(&mut self) {
-        let unflushed = self.unflushed.drain(..).filter_map(|id| {
-            let link = self.links.get_mut(&id)?;
-            link.unflushed = false;
-            Some(link.sender.clone())
-        });
-        flush_all(&unflushed.collect::<Vec<_>>());
-    }
-
     fn report(&mut self, now: Tick) {
         let status = self.shard.status(clock::now());
         let before = self.reading.borrow().status.clone();
@@ -410,9 +311,9 @@ impl Driver {
             return;
         }
         self.next_report = now + REPORT;
-        if now >= self.next_weighing {
-            self.next_weighing = now + WEIGHING;
-            self.close_overfull_links(now);
+        if now >= self.next_review {
+            self.next_review = now + REVIEW;
+            self.review_memory(now);
         }
         if status.overdue_flushes > 0 && !std::mem::replace(&mut self.awaits_canary, true) {
             let canary = self.node.main.spawn(canary::send(self.node.clone()));

@@ -3,6 +3,7 @@
 mod canary;
 mod driver;
 mod link;
+mod links;
 mod meter;
 mod peer;
 mod pending_moves;
@@ -23,6 +24,7 @@ use tokio::time::timeout;
 pub use watchdog::record_last_task;
 
 use crate::Node;
+use crate::memory::Seat;
 
 const COMMANDS_MAX: usize = 1024;
 /// How long a caller may wait for a shard that is still claiming, before it is sent elsewhere.
@@ -31,6 +33,7 @@ const CLAIMING: Duration = Duration::from_millis(500);
 pub enum Command {
     Link {
         connection: Connection,
+        seat: Seat,
         session: SessionId,
         name: String,
         rights: Rights,
@@ -69,7 +72,7 @@ impl Hosted {
             succeeds: Some(succeeds),
             sighting,
             leases: node.dialer.cluster().leases,
-            limits: node.limits,
+            limits: node.memory.for_each_of(1),
             permit_key: node.permit_key,
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);

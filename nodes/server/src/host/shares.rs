@@ -1,4 +1,4 @@
-//! Each credential's share of a shard's links, of their buffers and of its thread.
+//! Each credential's share of a shard's thread.
 //!
 //! Links cost nothing to make, so it would not do to give each the same time. Credentials get equal
 //! time, and each passes its own round its links. One that is alone gets all of it.
@@ -6,26 +6,37 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// The most links that one credential may have to one shard.
-const LINKS_MAX: usize = 16_384;
-/// What one credential's links may hold for a moment. It is a full window of replies for each mount
-/// of a large farm, since all of them may ask for the same listing at once.
-const PASSING_BYTES_MAX: usize = 4 << 30;
-/// What those of them may hold that have not been empty for a while.
-const LINGERING_BYTES_MAX: usize = 256 << 20;
-const LINGERING: Duration = Duration::from_secs(10);
+/// How much time a credential can save up by being idle. It is enough for a few requests and their
+/// answers, which therefore go before all of a flood.
+const SAVINGS_MAX: Duration = Duration::from_micros(200);
+
+/// What a link waits for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Chore {
+    /// To be read, and to hand its messages to the shard.
+    Visit,
+    Flush,
+    /// Room for a long message.
+    Admit,
+}
 
 struct Share<T> {
     links: usize,
-    /// Its links that have something to say, in the order in which they became ready.
-    ready: VecDeque<T>,
+    /// For each kind of chore, the links that wait for it, in order.
+    queues: [VecDeque<T>; 3],
     /// How much of the thread's time it has had.
     used: Duration,
 }
 
+impl<T> Share<T> {
+    fn wants(&self, chore: Chore) -> bool {
+        !self.queues[chore as usize].is_empty()
+    }
+}
+
 pub struct Shares<T> {
     by_credential: BTreeMap<u64, Share<T>>,
-    /// What the last credential to be served had used. Nobody saves up time by being idle.
+    /// The most that any credential had used when it was chosen.
     floor: Duration,
 }
 
@@ -34,13 +45,9 @@ impl<T> Shares<T> {
         Shares { by_credential: BTreeMap::new(), floor: Duration::ZERO }
     }
 
-    /// Returns false if the credential has too many links.
-    pub fn link(&mut self, credential: u64) -> bool {
-        let new = || Share { links: 0, ready: VecDeque::new(), used: Duration::ZERO };
-        let share = self.by_credential.entry(credential).or_insert_with(new);
-        let has_room = share.links < LINKS_MAX;
-        share.links += usize::from(has_room);
-        has_room
+    pub fn link(&mut self, credential: u64) {
+        let new = || Share { links: 0, queues: Default::default(), used: Duration::ZERO };
+        self.by_credential.entry(credential).or_insert_with(new).links += 1;
     }
 
     pub fn unlink(&mut self, credential: u64) {
@@ -55,55 +62,39 @@ impl<T> Shares<T> {
         self.by_credential.len() > 1
     }
 
-    pub fn push(&mut self, credential: u64, ready: T) {
-        if let Some(share) = self.by_credential.get_mut(&credential) {
-            share.used = share.used.max(self.floor);
-            share.ready.push_back(ready);
-        }
+    pub fn push(&mut self, credential: u64, chore: Chore, link: T) {
+        let share = self.by_credential.get_mut(&credential).expect("it has a link");
+        share.used = share.used.max(self.floor.saturating_sub(SAVINGS_MAX));
+        share.queues[chore as usize].push_back(link);
     }
 
-    /// The next link of the credential that has had least.
-    pub fn pop(&mut self) -> Option<T> {
-        let waiting = self.by_credential.values_mut().filter(|share| !share.ready.is_empty());
-        let share = waiting.min_by_key(|share| share.used)?;
-        self.floor = share.used;
-        share.ready.pop_front()
+    /// How many of the credential's links wait for this.
+    pub fn count(&self, credential: u64, chore: Chore) -> usize {
+        self.by_credential.get(&credential).map_or(0, |share| share.queues[chore as usize].len())
+    }
+
+    /// The credential that has had least, of those that wait for this and that `may`. Links are not
+    /// visited while their credential's answers wait to be flushed.
+    pub fn next(&mut self, chore: Chore, may: impl Fn(u64) -> bool) -> Option<u64> {
+        let is_due =
+            |it: &Share<T>| it.wants(chore) && !(chore == Chore::Visit && it.wants(Chore::Flush));
+        let due = self.by_credential.iter().filter(|(of, share)| is_due(share) && may(**of));
+        let (credential, share) = due.min_by_key(|(_, share)| share.used)?;
+        self.floor = self.floor.max(share.used);
+        Some(*credential)
+    }
+
+    pub fn pop(&mut self, credential: u64, chore: Chore) -> Option<T> {
+        self.by_credential.get_mut(&credential)?.queues[chore as usize].pop_front()
     }
 
     pub fn charge(&mut self, credential: u64, time: Duration) {
         self.by_credential.entry(credential).and_modify(|share| share.used += time);
     }
 
-    pub fn ready(&self) -> impl Iterator<Item = &T> {
-        self.by_credential.values().flat_map(|share| &share.ready)
+    pub fn is_idle(&self) -> bool {
+        !self.by_credential.values().any(|it| it.wants(Chore::Visit) || it.wants(Chore::Flush))
     }
-
-    pub fn retain(&mut self, keeps: impl Fn(&T) -> bool) {
-        self.by_credential.values_mut().for_each(|share| share.ready.retain(&keeps));
-    }
-}
-
-/// What one link holds of messages that are on their way in or out.
-pub struct Weight<L> {
-    pub bytes: usize,
-    /// For how long it has held some.
-    pub age: Duration,
-    pub credential: u64,
-    pub link: L,
-}
-
-/// The links to close so that each credential is within its limits. The fullest go first.
-pub fn overfull<L>(mut links: Vec<Weight<L>>) -> Vec<L> {
-    links.retain(|link| link.bytes > 0);
-    links.sort_unstable_by_key(|link| link.bytes);
-    let mut totals = BTreeMap::<(u64, bool), usize>::new();
-    let is_over = |Weight { bytes, age, credential, link }| {
-        let lingers = age >= LINGERING;
-        let total = totals.entry((credential, lingers)).or_default();
-        *total += bytes;
-        (*total > if lingers { LINGERING_BYTES_MAX } else { PASSING_BYTES_MAX }).then_some(link)
-    };
-    links.into_iter().filter_map(is_over).collect()
 }
 
 #[cfg(test)]
@@ -113,39 +104,27 @@ mod tests {
     #[test]
     fn credentials_get_equal_time_however_many_links_they_have_and_however_long_they_were_idle() {
         let (mut shares, mut used) = (Shares::new(), [0u64; 2]);
-        let mut serve = |shares: &mut Shares<u64>| {
-            let credential = shares.pop().unwrap();
+        let mut serve = |shares: &mut Shares<()>| {
+            let credential = shares.next(Chore::Visit, |_| true).unwrap();
+            shares.pop(credential, Chore::Visit).unwrap();
             let micros = [100, 10][credential as usize];
             used[credential as usize] += micros;
             shares.charge(credential, Duration::from_micros(micros));
-            shares.push(credential, credential);
+            shares.push(credential, Chore::Visit, ());
             used
         };
-        assert!(shares.link(1));
-        while shares.link(0) {
-            shares.push(0, 0);
+        shares.link(1);
+        for _ in 0..16_384 {
+            shares.link(0);
+            shares.push(0, Chore::Visit, ());
         }
-        assert_eq!(shares.ready().count(), LINKS_MAX);
         let [alone, _] = (0..1000).map(|_| serve(&mut shares)).fold([0; 2], |_, used| used);
 
-        shares.push(1, 1);
+        shares.push(1, Chore::Visit, ());
         let [many, one] = (0..1100).map(|_| serve(&mut shares)).fold([0; 2], |_, used| used);
-        assert!((many - alone).abs_diff(one) <= 200, "{many} {one}");
-    }
-
-    #[test]
-    fn only_the_largest_links_of_a_credential_that_is_over_its_limit_are_closed() {
-        let weight = |megabytes: usize, age, credential, link| Weight {
-            bytes: megabytes << 20,
-            age,
-            credential,
-            link,
-        };
-        let mut links = Vec::from_iter((0..4000).map(|_| weight(1, Duration::ZERO, 0, "a wave")));
-        links.push(weight(100, Duration::ZERO, 0, "beyond the wave"));
-        links.push(weight(200, LINGERING, 0, "deaf"));
-        links.push(weight(100, LINGERING, 0, "slow"));
-        links.push(weight(200, LINGERING, 1, "another's"));
-        assert_eq!(overfull(links), ["beyond the wave", "deaf"]);
+        assert!(
+            (many - alone + SAVINGS_MAX.as_micros() as u64).abs_diff(one) <= 200,
+            "{many} {one}"
+        );
     }
 }
