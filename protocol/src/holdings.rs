@@ -1,7 +1,7 @@
 //! How credentials share something of which there is only so much, such as memory.
 //!
-//! A credential may take more for as long as it holds less than is still free. So one that is alone
-//! gets half, any number of them stay within the limit together, and some is left for a newcomer.
+//! A credential may have half at most, and no more than three times what is still free. So any number
+//! of them stay within the limit together, and each leaves some for the next.
 
 use std::collections::BTreeMap;
 
@@ -21,14 +21,15 @@ impl Holdings {
         self.total
     }
 
-    /// A credential that holds nothing always has room, so that others cannot shut it out.
     pub fn has_room(&self, credential: u64, limit: usize) -> bool {
-        self.of(credential) < limit.saturating_sub(self.total).max(1)
+        self.of(credential) < limit.div_ceil(2) && self.has_reserve(credential, limit)
     }
 
-    /// A laxer rule, by which a credential that is alone gets three quarters.
+    /// The second rule alone, which gives a lone credential three quarters. One that holds nothing
+    /// always passes, so that others cannot shut it out.
     pub fn has_reserve(&self, credential: u64, limit: usize) -> bool {
-        self.of(credential) / 3 < limit.saturating_sub(self.total) || self.of(credential) == 0
+        let held = self.of(credential);
+        held == 0 || held / 3 < limit.saturating_sub(self.total)
     }
 
     /// The caller has asked whether there is room, or cannot do without.
@@ -68,12 +69,12 @@ mod tests {
                 holdings.take(credential, 1);
             }
         }
-        assert_eq!([0, 1, 2, 3].map(|it| holdings.of(it)), [800, 400, 200, 100]);
+        assert_eq!([0, 1, 2, 3].map(|it| holdings.of(it)), [800, 600, 150, 38]);
         holdings.take(4, 1);
         assert!(holdings.has_room(4, 1600));
 
         holdings.give_back(0, 800);
         assert!(holdings.has_room(1, 1600));
-        assert_eq!(holdings.total(), 701);
+        assert_eq!(holdings.total(), 789);
     }
 }

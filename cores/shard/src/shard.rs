@@ -102,9 +102,10 @@ impl Shard {
         self.cx.set_limits(limits);
     }
 
-    /// One of the credential's links had so many bytes that its socket had not taken, and now has so many.
-    pub fn count_unsent(&mut self, credential: u64, before: usize, now: usize) {
-        self.clients.sessions.room_mut().count_unsent(credential, before, now);
+    /// The memory of the messages that the link's socket has not taken. No more replies are made for
+    /// a link, or for a credential, that has too much of it.
+    pub fn set_unsent(&mut self, link: LinkId, bytes: usize) {
+        self.clients.sessions.set_unsent(&mut self.cx, link, bytes);
     }
 
     pub fn has_room_for_replies(&self, credential: u64) -> bool {
@@ -220,6 +221,7 @@ impl Shard {
             self.exporter.send_bundles(&mut self.cx, &mut self.clients);
             self.importer.acknowledge(&mut self.cx, &mut self.routing);
             self.routing.announce(&mut self.cx);
+            self.cx.waiting.review_some(now.tick, 4 * interval);
             self.run();
             self.resignation.advance(&mut self.cx, &mut self.clients);
             self.cx.poll_log();
@@ -227,8 +229,9 @@ impl Shard {
         out.append(&mut self.cx.io.effects);
         self.cx.budget.begin_turn();
         self.cx.waiting.begin_turn();
-        self.clients.sessions.room_mut().begin_turn();
-        if self.has_work() {
+        self.clients.sessions.begin_turn();
+        if self.has_work() || matches!(self.stage, Stage::Running) && self.cx.waiting.is_reviewing()
+        {
             return now.tick;
         }
         let sooner =
@@ -478,7 +481,7 @@ impl Shard {
             let turn = self.cx.timing().rename_turn() + 8 * self.cx.log.latency;
             self.clients.renames.skip_absent(turn, self.cx.now());
             self.clients.locks.pass_over_absent(&mut self.cx, &mut self.clients.sessions);
-            self.cx.waiting.wake_all();
+            self.cx.waiting.begin_review(self.cx.now());
         }
         self.clients.caps.shed(&mut self.cx, &mut self.clients.sessions);
         self.run();

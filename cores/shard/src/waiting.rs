@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
+use std::time::Duration;
 
 use baton_protocol::message::{Cap, Request, Rights};
 use baton_protocol::{Error, Id, SessionId, Tick};
@@ -18,6 +19,9 @@ use crate::ids::{ClientId, Window};
 use crate::interface::LinkId;
 use crate::quarantine::{Action, Task};
 use crate::state::{Call, ServiceTime};
+
+/// How many pieces of parked work a turn tries again for no reason, unless the review is behind.
+const REVIEWED_PER_TURN: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {
@@ -36,7 +40,7 @@ pub enum Wait {
     Move,
     /// For the leases that a predecessor may have given to run out.
     Grace,
-    /// For the client to acknowledge the replies that fill its window.
+    /// For the client to acknowledge the replies that fill its window, or for its socket to take them.
     Ack(ClientId),
     /// For sockets to take some of the replies that this credential's links have been given.
     Room(u64),
@@ -164,6 +168,17 @@ pub struct Waiting {
     started: BTreeSet<MaintenanceJob>,
     parked: BTreeMap<Wait, VecDeque<Work>>,
     pub ready: VecDeque<Work>,
+    review: Review,
+}
+
+/// A pass over all parked work. It is spread over many turns, since a flood can park thousands of requests.
+#[derive(Default)]
+struct Review {
+    /// How much of the work under each wait is still to be woken.
+    left: VecDeque<(Wait, usize)>,
+    woken: usize,
+    total: usize,
+    began: Tick,
 }
 
 impl Waiting {
@@ -244,6 +259,40 @@ impl Waiting {
         self.wake(Wait::Turn);
     }
 
+    /// Begins to wake all that is parked, unless that is under way.
+    pub fn begin_review(&mut self, now: Tick) {
+        if !self.is_reviewing() {
+            self.parked.retain(|_, work| !work.is_empty());
+            let left = VecDeque::from_iter(self.parked.iter().map(|(wait, it)| (*wait, it.len())));
+            let total = left.iter().map(|(_, count)| count).sum();
+            self.review = Review { left, woken: 0, total, began: now };
+        }
+    }
+
+    /// Wakes a few more, and enough for the review to be over within `period`.
+    pub fn review_some(&mut self, now: Tick, period: Duration) {
+        if !self.is_reviewing() {
+            return;
+        }
+        let Review { woken, total, began, .. } = self.review;
+        let due = (total as f64 * (now - began).div_duration_f64(period)) as usize;
+        let goal = due.max(woken + REVIEWED_PER_TURN);
+        while self.review.woken < goal
+            && let Some((wait, left)) = self.review.left.pop_front()
+        {
+            let count = left.min(goal - self.review.woken);
+            self.wake_some(wait, count);
+            self.review.woken += count;
+            if count < left {
+                self.review.left.push_front((wait, left - count));
+            }
+        }
+    }
+
+    pub fn is_reviewing(&self) -> bool {
+        !self.review.left.is_empty()
+    }
+
     pub fn wake_all(&mut self) {
         self.ready.extend(std::mem::take(&mut self.parked).into_values().flatten());
     }
@@ -256,5 +305,26 @@ impl Waiting {
 
     pub fn iter(&self) -> impl Iterator<Item = &Work> {
         self.parked.values().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_review_wakes_a_few_in_each_turn_and_all_within_its_period() {
+        let (mut waiting, period) = (Waiting::default(), Duration::from_secs(1));
+        for wait in [Wait::Move, Wait::Grace].repeat(500) {
+            waiting.park(wait, Work::Maintenance(MaintenanceJob::Reap(Id::ROOT)));
+        }
+        waiting.begin_review(Tick(0));
+        let mut woken_after = |time| {
+            waiting.review_some(Tick(0) + time, period);
+            waiting.ready.len()
+        };
+        let woken = [Duration::ZERO, period * 3 / 4, period].map(&mut woken_after);
+        assert_eq!(woken, [REVIEWED_PER_TURN, 750, 1000]);
+        assert!(!waiting.is_reviewing());
     }
 }

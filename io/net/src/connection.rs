@@ -22,10 +22,12 @@ use crate::transport::Transport;
 use crate::{Error, clock};
 
 const LENGTH: usize = 4;
+/// The most that one read of the socket takes.
+const SCRATCH: usize = 32 << 10;
 /// What an idle buffer may keep. A process holds up to 20,000 connections.
 const IDLE_BYTES: usize = 1024;
 /// The other end gets to send this much, until [`Connection::limit`] allows more.
-const GREETING_MAX: usize = 256 << 10;
+pub(crate) const GREETING_MAX: usize = 256 << 10;
 /// Senders bound their own backlogs. The connection is broken only if the other end has stopped
 /// reading: more than this waits for it, and it has taken nothing for [`STALL`].
 const BACKLOG_MAX: usize = 16 << 20;
@@ -35,7 +37,7 @@ pub struct Connection {
     /// `None` once closed.
     transport: Option<Box<dyn Transport>>,
     message_max: usize,
-    /// The most that one flush writes.
+    /// The most that is written, or read, at one go.
     pace: usize,
     inbox: Buffer,
     outbox: Buffer,
@@ -93,8 +95,8 @@ impl Connection {
         self
     }
 
-    /// A flush writes no more than this, and wakes the receiver to go on later. So a long backlog
-    /// does not keep the thread from other connections.
+    /// After writing or reading this much, it wakes the receiver to go on later. So a long backlog or
+    /// a long message does not keep the thread from other connections.
     pub fn pace(mut self, bytes: usize) -> Connection {
         self.pace = bytes;
         self
@@ -152,8 +154,7 @@ impl Connection {
         let mut allowed = self.pace;
         while let unsent @ [_, ..] = self.outbox.unread() {
             if allowed == 0 {
-                cx.waker().wake_by_ref();
-                return Poll::Pending;
+                return go_on_later(cx);
             }
             let piece = &unsent[..unsent.len().min(allowed)];
             let written = ready!(transport.as_mut().poll_write(cx, piece))?;
@@ -188,23 +189,25 @@ impl Connection {
     /// Reads until so many bytes are at hand.
     fn poll_fill(&mut self, cx: &mut Context, wanted: usize) -> Poll<Result<(), Error>> {
         self.waker.clone_from(cx.waker());
+        let mut allowed = self.pace;
         while self.inbox.unread().len() < wanted {
+            if allowed == 0 {
+                return go_on_later(cx);
+            }
             // What a dying peer sent last can still be read, so the read reports the failure.
             let _ = self.poll_flush(cx);
-            let mut scratch = [MaybeUninit::uninit(); 32 << 10];
+            let mut scratch = [MaybeUninit::uninit(); SCRATCH];
             let mut read = ReadBuf::uninit(&mut scratch);
             let transport = self.transport.as_mut().ok_or(Error::Closed)?;
             ready!(Pin::new(transport).poll_read(cx, &mut read))?;
             if read.filled().is_empty() {
                 return Poll::Ready(Err(Error::Closed));
             }
-            // Doubling would give a long message up to twice the room that was counted for it.
-            let bytes = &mut self.inbox.bytes;
-            let needed = (self.inbox.consumed + wanted).min(2 * bytes.len());
-            if bytes.capacity() < bytes.len() + read.filled().len() {
-                bytes.reserve_exact(needed.saturating_sub(bytes.len()) + read.filled().len());
-            }
-            bytes.extend_from_slice(read.filled());
+            // A long message gets all of its room at once, so that it is not copied as it grows.
+            let missing = wanted - self.inbox.unread().len();
+            self.inbox.bytes.reserve(if missing > SCRATCH { missing + SCRATCH } else { 0 });
+            self.inbox.bytes.extend_from_slice(read.filled());
+            allowed = allowed.saturating_sub(read.filled().len());
             self.silence.iter().for_each(|silence| silence.heard());
         }
         Poll::Ready(Ok(()))
@@ -214,6 +217,11 @@ impl Connection {
         (self.transport, self.inbox, self.outbox) = Default::default();
         self.waker.wake_by_ref();
     }
+}
+
+fn go_on_later<T>(cx: &mut Context) -> Poll<T> {
+    cx.waker().wake_by_ref();
+    Poll::Pending
 }
 
 /// Never blocks and never fails: a broken connection shows at its [`Receiver`].

@@ -24,8 +24,7 @@ pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
 const EVICTION: Duration = Duration::from_millis(1500);
 const CLIENT_NAME_MAX: usize = 255;
-/// The longest request of an operator or a gateway.
-const ADMIN_REQUEST_MAX: usize = 256 << 10;
+const REPORT_MAX: usize = 16 << 10;
 
 pub async fn run(node: Arc<Node>, gate: Arc<Gate>, listener: TcpListener) {
     let places = node.memory.greetings();
@@ -114,18 +113,18 @@ async fn serve(
             node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
         }
         Purpose::Blocks => {
-            let _seat = node.seats.take(rights.credential)?;
+            let _seat = node.seats.take_for_blocks(rights.credential)?;
             drop(place);
             node.gateway.serve(connection, Caller::from(rights)).await
         }
         Purpose::Report => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
+            connection = connection.limit(REPORT_MAX);
             node.problems.record_from_client(&timeout(GREETING, connection.recv()).await??);
             timeout(GREETING, connection.send(&())).await?
         }
         Purpose::Admin => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
-            connection = connection.limit(ADMIN_REQUEST_MAX);
             let request = timeout(GREETING, connection.recv()).await??;
             let reply = answer(node, request).await;
             timeout(GREETING, connection.send(&reply)).await?

@@ -116,7 +116,7 @@ impl GatewayProcess {
         let is_ours = hello.cluster == Some(self.dialer.cluster().id);
         match hello.purpose {
             Purpose::Blocks if is_ours => {
-                let _seat = self.seats.take(rights.credential)?;
+                let _seat = self.seats.take_for_blocks(rights.credential)?;
                 drop(place);
                 self.gateway.serve(connection, Caller::from(rights)).await
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use baton_gateway::Limits as GatewayLimits;
+use baton_net::Error;
 use baton_protocol::Holdings;
 use baton_shard::Limits;
 use parking_lot::Mutex;
@@ -86,22 +87,35 @@ pub struct Seats {
 }
 
 /// It is given back when this is dropped.
-pub struct Seat(Arc<Mutex<Holdings>>, u64);
+pub struct Seat {
+    taken: Arc<Mutex<Holdings>>,
+    credential: u64,
+    width: usize,
+}
 
 impl Seats {
-    pub fn take(&self, credential: u64) -> Result<Seat, baton_net::Error> {
+    pub fn take(&self, credential: u64) -> Result<Seat, Error> {
+        self.take_some(credential, 1)
+    }
+
+    /// A link for blocks can also have a thousand calls that wait for buffers.
+    pub fn take_for_blocks(&self, credential: u64) -> Result<Seat, Error> {
+        self.take_some(credential, 2)
+    }
+
+    fn take_some(&self, credential: u64, width: usize) -> Result<Seat, Error> {
         let mut taken = self.taken.lock();
         if !taken.has_reserve(credential, self.limit) {
             let why = "its credential has all the connections that --memory allows";
-            return Err(baton_net::Error::Refused(why.into()));
+            return Err(Error::Refused(why.into()));
         }
-        taken.take(credential, 1);
-        Ok(Seat(self.taken.clone(), credential))
+        taken.take(credential, width);
+        Ok(Seat { taken: self.taken.clone(), credential, width })
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.0.lock().give_back(self.1, 1);
+        self.taken.lock().give_back(self.credential, self.width);
     }
 }

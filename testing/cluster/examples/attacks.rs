@@ -8,47 +8,11 @@
 
 use std::time::{Duration, Instant};
 
-use baton_protocol::Id;
-use baton_protocol::codec::{decode, encode};
-use baton_protocol::message::ToShard;
-use baton_testing::{Attacker, Clients, Cluster, Load, eventually};
+use baton_testing::{ATTACKS, Attacker, Clients, Cluster, Load};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const ROUNDS: usize = 6;
 const SPELL: Duration = Duration::from_millis(1500);
-
-type Attack = fn(&mut Attacker, Id);
-
-const ATTACKS: [(&str, &str, Attack); 7] = [
-    ("no flush", "read-write", |thief, file| thief.sit_on(file)),
-    ("parked requests", "read-write", |thief, file| {
-        thief.sit_on(file);
-        eventually("the thief has its hold", || thief.progress() > 0);
-        thief.park_requests(file, 40);
-    }),
-    ("shared locks", "read-only", |thief, file| thief.flood_with_locks(file, 4)),
-    ("reads", "read-only", |thief, file| thief.flood_with_reads(file, 200)),
-    ("changes", "read-write", |thief, file| thief.flood_with_changes(file, 200)),
-    ("never listens", "read-write", |thief, file| thief.ask_and_never_listen(file, 100)),
-    ("fuzzer", "root-squashed", |thief, _| fuzz(thief)),
-];
-
-/// Each session tells the fuzzer's story, and mutates every other request. One that no longer
-/// decodes would only close the link, so it is left out.
-fn fuzz(thief: &mut Attacker) {
-    thief.run(8, |mut session| async move {
-        let mut rng = fastrand::Rng::new();
-        for request in baton_fuzz::honest_requests() {
-            let mutated = decode::<ToShard>(&baton_fuzz::mutate(&mut rng, encode(request)));
-            session.sender.send(mutated.as_ref().ok().filter(|_| rng.bool()).unwrap_or(request));
-            session.count_progress();
-            if let Ok(answer) = tokio::time::timeout(SPELL / 100, session.receiver.recv()).await {
-                answer?;
-            }
-        }
-        Ok(())
-    });
-}
 
 #[derive(Default)]
 struct Times {

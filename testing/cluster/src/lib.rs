@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-pub use attacks::{Attacker, Session};
+pub use attacks::{ATTACKS, Attack, Attacker, Session};
 use baton_net::admin::Status;
 pub use binary::{binary, use_own_build};
 pub use clients::{Clients, Writers};

@@ -5,16 +5,22 @@ use std::fs;
 use std::time::Duration;
 
 use baton_protocol::Id;
-use baton_testing::{Attacker, Clients, Cluster, Load, eventually};
-use futures::StreamExt;
+use baton_testing::{ATTACKS, Attack, Attacker, Clients, Cluster, Load, eventually};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 
 const MIB: u64 = 1 << 20;
+const MEMORY: u64 = 384 * MIB;
 const EVICTED: &str = "evicted a client that would not flush";
 const READ_LEASE: Duration = Duration::from_secs(1);
 const WRITE_LEASE: Duration = Duration::from_secs(4);
 
 fn guarded() -> baton_testing::Builder {
     Cluster::builder().servers(1).mounts(0).tls()
+}
+
+fn bounded() -> baton_testing::Builder {
+    guarded().env("BATON_MEMORY", &MEMORY.to_string())
 }
 
 /// Returns polite clients, and a file of theirs.
@@ -87,11 +93,85 @@ fn the_requests_of_many_sessions_that_wait_take_only_their_credentials_share_of_
 
 #[test]
 fn the_links_of_a_credential_that_never_reads_its_answers_are_closed_when_they_hold_too_much() {
-    let cluster = guarded().start();
+    let cluster = bounded().start();
     let (polite, file) = victims(&cluster);
     let mut thief = Attacker::with(&cluster, "read-write");
     thief.ask_and_never_listen(file, 100);
     eventually("most links are closed", || thief.progress() > 50);
     assert!(cluster.log("server-0").contains("closed links whose credential held too much"));
+    assert_serves(&polite);
+}
+
+/// Each attack is made with so many credentials at once, and a polite client is served meanwhile.
+fn assert_stays_within_memory(
+    attacks: &[(&str, &str, Attack)],
+    credentials: usize,
+    gateways: usize,
+) {
+    let cluster = bounded().gateways(gateways).start();
+    let (polite, _) = victims(&cluster);
+    // The fuzzer's story names the first few inodes that a shard draws, so those go to others.
+    let paths = polite.client().paths();
+    polite.run(try_join_all((0..50).map(|it| paths.mkdir_all(format!("/shot/{it}")))));
+    let attacks = Vec::from_iter(attacks.iter().cycle().take(attacks.len() * credentials));
+    let mut thieves = Vec::from_iter(attacks.iter().map(|it| Attacker::with(&cluster, it.1)));
+    let files =
+        Vec::from_iter((0..attacks.len()).map(|it| Load::new(&polite).file_in(&format!("/{it}"))));
+    for (((.., attack), thief), file) in attacks.iter().zip(&mut thieves).zip(files) {
+        attack(thief, file);
+    }
+    for number in 0..3 {
+        std::thread::sleep(Duration::from_secs(1));
+        let path = format!("/polite-{number}");
+        polite.run(polite.client().paths().write(&path, "pixels".into()));
+        assert_eq!(polite.run(polite.client().paths().read(&path)), "pixels");
+    }
+    let names = Vec::from_iter(attacks.iter().map(|it| it.0));
+    for process in &["server-0", "gateway-0"][..=gateways] {
+        let peak = cluster.peak_memory(process);
+        println!("{process} took {} MiB under {names:?}", peak / MIB);
+        assert!(peak <= MEMORY);
+    }
+}
+
+#[test]
+fn a_server_stays_within_its_memory_under_each_attack_by_three_credentials() {
+    ATTACKS.chunks(1).for_each(|attack| assert_stays_within_memory(attack, 3, 0));
+}
+
+#[test]
+fn servers_and_gateways_stay_within_their_memory_under_all_attacks_at_once() {
+    [0, 1].into_iter().for_each(|gateways| assert_stays_within_memory(&ATTACKS, 1, gateways));
+}
+
+/// The answers together are many times the room that there is for them.
+#[test]
+fn a_farm_that_asks_for_one_large_listing_at_once_gets_it_and_loses_no_link() {
+    const NAMES: usize = 2000;
+    let cluster = bounded().start();
+    let (farm, _) = victims(&cluster);
+    let paths = farm.client().paths();
+    let make = |it| paths.write(format!("/shot/{it:0250}"), Default::default());
+    farm.run(futures::stream::iter(1..NAMES).map(make).buffer_unordered(64).try_collect::<()>());
+
+    let mounts = Vec::from_iter((0..200).map(|_| farm.client().paths()));
+    let listings = farm.run(try_join_all(mounts.iter().map(|it| it.list("/shot"))));
+    assert!(listings.iter().all(|names| names.len() == NAMES));
+    assert!(!cluster.log("server-0").contains("closed links"));
+    assert!(cluster.peak_memory("server-0") <= MEMORY);
+}
+
+#[test]
+fn the_connections_of_several_credentials_are_bounded_together_and_leave_room_for_another() {
+    let cluster = bounded().start();
+    let (polite, _) = victims(&cluster);
+    let thieves = [(); 2].map(|()| {
+        let mut thief = Attacker::with(&cluster, "read-only");
+        thief.open_idle_links(1000);
+        eventually("the links are open", || thief.progress() > 0);
+        thief
+    });
+    let [first, second] = thieves.each_ref().map(Attacker::progress);
+    assert!(first < 500 && second < first / 2, "{first} and {second} links");
     assert_serves(&polite);
 }

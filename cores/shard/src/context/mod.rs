@@ -307,6 +307,10 @@ impl Context {
         }
     }
 
+    pub fn hurry_log(&mut self, lsn: Lsn) {
+        self.log.0.hurry(lsn);
+    }
+
     pub fn witness_said(&mut self, message: FromWitness) {
         self.log.0.witness_said(self.now.tick, message, self.config.timing());
     }

@@ -152,6 +152,8 @@ pub struct Log {
     open_since: Option<Tick>,
     /// Something waits for the store to have the edits up to this one.
     needed: Lsn,
+    /// One of the open edits comes from a credential that has no part in the load.
+    is_hurried: bool,
     pub witnesses: Witnesses,
     /// A long group, of which some parts have been appended.
     unfinished: Option<Group>,
@@ -183,6 +185,11 @@ impl Log {
 
     pub fn need(&mut self, lsn: Lsn) {
         self.needed = self.needed.max(lsn);
+    }
+
+    /// If this edit is still open, its append need not wait for those in flight, however large they are.
+    pub fn hurry(&mut self, lsn: Lsn) {
+        self.is_hurried |= lsn.0 + self.open.len() as u64 > self.latest.0;
     }
 
     pub fn confirm_claim_after(&mut self, then: Tick) -> bool {
@@ -307,6 +314,7 @@ impl Log {
             Some(_) if is_idle || self.in_flight.len() as u64 == PIPELINE => None,
             // The parts of a long group gain nothing by waiting for one another.
             Some(_) if self.unfinished.is_some() => Some(Tick(0)),
+            Some(_) if self.is_hurried => Some(Tick(0)),
             Some(_) if self.latest.0 - self.durable.0 > OVERLAP_EDITS => None,
             // A timer is a millisecond late, which a lone client would pay after each `close`.
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
@@ -381,7 +389,7 @@ impl Log {
 
     fn close_group(&mut self, now: Tick, state: &State) -> (Group, Vec<Edit>) {
         self.close_batch(now, state);
-        (self.open_bytes, self.open_since) = (0, None);
+        (self.open_bytes, self.open_since, self.is_hurried) = (0, None, false);
         let edits = std::mem::take(&mut self.open);
         let has_imports = edits.iter().any(|edit| matches!(edit, Edit::Import { .. }));
         let (through, epoch) = (self.latest, state.epoch);

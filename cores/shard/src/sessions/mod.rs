@@ -30,6 +30,7 @@ use crate::ids::ClientId;
 use crate::interface::{ClientStatus, Effect, LinkId};
 use crate::peer::{ExportedClient, Message};
 use crate::state::Lsn;
+use crate::waiting::Wait;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -61,8 +62,18 @@ impl Sessions {
         &self.room
     }
 
-    pub fn room_mut(&mut self) -> &mut ReplyRoom {
-        &mut self.room
+    pub fn begin_turn(&mut self) {
+        self.room.begin_turn();
+    }
+
+    pub fn set_unsent(&mut self, cx: &mut Context, link: LinkId, bytes: usize) {
+        let Some(&id) = self.by_link.get(&link) else { return };
+        let client = self.all.get_mut(&id).expect("a link names only a known client");
+        let had_room = client.has_room_for_replies();
+        self.room.reweigh(client.rights.credential, client.window.set_unsent(bytes), bytes);
+        if !had_room && client.has_room_for_replies() {
+            cx.waiting.wake(Wait::Ack(id));
+        }
     }
 
     pub fn contains(&self, id: ClientId) -> bool {
@@ -161,6 +172,7 @@ impl Sessions {
             for (_, reply) in std::mem::take(&mut client.parked) {
                 self.room.dropped(client.rights.credential, &reply);
             }
+            self.room.reweigh(client.rights.credential, client.window.unsent(), 0);
             (client.window, client.early) = (FlowWindow::default(), EarlyReplies::default());
         }
     }

@@ -55,6 +55,10 @@ impl Sessions {
             Keeper::Store => cx.need_store(after),
             Keeper::Witnesses => cx.need_witnesses(after),
         }
+        let awaits_append = keeper == Keeper::Store || !cx.log.witnesses.is_named();
+        if awaits_append && self.room.is_bystander(client.rights.credential) {
+            cx.hurry_log(after);
+        }
         client.parked.push(((keeper, after), reply));
         self.parked.insert(((keeper, after), id));
     }
@@ -143,6 +147,9 @@ impl Sessions {
                 client.early.inquiry = None;
             } else {
                 cx.need_store(Lsn(mark.lsn));
+                if self.room.is_bystander(client.rights.credential) {
+                    cx.hurry_log(Lsn(mark.lsn));
+                }
                 self.inquiring.insert(id);
             }
         }
@@ -169,7 +176,8 @@ impl Sessions {
     }
 
     pub(super) fn check_replies(&self, cx: &Context) {
-        self.room.check_invariants(self.all.values().flat_map(|it| &it.parked).map(|it| &it.1));
+        let parked = self.all.values().flat_map(|it| &it.parked).map(|(_, reply)| reply);
+        self.room.check_invariants(parked, self.all.values().map(|it| it.window.unsent()).sum());
         for (id, client) in &self.all {
             for (awaited, _) in &client.parked {
                 assert!(!may_reveal(cx, *awaited), "a reply that may leave is still parked");

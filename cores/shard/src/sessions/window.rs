@@ -10,6 +10,8 @@ const PARKED_MAX: usize = 2 * IN_FLIGHT_MAX;
 const PARKED_BYTES_MAX: usize = REQUEST_WINDOW_BYTES;
 /// The client is asked for an acknowledgement whenever this many more bytes have been sent.
 const ACK_EVERY_BYTES: u64 = REPLY_WINDOW_BYTES as u64 / 4;
+/// A reply would only queue behind this much that the socket has not taken, so it is made later.
+const UNSENT_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct FlowWindow {
@@ -22,6 +24,8 @@ pub struct FlowWindow {
     sent: u64,
     ack_requested: u64,
     acknowledged: u64,
+    /// What the driver still holds of all messages, however small, and whatever the client says.
+    unsent: usize,
 }
 
 /// What became of a request that has arrived.
@@ -93,7 +97,16 @@ impl FlowWindow {
     }
 
     pub fn has_room_for_replies(&self) -> bool {
-        self.made - self.acknowledged < REPLY_WINDOW_BYTES as u64
+        self.made - self.acknowledged < REPLY_WINDOW_BYTES as u64 && self.unsent <= UNSENT_BYTES_MAX
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent
+    }
+
+    /// Returns what it was before.
+    pub fn set_unsent(&mut self, bytes: usize) -> usize {
+        std::mem::replace(&mut self.unsent, bytes)
     }
 
     /// A reply takes its room from when it is made, since it may have to wait for the log.

@@ -265,3 +265,87 @@ fn completion_records_and_sessions_are_bounded_by_credential() {
     stage.send(Client(100), A, ToShard::Request(request.clone()));
     assert!(stage.await_reply(Client(100), A, &request).0.outcome.is_ok());
 }
+
+const LOCATE: Op = Op::Locate { id: Id::ROOT };
+
+fn is_answered(stage: &mut Stage, client: Client, op: Op) -> bool {
+    let request = stage.ask(client, A, op);
+    stage.reply(client, A, &request).is_some()
+}
+
+#[test]
+fn no_reply_is_made_for_a_link_whose_socket_is_behind_until_it_has_caught_up() {
+    let mut stage = Stage::new();
+    assert!(is_answered(&mut stage, WRITER, LOCATE));
+    stage.set_unsent(WRITER, A, 1 << 20);
+    let request = stage.ask(WRITER, A, LOCATE);
+    stage.pass(SECOND);
+    assert!(stage.reply(WRITER, A, &request).is_none());
+    assert!(is_answered(&mut stage, OTHER, LOCATE));
+
+    stage.set_unsent(WRITER, A, 0);
+    assert!(stage.reply(WRITER, A, &request).is_some());
+}
+
+#[test]
+fn a_credential_without_room_for_replies_waits_and_holds_up_neither_others_nor_its_flushes() {
+    let mut stage = with_thieves(Limits { reply_bytes: 1 << 20, ..Limits::default() });
+    let reply = stage.call(Client(100), A, create(Id::ROOT, "frame", Kind::File, true));
+    let (token, id) = (Token(reply.seq.0), created(reply).id);
+    for client in (101..109).map(Client) {
+        assert!(is_answered(&mut stage, client, LOCATE));
+        stage.set_unsent(client, A, 64 << 10);
+    }
+    let request = stage.ask(Client(100), A, LOCATE);
+    stage.pass(SECOND);
+    assert!(stage.reply(Client(100), A, &request).is_none());
+    assert!(is_answered(&mut stage, OTHER, LOCATE));
+    assert!(is_answered(&mut stage, Client(100), Op::Flush(flush(id, token, Vec::new()))));
+
+    stage.break_link(Client(101), A);
+    assert!(stage.reply(Client(100), A, &request).is_some());
+    stage.check_invariants(A);
+}
+
+#[test]
+fn the_requests_of_many_credentials_that_wait_are_bounded_together() {
+    let mut stage = Stage::with(Limits { waiting_bytes: 4 << 20, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    stage.stalled = vec![A];
+    stage.pass(LEASES.read * 2);
+    let large = Op::Flush(flush(id, Token(1), vec![Extent::inline(0, vec![7; 1 << 18].into())]));
+    for client in (100..260).map(Client) {
+        stage.rights.insert(client, Rights { credential: client.0 / 20, ..Rights::ALL });
+        stage.ask(client, A, large.clone());
+    }
+    assert!(stage.status(A).waiting <= 32 + 8, "twice the limit, and one for each credential");
+}
+
+#[test]
+fn long_watermarks_count_as_completion_records() {
+    let mut stage = with_thieves(Limits { records: 10_000, ..Limits::default() });
+    let stragglers = Vec::from_iter((0..40_000).map(Seq));
+    let watermark = ToShard::Answered(Watermark { below: Seq(1 << 20), stragglers });
+    let mut keeps_its_link = |client| {
+        stage.send(client, A, watermark.clone());
+        stage.pass(LEASES.read / 4);
+        is_answered(&mut stage, client, LOCATE)
+    };
+    assert_eq!((100..110).filter(|it| keeps_its_link(Client(*it))).count(), 2);
+    assert!(keeps_its_link(OTHER));
+}
+
+/// The store takes a step of the clock for each append, and the clock stands still.
+#[test]
+fn a_bystanders_change_does_not_wait_for_the_append_that_a_flood_has_in_flight() {
+    let mut stage = with_thieves(Limits::default());
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    let change = Op::Release { id, token: Token(0), release: Release::Hold };
+    stage.is_store_slow = true;
+    (100..400).for_each(|client| _ = stage.ask(Client(client), A, change.clone()));
+    let appends = stage.keys("log/");
+    stage.ask(Client(400), A, change.clone());
+    assert_eq!(stage.keys("log/"), appends);
+    stage.ask(OTHER, A, change);
+    assert_eq!(stage.keys("log/"), appends + 1);
+}

@@ -189,6 +189,17 @@ impl Stage {
         self.tell(to, Input::Unlinked(LinkId(link as u64)));
     }
 
+    /// As a driver would say of a socket that has yet to take so many bytes.
+    pub fn set_unsent(&mut self, client: Client, at: usize, bytes: usize) {
+        let link = self.links.iter().position(|link| *link == (client, at)).unwrap();
+        self.starts[at].1.set_unsent(LinkId(link as u64), bytes);
+        self.run_until_idle();
+    }
+
+    pub fn check_invariants(&self, at: usize) {
+        self.starts[at].1.check_invariants();
+    }
+
     pub fn set_room(&mut self, at: usize, room: u64) {
         self.starts[at].1.set_room(room);
     }

@@ -15,6 +15,7 @@ use tokio_rustls::server::TlsStream;
 use super::credential::EXPIRED;
 use super::role::Holder;
 use super::{Credential, Role};
+use crate::connection::GREETING_MAX;
 use crate::greeting::{Arrival, Hello, Preamble, Purpose, Relay, Welcome};
 use crate::transport::{Socket, Transport};
 use crate::{Connection, Error, clock};
@@ -22,7 +23,7 @@ use crate::{Connection, Error, clock};
 const MISSING: &str = "this cluster wants a credential; get one from `baton credential issue`, \
                        and name its file in --credential or BATON_CREDENTIAL";
 
-/// The longest message that a caller may send, until whoever serves it allows more.
+/// The most that a caller may send before it has been judged.
 const HELLO_MAX: usize = 16 << 10;
 
 pub struct Gate {
@@ -79,6 +80,7 @@ impl Gate {
         };
         let mut connection = Connection::new(transport).limit(HELLO_MAX);
         let hello = connection.recv().await?;
+        let mut connection = connection.limit(GREETING_MAX);
         let credential = holder.iter().flatten().next().map_or(0, |holder| holder.serial);
         match holder.and_then(|it| it.map_or(Ok(Rights::ALL), |it| permit(&it, &hello))) {
             Ok(rights) => {

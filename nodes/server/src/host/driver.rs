@@ -28,7 +28,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
-use super::links::{Core, Links};
+use super::links::{Core, Links, SLICE};
 use super::meter::{Meter, Reading};
 use super::pending_moves::PendingMoves;
 use super::{Command, canary, peer, watchdog};
@@ -39,8 +39,6 @@ use crate::{Node, history, objects, witness};
 const REVIEW: Duration = Duration::from_millis(200);
 /// How long answers and the store's results may wait for more requests to be taken.
 const TURN: Duration = Duration::from_micros(500);
-/// How long one credential's links are read, or written, before the sockets of others are looked at.
-const SLICE: Duration = Duration::from_micros(20);
 const COMMANDS_PER_TURN: usize = 64;
 const REPORT: Duration = Duration::from_millis(100);
 /// How long damage is shown after the shard last reported it.
@@ -248,7 +246,7 @@ impl Driver {
             tracing::warn!(shard = %self.id, links, "closed links whose credential held too much");
         }
         for id in overfull {
-            self.links.close(id, &mut self.shard);
+            self.links.close(id);
             self.step(Input::Unlinked(id));
         }
     }
@@ -262,7 +260,7 @@ impl Driver {
                         self.node.waits.requests.record(took);
                     }
                 }
-                Effect::Close(link) => self.links.close(link, &mut self.shard),
+                Effect::Close(link) => self.links.close(link),
                 Effect::Peer { to, message } => {
                     let speak = || peer::Outbox::new(&self.node, self.id, to);
                     self.peers.entry(to).or_insert_with(speak).send(message);

@@ -22,8 +22,8 @@ const READ_AHEAD: usize = 2 * IN_FLIGHT_MAX;
 const READ_AHEAD_BYTES: usize = READ_AHEAD * size_of::<ToShard>() + (64 << 10);
 /// The window for replies keeps an honest client's backlog below this, so its renewals are always read.
 const BACKLOG_BYTES: usize = 2 * REPLY_WINDOW_BYTES + MESSAGE_MAX;
-/// The most that is encrypted and written to one link before others get the thread.
-const WRITE_BYTES: usize = 64 << 10;
+/// The most that is written to one link, or read from it, before others get the thread.
+const PACE_BYTES: usize = 64 << 10;
 /// Room for this many messages is kept while the link is idle.
 const IDLE_ROOM: usize = 4;
 
@@ -87,7 +87,7 @@ impl Link {
         (connection, seat): (Connection, Seat),
         rung: mpsc::UnboundedSender<LinkId>,
     ) -> Link {
-        let (sender, receiver) = connection.limit(MESSAGE_MAX).pace(WRITE_BYTES).split();
+        let (sender, receiver) = connection.limit(MESSAGE_MAX).pace(PACE_BYTES).split();
         Link {
             name,
             credential,

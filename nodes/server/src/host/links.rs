@@ -19,6 +19,8 @@ use super::link::{Link, Pause, Room, Weight};
 use super::shares::{Chore, Shares};
 use crate::memory::Seat;
 
+/// How long one credential's links are read, or written, before the sockets of others are looked at.
+pub const SLICE: Duration = Duration::from_micros(25);
 /// The messages that a link may hand over in one visit.
 const SHARE: usize = 8;
 /// A link that has held messages for this long is not keeping up, or is not trying to.
@@ -38,6 +40,8 @@ pub struct Links {
     rung: mpsc::UnboundedReceiver<LinkId>,
     /// The memory of messages on their way in. The shard counts those on their way out.
     arriving: Holdings,
+    /// The links that have been given messages since the last flush.
+    grown: Vec<LinkId>,
     /// Each thread that flushes has a clone of this.
     flushers: Arc<()>,
 }
@@ -59,8 +63,8 @@ impl Entry {
         }
     }
 
-    fn charge(&mut self, weight: Weight, now: Tick, arriving: &mut Holdings, shard: &mut Shard) {
-        let (credential, before) = (self.link.credential, self.weight);
+    fn weigh(&mut self, id: LinkId, now: Tick, arriving: &mut Holdings, shard: &mut Shard) {
+        let (credential, before, weight) = (self.link.credential, self.weight, self.link.weight());
         if before == Weight::default() {
             self.last_empty = now;
         }
@@ -69,7 +73,7 @@ impl Entry {
             arriving.give_back(credential, before.requests);
         }
         if weight.replies != before.replies {
-            shard.count_unsent(credential, before.replies, weight.replies);
+            shard.set_unsent(id, weight.replies);
         }
         self.weight = weight;
     }
@@ -93,6 +97,7 @@ impl Links {
             ring,
             rung,
             arriving: Holdings::default(),
+            grown: Vec::new(),
             flushers: Arc::default(),
         }
     }
@@ -109,9 +114,9 @@ impl Links {
         id
     }
 
-    pub fn close(&mut self, id: LinkId, shard: &mut Shard) {
-        let Some(mut entry) = self.all.remove(&id) else { return };
-        entry.charge(Weight::default(), Tick(0), &mut self.arriving, shard);
+    pub fn close(&mut self, id: LinkId) {
+        let Some(entry) = self.all.remove(&id) else { return };
+        self.arriving.give_back(entry.link.credential, entry.weight.requests);
         self.shares.unlink(entry.link.credential);
         entry.link.close();
     }
@@ -129,17 +134,23 @@ impl Links {
     /// Returns whether any link can be visited or flushed. If not, the task is woken when one can.
     pub fn poll_ready(&mut self, cx: &mut Context, shard: &Shard) -> bool {
         while let Poll::Ready(Some(id)) = self.rung.poll_recv(cx) {
-            self.all.get_mut(&id).map(|it| it.enqueue(id, Chore::Visit, &mut self.shares));
+            self.ask_for_visit(id);
         }
         let has_room =
             |credential| self.arriving.has_room(credential, shard.limits().arriving_bytes);
         if let Some(credential) = self.shares.next(Chore::Admit, has_room) {
             for _ in 0..SHARE {
                 let Some(id) = self.pop(credential, Chore::Admit) else { break };
-                self.all.get_mut(&id).map(|it| it.enqueue(id, Chore::Visit, &mut self.shares));
+                self.ask_for_visit(id);
             }
         }
         !self.shares.is_idle()
+    }
+
+    fn ask_for_visit(&mut self, id: LinkId) {
+        if let Some(entry) = self.all.get_mut(&id) {
+            entry.enqueue(id, Chore::Visit, &mut self.shares);
+        }
     }
 
     fn pop(&mut self, credential: u64, chore: Chore) -> Option<LinkId> {
@@ -178,12 +189,15 @@ impl Links {
             let Some(message) = link.pop(now.tick) else { break };
             observe(&message, &link.name);
             shard.step(now, Input::Client { link: id, message }, effects);
+            if self.shares.is_contested() && clock::tick() - now.tick >= SLICE {
+                break;
+            }
         }
         if let Some(why) = link.end() {
             if let Error::Junk | Error::TooLong(_) = why {
                 tracing::warn!(client = link.name, %why, "closed a link");
             }
-            self.close(id, shard);
+            self.close(id);
             return shard.step(now, Input::Unlinked(id), effects);
         }
         if link.has_messages() || pause == Pause::Enough {
@@ -191,13 +205,16 @@ impl Links {
         } else if pause == Pause::Room {
             entry.enqueue(id, Chore::Admit, &mut self.shares);
         }
-        entry.charge(entry.link.weight(), now.tick, &mut self.arriving, shard);
+        entry.weigh(id, now.tick, &mut self.arriving, shard);
     }
 
     /// Holds the message back until [`Links::flush`]. Now and then, returns how long its request took.
     pub fn queue(&mut self, id: LinkId, message: &ToClient, now: Tick) -> Option<Duration> {
         let entry = self.all.get_mut(&id)?;
         entry.enqueue(id, Chore::Flush, &mut self.shares);
+        if self.grown.last() != Some(&id) {
+            self.grown.push(id);
+        }
         entry.link.queue(message, now)
     }
 
@@ -212,10 +229,17 @@ impl Links {
             if let Some(id) = self.pop(credential, Chore::Flush) {
                 let entry = self.all.get_mut(&id).expect("only open links are chosen");
                 entry.link.flush();
-                entry.charge(entry.link.weight(), now, &mut self.arriving, shard);
+                entry.weigh(id, now, &mut self.arriving, shard);
             }
             let began = std::mem::replace(&mut now, clock::tick());
             self.shares.charge(credential, now - began);
+        }
+        for id in self.grown.drain(..) {
+            if let Some(entry) = self.all.get_mut(&id)
+                && entry.waits_for[Chore::Flush as usize]
+            {
+                entry.weigh(id, now, &mut self.arriving, shard);
+            }
         }
     }
 
@@ -239,7 +263,7 @@ impl Links {
             let flushes = (0..links.div_ceil(threads)).map_while(|_| {
                 let id = self.pop(credential, Chore::Flush)?;
                 let entry = self.all.get_mut(&id)?;
-                entry.charge(entry.link.weight(), now, &mut self.arriving, shard);
+                entry.weigh(id, now, &mut self.arriving, shard);
                 Some(entry.link.flush_elsewhere())
             });
             _ = give.send(flushes.collect());
