@@ -49,7 +49,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Permissions](permissions.md) | Checking modes without knowing who asks, and a signed permit in place of a logged open |
 | [Gateways](gateways.md) | Blocks that cannot be forged, mounts without keys, and telling a failed gateway from a slow store |
 | [Busy gateways](busy-gateways.md) | A slow store costs only time, and a limit on uncommitted blocks that stops no honest writer |
-| [Hostile clients](hostile-clients.md) | Evicting a writer that will not flush without harming one that cannot, and shares by credential |
+| [Hostile clients](hostile-clients.md) | Evicting a writer that will not flush without harming one that cannot, shares by credential, what a flood costs others, and one bound on memory |
 | [Damage](damage.md) | Telling a lost object from an absent one, and a copy from the original |
 | [Quarantine](quarantine.md) | Work that kills one server does not kill the next |
 | [Operators' tools](operator-tools.md) | An online `fsck`, and fuzzing behind the checksum |
