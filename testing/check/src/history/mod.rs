@@ -85,6 +85,9 @@ pub struct Client {
     /// It is a mount without a loop device, to which Linux passes no `syncfs`.
     #[serde(default)]
     pub no_loop: bool,
+    /// It uses a mount that cannot see it in `/proc`.
+    #[serde(default)]
+    pub unseen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

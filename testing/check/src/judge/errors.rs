@@ -242,16 +242,39 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         let mut clients = case.history.clients.keys();
         is_stuck() || clients.any(|&c| case.buffering.touches(c, &footprint, since, op.end))
     };
+    // No shard can start without its log.
+    let mut meanwhile = case.trouble.during(refusal.begin, refusal.end.min(op.end));
+    if log_is_refused && meanwhile.any(|f| matches!(f.effect, Effect::Takeover | Effect::Outage)) {
+        return true;
+    }
     match op.call {
+        // A mount that cannot see its caller must know the size, to tell a truncate from a rollback.
+        Truncate(file) | TruncatePath(file)
+            if case.history.clients[&op.client()].unseen
+                && case.fates.keepers(file, op).any(|keeper| keeper != op.client()) =>
+        {
+            true
+        }
         Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) => log_is_refused,
         Truncate(_) | TruncatePath(_) | Chmod(_) => log_is_refused,
         Close(_) => case.history.durable.contains_key(&op.stamp),
+        Get(Key::JobOwner(seat, job)) if is_kept(File::Job(seat, job)) => true,
         Get(_) => is_stuck(),
         _ if case.history.needs_room(op) => true,
         Read(file, _) | Peek(file, _) | Tail(file, _) | Stat(file) => is_kept(file),
+        // The step says that it had read the bytes, and failed only at its `fstat`.
+        Reread(name)
+            if case.history.steps.contains_key(&op.stamp)
+                && log_is_refused
+                && unstored.has(&name.path(), op) =>
+        {
+            true
+        }
         Reread(name) => is_kept(File::Frame(name.0)),
-        Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),
-        Probe(_) | List(_) | Look(_) | Survey(_) | Roll => names_are_kept(),
+        // The call that made the file also wrote it.
+        Look(spot) if unstored.has(&spot.path(), op) => true,
+        Probe(name) | Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),
+        List(_) | Look(_) | Survey(_) | Roll => names_are_kept(),
         _ => op.call.only_removes() && log_is_refused,
     }
 }

@@ -211,7 +211,7 @@ impl<'h> Fates<'h> {
     }
 
     /// The clients that may be keeping writes to the file during this call.
-    fn keepers(&self, file: File, op: &Op) -> impl Iterator<Item = u32> {
+    pub fn keepers(&self, file: File, op: &Op) -> impl Iterator<Item = u32> {
         let kept = self.kept.get(&file).into_iter().flatten();
         kept.filter(|&&(_, from, to)| from <= op.end && op.begin <= to).map(|&(client, ..)| client)
     }
@@ -222,11 +222,9 @@ impl<'h> Fates<'h> {
             && trouble.refusals(op.begin, op.end).next().is_some()
     }
 
-    /// Whether `read` may show its own client's writes that are at risk, or that another `stat` may miss.
+    /// Whether `read` may show its own client's writes that are at risk.
     pub fn is_private(&self, read: &Op, file: File) -> bool {
         let views = self.private_views.get(&(read.client(), file));
         views.into_iter().flatten().any(|&(from, to)| from <= read.end && read.begin <= to)
-            || matches!(read.call, Call::Stat(_))
-                && self.keepers(file, read).any(|client| client == read.client())
     }
 }

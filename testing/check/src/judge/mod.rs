@@ -93,13 +93,9 @@ struct Case<'h> {
 
 impl<'h> Case<'h> {
     /// A read must see what was due before this moment, and all that was synced before it began.
-    /// Only one that Linux answers without asking the mount may lag behind unsynced writes, and only
-    /// a `stat` may miss those that are being kept, since `rm` must get past it.
+    /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
     fn horizon(&self, read: &Op) -> Time {
-        match read.call {
-            Call::Stat(file) if self.fates.is_kept(file, read, &self.trouble) => 0,
-            _ => read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 },
-        }
+        read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 }
     }
 
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.

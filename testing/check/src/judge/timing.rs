@@ -122,15 +122,8 @@ impl Wait {
     pub(super) fn new(case: &Case, op: &Op, from: Time, to: Time, silent_rival: bool) -> Wait {
         let (trouble, client) = (&case.trouble, op.client());
         let took = to.saturating_sub(from + 2 * case.history.clock_error);
-        let loses_server =
-            |fault: &Fault| matches!(fault.effect, Effect::Takeover | Effect::Outage);
-        let stops = |fault: &Fault| match fault.effect {
-            // A store that says no must fail a call in time. But no shard can start without its log.
-            Effect::StoreFull | Effect::StoreRefuses => {
-                trouble.during(fault.begin, fault.end.min(to)).any(loses_server)
-            }
-            effect => effect == Effect::Outage || trouble.silences(fault, client),
-        };
+        let stops =
+            |fault: &Fault| fault.effect == Effect::Outage || trouble.silences(fault, client);
         let unreachable = trouble.time_under(from, to, stops);
         let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
         let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;

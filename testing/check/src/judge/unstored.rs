@@ -33,9 +33,14 @@ impl Unstored {
         Unstored(paths)
     }
 
+    /// Whether such a change of this path had begun by the end of the read.
+    pub fn has(&self, path: &str, read: &Op) -> bool {
+        self.0.get(path).is_some_and(|&begin| begin <= read.end)
+    }
+
     /// Whether the read is of such a path, or goes through one.
     pub fn is_needed_by(&self, read: &Op, history: &History) -> bool {
-        let is_changed = |path: &str| self.0.get(path).is_some_and(|&begin| begin <= read.end);
+        let is_changed = |path: &str| self.has(path, read);
         Footprint::of(read, history).walks().any(|path| {
             is_changed(path) || path.match_indices('/').any(|(slash, _)| is_changed(&path[..slash]))
         })

@@ -320,14 +320,14 @@ impl<'a> Actor<'a> {
                 // Long enough, now and then, for the frame to be unlinked while it is open.
                 let linger = if self.one_in(100) { 400 } else { 0 };
                 self.pause(linger);
-                read_frame(&*handle, name)
+                read_frame(&*handle, name, &|| ())
             }),
             Call::Grip(name) => if_there(fs.open(&name.path(), Access::Read), |handle| {
                 self.gripped.insert(name, handle);
                 Ok(Reply::Done)
             }),
             Call::Reread(name) => {
-                read_frame(&*self.gripped.remove(&name).expect("it is open"), name)
+                read_frame(&*self.gripped.remove(&name).expect("it is open"), name, &step)
             }
             Call::List(shot) => {
                 let names = fs.list(&in_shot(shot, "frames"))?;
@@ -481,9 +481,10 @@ fn lock_kind(lock: LockId) -> LockKind {
     if lock % 6 < 3 { LockKind::Whole } else { LockKind::Range }
 }
 
-fn read_frame(handle: &dyn Handle, name: FrameName) -> io::Result<Reply> {
+/// `was_read` is called if the bytes could be had, and the attributes could not.
+fn read_frame(handle: &dyn Handle, name: FrameName, was_read: &dyn Fn()) -> io::Result<Reply> {
     let (bytes, expected) = (read_to_end(handle, 0)?, tree::frame_bytes(name.0));
-    let backdated = handle.stat()?.mtime == tree::BACKDATE;
+    let backdated = handle.stat().inspect_err(|_| was_read())?.mtime == tree::BACKDATE;
     Ok(Reply::Frame { intact: expected.starts_with(&bytes), whole: bytes == expected, backdated })
 }
 

@@ -240,6 +240,7 @@ pub fn record(options: &Options) -> Result<()> {
         through,
         started: now(),
         buffers_names: options.buffer_names,
+        unseen: options.unseen,
         no_loop: through == Through::Mount && options.flavour == Flavour::NoLoop,
     }));
     let recorder = &Recorder {

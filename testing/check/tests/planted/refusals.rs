@@ -46,12 +46,13 @@ fn a_read_fails_only_if_it_needs_writes_that_are_being_kept() {
 }
 
 #[test]
-fn only_a_stat_may_miss_writes_that_are_being_kept() {
+fn a_stat_fails_rather_than_miss_writes_that_are_being_kept() {
     let mut story = Story::new();
     let record = story.does(ANN, 100, Append(LOG));
     let story = story.and(CAT, 30_000, Tail(LOG, 0), Records(vec![record]));
     let story = story.under(Effect::StoreFull, 50, 9000);
-    story.and(BOB, 1000, Stat(LOG), stat(0, 0)).is_lawful();
+    story.and(BOB, 1000, Stat(LOG), Failed(ENOSPC)).is_lawful();
+    story.and(BOB, 1000, Stat(LOG), stat(0, 0)).breaks(Promise::Coherent);
     story.and(BOB, 1000, Tail(LOG, 0), Records(vec![])).breaks(Promise::Coherent);
     story.and(BOB, 14_000, Stat(LOG), stat(0, 0)).breaks(Promise::Coherent);
 }
@@ -68,7 +69,7 @@ fn a_refusal_is_reported_while_it_lasts_and_no_longer() {
 }
 
 #[test]
-fn a_store_that_says_no_holds_up_no_call_unless_a_server_is_lost_meanwhile() {
+fn a_store_that_says_no_holds_up_no_call_even_if_a_server_is_lost_meanwhile() {
     for effect in [Effect::StoreFull, Effect::StoreRefuses] {
         let takes = |call, end| {
             let mut story = Story::new().under(effect, 0, 20_000);
@@ -78,8 +79,39 @@ fn a_store_that_says_no_holds_up_no_call_unless_a_server_is_lost_meanwhile() {
         takes(Sync(CELLS), 4000).is_lawful();
         takes(Sync(CELLS), 4200).breaks(Promise::Bounded);
         takes(Discard(FRAME), 20_000).breaks(Promise::NoHang);
-        takes(Sync(CELLS), 20_000).under(Effect::Takeover, 50, 5000).is_lawful();
+        takes(Sync(CELLS), 20_000).under(Effect::Takeover, 50, 5000).breaks(Promise::Bounded);
     }
+}
+
+#[test]
+fn any_read_may_fail_once_a_server_is_lost_whose_successor_cannot_write_the_log() {
+    let fails = Story::new().and(ANN, 16_000, ReadAsset(0), Failed(ENOSPC));
+    let lost = |effect, when| {
+        fails.under(effect, 10_000, 20_000).under(Effect::Takeover, when, when + 100)
+    };
+    lost(Effect::StoreFull, 11_000).is_lawful();
+    lost(Effect::StoreFull, 1000).breaks(Promise::FullStore);
+    lost(Effect::StoreFull, 17_000).breaks(Promise::FullStore);
+    lost(Effect::ReserveOnly, 11_000).breaks(Promise::FullStore);
+}
+
+#[test]
+fn a_truncate_overtakes_kept_writes_unless_its_mount_cannot_see_the_caller() {
+    let story = overwritten().0.under(Effect::ReserveOnly, 50, 9000);
+    story.and(BOB, 1000, Truncate(CELLS), Failed(ENOSPC)).is_lawful();
+    story.and(CAT, 1000, Truncate(CELLS), Failed(ENOSPC)).breaks(Promise::FullStore);
+    story.and(BOB, 1000, Truncate(LOG), Failed(ENOSPC)).breaks(Promise::FullStore);
+}
+
+#[test]
+fn an_open_file_whose_removal_is_stuck_can_be_read_though_its_stat_may_fail() {
+    let mut story = Story::new().under(Effect::StoreFull, 5000, 9000);
+    let reread = story.long(BOB, 6000, 6010, Reread(FrameName(FRAME, 2)), Failed(ENOSPC));
+    let stuck = |story: &Story| story.and(ANN, 5100, Advance(FRAME, 5), Failed(ENOSPC));
+    stuck(&story).breaks(Promise::FullStore);
+    story.lines.push(Line::Step(reread, at(6009)));
+    stuck(&story).is_lawful();
+    story.breaks(Promise::FullStore);
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub const FRAME: Stamp = Stamp(77);
 const LEASES: Leases =
     Leases { read_lease: Duration::from_secs(2), write_lease: Duration::from_secs(20) };
 /// Clients, each in the seat of its number. Cat uses the library, and the others mounts.
-/// Bob buffers names, and has no loop device.
+/// Bob buffers names, has no loop device, and cannot see his callers.
 pub const ANN: u8 = 1;
 pub const BOB: u8 = 2;
 pub const CAT: u8 = 3;
@@ -40,6 +40,7 @@ impl Story {
                 started: 0,
                 buffers_names: seat == BOB,
                 no_loop: seat == BOB,
+                unseen: seat == BOB,
             })
         };
         Story { lines: [ANN, BOB, CAT].map(client).into(), clock_error: 0 }
