@@ -14,7 +14,7 @@ We considered failing those at once, but then a program that frees room and sync
 - **Other files.** Kept writes can fill all 64 MiB of a mount's buffers. We considered an allowance of their own, which only moves the limit, and refusing all writes, which is wrong when a small file
   would fit. Instead, nothing new is buffered while anything is kept. That needs no room, and each write hears its own fate. Its price is a round trip for each write meanwhile.
 - **Retries.** The files of a mount take turns, with one block in each half of a read lease, and all try when one has succeeded. With 20 kept files that is 10 uploads in 10 s.
-- **Write-backs.** To make them wait would be simplest, but Linux then holds up `msync`, `munmap` and `truncate`. So they are accepted, up to 256 MiB, even without a hold. A block therefore gets its name when it is sent, and not when it is sealed.
+- **Write-backs.** To make them wait would be simplest, but Linux then holds up `msync`, `munmap` and `truncate`. So they are accepted even without a hold. At first they waited beyond 256 MiB, which only put the hang off. Now it is the next *fetch* that is refused there, and a page that has been written back is dropped, so that a further store must fetch it. The bound is thus 256 MiB and the pages that the kernel has. A block therefore gets its name when it is sent, and not when it is sealed.
 - **Buffered creates** could have been kept too, but every request in their directory waits for them. The shard now makes them from the reserve and recalls the delegation, which has at most 64 under way.
 
 ## What another mount sees
@@ -50,6 +50,18 @@ takes the writer's capability, so a writer without one asks.
 A removed file may be open elsewhere without a hold, for up to a read lease, or longer on a frozen mount. To wait until that is ruled out would keep the writes for 22 s, and send them into the room that `rm` had just made.
 So the shard frees the file at once if nobody else holds it, and such a reader gets `ESTALE` and not old bytes.
 Its read needs the writes that the removal has discarded, so no right answer is left to give.
+
+## Stores that are kept without the right to buffer
+That right is logged and has one holder, so a mount cannot get it while the log is refused, or while another is keeping writes to the file. It kept its write-backs all the same, and other mounts read past them.
+
+| Option | Verdict |
+|---|---|
+| Take the right before a page is handed out | [Too costly](stores-in-order.md#the-options), and reads must go on while the log is refused |
+| Let several holds buffer, in a logged order | It does nothing for a refused log, and a merged write-back could then undo the other's stores |
+| Note every session whose request is dropped | Others may still cache the file, and a request that is being dropped cannot wait for their revocation |
+| *Chosen:* `Keep`, which is not logged and lasts a read lease | The shard asks such a keeper as it asks a buffering writer. A write-back returns only once that is in force |
+
+A move or a takeover forgets it until it is sent again, within a quarter of a read lease. Neither happens while the log is refused, and otherwise the first keeper's hold covers that gap unless the store recovers within it.
 
 ## Mending a loss
 Lost ranges are now an exact set, with a million pieces for the whole mount. Beyond that a range is not split, so a loss can always be mended by writing in order. A mapping mends the bytes that it is known to have changed.

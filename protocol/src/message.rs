@@ -39,7 +39,8 @@
 //! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 //! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
-//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
+//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`]. Without the right
+//!     to buffer, keep a mapping's stores only under an [`Op::Keep`].
 //! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
 
 use std::sync::Arc;

@@ -65,6 +65,12 @@ pub enum Op {
     Map {
         id: Id,
     },
+    /// The session must keep a mapping's stores, and cannot get the right to buffer: another is keeping
+    /// writes too, or the shard can log nothing. Answered once nobody else caches the file. For a read
+    /// lease, others' reads and writes then wait for its `FlushDone` or `Keeping`. Nothing is logged.
+    Keep {
+        id: Id,
+    },
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
     RenewHold {
         id: Id,
@@ -424,6 +430,7 @@ impl Op {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::Map { id }
+            | Op::Keep { id }
             | Op::RenewHold { id, .. }
             | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }

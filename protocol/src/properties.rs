@@ -32,9 +32,9 @@ impl Op {
     /// Whether it only looks at names, attributes or extents, or has other clients look, and so can
     /// be answered without a log.
     pub fn only_looks(&self) -> bool {
-        use Op::{CatchUp, GetAttr, Layout, Lookup, Map, OpenForWriting, ReadDir};
+        use Op::{CatchUp, GetAttr, Keep, Layout, Lookup, Map, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
-            || matches!(self, Map { .. } | OpenForWriting { .. } | CatchUp { .. })
+            || matches!(self, Map { .. } | Keep { .. } | OpenForWriting { .. } | CatchUp { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
@@ -99,7 +99,9 @@ impl Op {
             | Op::Forgo { .. }
             | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
-            Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
+            Op::OpenForWriting { .. } | Op::Keep { .. } => {
+                Properties { is_judged: true, ..read(Needs::Write, None) }
+            }
             Op::Map { .. } => read(Needs::Write, None),
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),

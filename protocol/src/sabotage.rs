@@ -40,6 +40,8 @@ defences! {
     LossesAreKept,
     RefusedWritesAreKept,
     TruncatesCutKeptWrites,
+    StoresGoFirst,
+    KeepersAreAsked,
     StoredReadsConfirmTheClaim,
     PublishingChecksForLosses,
     BothWitnessesHold,

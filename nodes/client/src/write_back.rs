@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use baton_client_core::Write;
-use baton_protocol::Op;
+use baton_protocol::{Id, Op};
 use bytes::Bytes;
 
-use crate::{File, Result};
+use crate::{Client, File, Result};
 
 /// The stores into one page are committed together, as a disk would have them.
 const PAGE: u64 = 4096;
@@ -43,15 +43,22 @@ impl Runs<'_> {
     }
 }
 
-impl File {
+impl Client {
     /// For pages that can be stored into. Once this returns, no other client writes to the file before
     /// the upper cache has been told to forget it. A file that is cached needs no request for that.
     ///
     /// Reading must go on where it cannot be arranged, as beside a silent writer, so this cannot fail.
-    pub async fn prepare_to_map(&self) {
-        if !self.is_cached() {
-            let _ = self.client.driver().ask(Op::Map { id: self.id }).await;
+    pub async fn prepare_to_map(&self, id: Id) {
+        if !self.driver().with(|core| core.has_capability(id)) {
+            let _ = self.driver().ask(Op::Map { id }).await;
         }
+    }
+}
+
+impl File {
+    /// Fails while the client is keeping so many stores that no more may be made.
+    pub fn check_room_for_stores(&self) -> Result<()> {
+        self.client.driver().with(|core| core.check_room_for_stores())
     }
 
     /// Whether a capability covers the file just now.

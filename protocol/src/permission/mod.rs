@@ -120,7 +120,7 @@ impl Identities {
                 self.meet(Need::Write, target)?;
                 others.push((entry.id, Need::Link));
             }
-            Op::Acquire { write_to: Some(_), .. } => unless_open(Need::Write)?,
+            Op::Acquire { write_to: Some(_), .. } | Op::Keep { .. } => unless_open(Need::Write)?,
             Op::Create { new, .. } => {
                 self.meet(Need::Write, target)?;
                 self.may_create(new, target)?;

@@ -74,6 +74,12 @@ impl Core {
         self.files.is_sole_writer(&self.session, id)
     }
 
+    /// Fails if the upper cache may have no more pages that can be stored into, because so many
+    /// stores are being kept. The write-backs of those that it has are always accepted.
+    pub fn check_room_for_stores(&self) -> Result<(), Error> {
+        self.files.check_room_for_stores(&self.session)
+    }
+
     /// Whether the file's inode is cached, under a lease that still lasts.
     pub fn has_capability(&mut self, id: Id) -> bool {
         let Session { turn, links, cache, .. } = &mut self.session;

@@ -189,7 +189,7 @@ impl File {
         }
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
         self.is_awaited &= self.has_unflushed();
-        self.advance_kept(session, others);
+        self.advance_kept(session);
         let room = session.pace.limit().saturating_sub(others);
         let mut progress = Progress::Done;
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {

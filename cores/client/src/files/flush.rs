@@ -215,9 +215,15 @@ impl File {
         self.batches.push_back(batch);
     }
 
-    /// Not before the file is born: a block whose hold the shard does not know is garbage.
+    /// Not before the file is born, since nothing could be sent.
     pub fn seal(&mut self, session: &mut Session) {
-        if !self.buffer.is_empty() && self.unregistered == 0 {
+        if self.unregistered == 0 {
+            self.seal_even_if_unborn(session);
+        }
+    }
+
+    pub fn seal_even_if_unborn(&mut self, session: &mut Session) {
+        if !self.buffer.is_empty() {
             let buffer = std::mem::take(&mut self.buffer);
             self.batches.push_back(buffer.seal(
                 session.turn.now,

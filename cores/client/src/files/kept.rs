@@ -5,7 +5,9 @@
 //!
 //! - A write or a sync has the store tried again, and fails if it refuses again.
 //! - A write-back cannot fail, so it is accepted and kept too. The file first asks for the right
-//!   to buffer, since the shard makes others wait only for a client that has it.
+//!   to buffer, since the shard makes others wait only for a client that has it. If that is
+//!   denied, it sends `Op::Keep` again and again instead. What bounds these write-backs is that the
+//!   upper cache gets no more pages.
 //! - A reader here lays the kept writes over what the shard has. The shard is told that they are
 //!   kept, and fails its other clients' reads and writes.
 //! - Locks, removals and truncates overtake them. A file *reconciles* to find out whether another
@@ -17,13 +19,14 @@ use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
 
-use super::buffer::{Batch, Standing, Waiter};
+use super::buffer::{Standing, Waiter};
 use super::file::{Change, File, Job};
 use super::{Answered, Files, Write};
+use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Unstored};
 
-/// Write-backs are accepted until the client has this many times its usual buffers. Then they wait.
+/// No page is handed out for storing while the client keeps this many times its usual buffers.
 const WRITE_BACK_BUFFERS: usize = 4;
 
 /// Where on its way a batch can be refused.
@@ -50,6 +53,11 @@ pub(super) struct Kept {
     has_asked_for_buffer: bool,
     /// It is not to be had: another client is keeping writes too, or the shard can log nothing.
     is_denied_buffer: bool,
+    /// When the `Op::Keep` that stands in for it was last sent.
+    keep_sent: Option<Tick>,
+    is_keep_in_flight: bool,
+    /// One has been answered since, if only because the shard can answer nobody.
+    is_keep_answered: bool,
     must_reconcile: bool,
     /// Those who wait to hear what a truncate leaves of the kept writes.
     after_truncate: Vec<Waiter>,
@@ -66,6 +74,12 @@ impl Files {
         }
     }
 
+    pub fn keep_answered(&mut self, session: &mut Session, id: Id) {
+        self.update(session, id, |File { kept, .. }, _| {
+            (kept.is_keep_in_flight, kept.is_keep_answered) = (false, kept.keep_sent.is_some());
+        });
+    }
+
     /// The shard will not show us the file until we have reconciled.
     pub fn truncated(&mut self, session: &mut Session, id: Id) {
         self.update(session, id, |file, _| file.truncated());
@@ -74,6 +88,15 @@ impl Files {
     /// Whether the file's buffered writes still fit over what its shard had after the request `asked`.
     pub fn is_unchanged_since(&self, id: Id, asked: Seq) -> bool {
         self.files.get(&id).is_some_and(|it| it.contents_changed <= asked && !it.may_be_cut_off())
+    }
+
+    /// Fails, as the store has, if too much is being kept to accept the write-back of further pages.
+    pub fn check_room_for_stores(&self, session: &Session) -> Result<(), Error> {
+        if self.dirty < WRITE_BACK_BUFFERS * session.config.dirty_bytes {
+            return Ok(());
+        }
+        let why = session.retries.files().find_map(|id| self.files[&id].why_kept());
+        why.cloned().map_or(Ok(()), Err)
     }
 
     pub fn kept(&self) -> impl Iterator<Item = Unstored> {
@@ -222,14 +245,15 @@ impl File {
     }
 
     /// The first part of [`File::advance`].
-    pub fn advance_kept(&mut self, session: &mut Session, others: usize) {
+    pub fn advance_kept(&mut self, session: &mut Session) {
         // A store that is now merely slow makes calls wait. One that refuses says so well before.
         let patience = session.config.leases.read * 3 / 2;
         if self.kept.trying_since.is_some_and(|since| since + patience <= session.turn.now) {
             (self.kept.upload, self.kept.commit) = (None, None);
         }
         if self.is_kept() {
-            self.accept_write_backs(session, others);
+            self.send_keep_if_due(session);
+            self.accept_write_backs(session);
             let is_waiting = self.jobs.iter().any(Job::is_write_back) && !self.kept.is_due;
             if !is_waiting && !self.has_unflushed() {
                 self.kept.commit = None;
@@ -239,6 +263,7 @@ impl File {
         if !self.is_kept() {
             (self.kept.is_due, self.kept.trying_since) = (false, None);
             (self.kept.has_asked_for_buffer, self.kept.is_denied_buffer) = (false, false);
+            (self.kept.keep_sent, self.kept.is_keep_answered) = (None, false);
         }
         self.kept.must_reconcile &= self.keeps_its_hold();
         if !self.may_be_cut_off() {
@@ -251,12 +276,33 @@ impl File {
     /// Whether the file has write-backs to keep that the shard would let others read and write past.
     pub fn must_ask_for_buffer(&self) -> bool {
         let may_ask = self.is_kept() && !self.kept.has_asked_for_buffer && !self.is_abandoned;
-        let is_written_back = |batch: &Batch| batch.standing != Standing::WrittenThrough;
-        may_ask
-            && !self.has_buffer()
-            && (!self.buffer.is_empty()
-                || self.batches.iter().any(is_written_back)
-                || self.jobs.iter().any(Job::is_write_back))
+        may_ask && !self.has_buffer() && self.has_write_backs()
+    }
+
+    /// Without the right to buffer, nothing else can have been accepted.
+    fn has_write_backs(&self) -> bool {
+        !self.buffer.is_empty()
+            || self.batches.iter().any(|batch| batch.standing != Standing::WrittenThrough)
+            || self.jobs.iter().any(Job::is_write_back)
+    }
+
+    fn keeps_its_buffer(&self) -> bool {
+        let is_releasing =
+            matches!(self.change, Some(Change::Release(_) | Change::Flush { then: Some(_), .. }));
+        self.has_buffer() && !is_releasing
+    }
+
+    fn send_keep_if_due(&mut self, session: &mut Session) {
+        let is_needed =
+            self.kept.is_denied_buffer && !self.keeps_its_buffer() && self.has_write_backs();
+        let again = session.config.leases.read / 4;
+        if is_needed
+            && !self.kept.is_keep_in_flight
+            && self.kept.keep_sent.is_none_or(|sent| session.turn.reached(sent + again))
+        {
+            (self.kept.keep_sent, self.kept.is_keep_in_flight) = (Some(session.turn.now), true);
+            session.ask(Op::Keep { id: self.id }, Purpose::FileKeep(self.id));
+        }
     }
 
     pub fn ask_for_buffer(&mut self, session: &mut Session) {
@@ -269,12 +315,9 @@ impl File {
     }
 
     /// Where the right to buffer is denied they do without it, since they cannot wait for room.
-    fn accept_write_backs(&mut self, session: &mut Session, others: usize) {
-        let limit = WRITE_BACK_BUFFERS * session.config.dirty_bytes;
-        let is_releasing =
-            matches!(self.change, Some(Change::Release(_) | Change::Flush { then: Some(_), .. }));
-        let may_accept = self.has_buffer() && !is_releasing || self.kept.is_denied_buffer;
-        if !may_accept || self.is_abandoned || others + self.cost() >= limit {
+    fn accept_write_backs(&mut self, session: &mut Session) {
+        let may_accept = self.keeps_its_buffer() || self.kept.is_keep_answered;
+        if !may_accept || self.is_abandoned {
             return;
         }
         if let Some(batch) =
@@ -288,27 +331,20 @@ impl File {
         }
         while let Some(at) = self.jobs.iter().position(|job| !matches!(job, Job::Lock(..)))
             && let Job::Write(ticket, Write::Back(runs), mtime) = &self.jobs[at]
-            && others + self.cost() < limit
-            && !self.buffer.is_full(0..0)
         {
-            if !self.buffer.has_room_for(runs) {
-                self.seal(session);
-                if self.buffer.is_empty() {
-                    continue;
-                }
-                break;
+            if self.buffer.is_full(0..0) || !self.buffer.has_room_for(runs) {
+                self.seal_even_if_unborn(session);
+                continue;
             }
             self.buffer.write_runs(session.turn.now, runs, *mtime);
             session.turn.done(*ticket, Ok(Answer::at(runs.last().map_or(0, |(at, _)| *at))));
             self.jobs.remove(at);
-            if self.buffer.is_full(0..0) {
-                self.seal(session);
-            }
         }
     }
 
     pub fn may_upload(&self) -> bool {
-        self.kept.upload.is_none()
+        // A block whose hold the shard does not know is garbage.
+        self.kept.upload.is_none() && self.unregistered == 0
     }
 
     /// Whether a flush may be sent now. If a try is due, it is made: with the oldest block alone,

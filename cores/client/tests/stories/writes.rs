@@ -282,26 +282,23 @@ fn a_full_store_leaves_no_gap_and_fails_every_sync_and_write_until_it_takes_the_
 }
 
 #[test]
-fn write_backs_that_the_store_refuses_are_accepted_up_to_a_bound_and_a_lock_passes_the_rest() {
+fn write_backs_that_the_store_refuses_are_all_accepted_but_only_so_many_pages_are_handed_out() {
     let mut story = Story::with(|config| config.dirty_bytes = 1 << 20);
     let (handle, _) = story.start_writing(BUFFERING);
     flush_and_wait(&mut story);
     let first = story.request(A);
     story.refuse(&first, Refusal::NoSpace);
-    let pages = (0..6).map(|number| Write::Back(vec![(number << 20, vec![7; 1 << 20].into())]));
-    let tickets = Vec::from_iter(
-        pages.map(|it| story.begin(|core, ticket| core.write(ticket, handle, it, Timestamp(1)))),
-    );
-    let accepted = tickets.iter().filter_map(|ticket| story.outcome(*ticket));
-    assert_eq!(Vec::from_iter(accepted.map(Result::unwrap)), [0, 1 << 20, 2 << 20, 3 << 20]);
+    for number in 0..6 {
+        let room = if number < 4 { Ok(()) } else { Err(Refusal::NoSpace.into()) };
+        assert_eq!(story.core.check_room_for_stores(), room);
+        let page = Write::Back(vec![(number << 20, vec![7; 1 << 20].into())]);
+        let ticket = story.begin(|core, ticket| core.write(ticket, handle, page, Timestamp(1)));
+        assert_eq!(story.outcome(ticket), Some(Ok(number << 20)));
+    }
 
     let mode = LockMode::Exclusive;
     let lock = Lock { kind: LockKind::Flock, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
     story.begin(|core, ticket| core.lock(ticket, handle, lock));
-    let reconcile = story.request(A);
-    story.reply(A, &reconcile, Outcome::Done, vec![frame_fact(0, 0)]);
-    let again = story.request(A);
-    story.refuse(&again, Refusal::NoSpace);
     assert!(matches!(story.request(A).op, Op::Lock { .. }));
 }
 

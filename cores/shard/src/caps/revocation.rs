@@ -53,8 +53,16 @@ impl Revocation {
 pub struct Contention {
     /// Until then a change is waiting for the capability, so it is granted to no new client.
     wanted_until: Tick,
+    /// The same, because some client is keeping writes that the capability would hide.
+    withheld_until: Tick,
     strikes: u32,
     last: Tick,
+}
+
+impl Contention {
+    fn is_wanted(&self, now: Tick) -> bool {
+        now < self.wanted_until.max(self.withheld_until)
+    }
 }
 
 impl Caps {
@@ -121,6 +129,11 @@ impl Caps {
         caps.filter_map(|cap| Some((cap, self.revocations.get(&cap)?)))
     }
 
+    /// Grants the capability to nobody until then.
+    pub fn withhold(&mut self, cap: Cap, until: Tick) {
+        self.contended.entry(cap).or_default().withheld_until = until;
+    }
+
     /// The change that needed these capabilities has been made.
     pub fn changed(&mut self, caps: &[Cap], session: SessionId, now: Tick) {
         for cap in caps {
@@ -139,7 +152,7 @@ impl Caps {
     /// Whether a grant would get in the way of a change that is waiting.
     pub fn is_wanted(&self, cap: Cap, now: Tick) -> bool {
         self.revocations.contains_key(&cap)
-            || self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
+            || self.contended.get(&cap).is_some_and(|it| it.is_wanted(now))
     }
 
     /// Whether somebody from whom it has been revoked may still be using it.
@@ -248,13 +261,13 @@ impl Caps {
     /// Stops waiting for holders whose leases have run out, and wakes the changes that this frees.
     pub fn expire(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         let (now, calm) = (cx.now(), self.timing.contention());
-        self.contended.retain(|_, it| now < it.wanted_until || now < it.last + calm);
+        self.contended.retain(|_, it| it.is_wanted(now) || now < it.last + calm);
         let mut further = Vec::new();
         for (cap, revocation) in &mut self.revocations {
             let before = revocation.waiting.len();
             for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
-                if !revocation.storing.remove(&id)
-                    && let Some(client) = sessions.get_mut(id)
+                revocation.storing.remove(&id);
+                if let Some(client) = sessions.get_mut(id)
                     && !matches!(cap, Cap::Times(_))
                 {
                     client.count_slow_revocation();

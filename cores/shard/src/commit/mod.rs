@@ -6,7 +6,8 @@
 mod rename_queue;
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, Region, SessionId};
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Id, Op, Region, SessionId};
 
 use self::rename_queue::RenameQueue;
 use crate::caps::{Caps, Listings};
@@ -131,13 +132,46 @@ impl Clients {
         Ok(self.callbacks.recall_buffer(cx, &mut self.sessions, id, request.session)?)
     }
 
-    /// `Ok` once a write by the request's client comes after the stores in the mappings that it has
-    /// been revoking. A buffering writer need not wait: those stores are waiting for its buffer.
-    pub fn await_stores(&self, cx: &Context, id: Id, request: &Admitted) -> Result<(), Wait> {
-        match cx.state.own.buffering(id) {
-            Some((writer, _)) if writer == request.session => Ok(()),
-            _ => self.caps.await_stores(id, request.client),
+    /// `Ok` once the request comes after the stores in other clients' mappings, both those that it has
+    /// been revoking and those that are being kept.
+    ///
+    /// A buffering writer need not wait, since those stores are waiting for its buffer. Nor do kept
+    /// stores hold up others like them. A truncate overtakes them, and its caller sees to that.
+    pub fn await_stores(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        request: &Admitted,
+    ) -> Result<(), Halt> {
+        let buffers = cx.state.own.buffering(id).is_some_and(|(of, _)| of == request.session);
+        if buffers || is_off(Defence::StoresGoFirst) {
+            return Ok(());
         }
+        self.caps.await_stores(id, request.client)?;
+        match request.request.op {
+            Op::Acquire { to_keep: true, .. } | Op::SetAttr { .. } => Ok(()),
+            _ => self.see_kept_stores(cx, id, request),
+        }
+    }
+
+    pub fn see_kept_stores(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        request: &Admitted,
+    ) -> Result<(), Halt> {
+        if is_off(Defence::KeepersAreAsked) {
+            return Ok(());
+        }
+        self.callbacks.see_kept_stores(cx, &mut self.sessions, id, request)
+    }
+
+    /// `Ok` once nobody can read or write past the stores that the request's client keeps.
+    pub fn keep(&mut self, cx: &mut Context, id: Id, request: &Admitted) -> Result<(), Halt> {
+        let until = self.callbacks.keep(cx, id, request.session)?;
+        self.caps.withhold(Cap::Inode(id), until);
+        self.listings.forget(id.home());
+        Ok(self.caps.clear(cx, &mut self.sessions, &[Cap::Inode(id)], |_| Some(request.client))?)
     }
 
     /// `Ok` once the request's client may be granted the file's inode for a mapping, or never will be
@@ -149,6 +183,7 @@ impl Clients {
         request: &Admitted,
     ) -> Result<(), Halt> {
         self.caps.await_calm(Cap::Inode(id))?;
+        self.see_kept_stores(cx, id, request)?;
         match cx.state.own.buffering(id).map(|(writer, _)| writer) {
             Some(writer) if writer == request.session => Ok(self.callbacks.await_recall(id)?),
             Some(writer) if !self.liveness.is_silent(cx, &self.sessions, id, writer) => {
@@ -181,6 +216,7 @@ impl Clients {
         read: &Admitted,
     ) -> Result<(), Halt> {
         self.callbacks.check_not_kept(cx, id, read)?;
+        self.see_kept_stores(cx, id, read)?;
         Ok(self.callbacks.see_buffered_writes(
             cx,
             (&mut self.sessions, &self.liveness),

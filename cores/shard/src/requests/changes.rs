@@ -129,9 +129,9 @@ impl Handler<'_> {
         if let Op::SetAttr { id, .. } | Op::Flush(Flush { id, .. }) = *op {
             self.draft().check_reconciled(id, session)?;
         }
-        let mut overtakes = false;
+        let mut overtaken = Vec::new();
         match *op {
-            Op::SetAttr { id, ref change } => overtakes = self.recall_for(id, change, admitted)?,
+            Op::SetAttr { id, ref change } => overtaken = self.recall_for(id, change, admitted)?,
             Op::Register(ref create) if self.cx.store_is_full() => {
                 // This create has returned already, but the next can hear that there is no room.
                 if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
@@ -192,8 +192,8 @@ impl Handler<'_> {
             }
             Op::SetAttr { id, ref change } => {
                 written = draft.set_attr(id, change)?;
-                if let Some(size) = change.size.filter(|_| overtakes) {
-                    draft.overtake_buffer(id, size);
+                if let Some(size) = change.size {
+                    overtaken.into_iter().for_each(|writer| draft.overtake(id, writer, size));
                 }
             }
             Op::Reconcile { id, token, is_closed } => {
@@ -286,25 +286,32 @@ impl Handler<'_> {
         Ok((draft.change, outcome, written))
     }
 
-    /// Waits for the buffered changes that could undo a change of attributes. Returns whether the
-    /// change is a truncate that overtakes them instead, because they cannot be flushed.
+    /// Waits for the buffered changes that could undo a change of attributes. If the change is a
+    /// truncate and they cannot be flushed, it overtakes them instead, and this returns their writers.
     fn recall_for(
         &mut self,
         id: Id,
         change: &AttrChange,
         request: &Admitted,
-    ) -> Result<bool, Halt> {
+    ) -> Result<Vec<SessionId>, Halt> {
         let buffer = self.cx.state.own.buffering(id);
         let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
         if !change.must_follow_writes() && !is_delegated {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         // The holder of a delegation may have buffered a mode or an owner too.
         let sets_more = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may_overtake = change.size.is_some() && !(is_delegated && sets_more);
-        match self.clients.recall_buffer(self.cx, id, request) {
-            Err(Halt::Refuse(Error::Kept { .. })) if may_overtake => Ok(true),
-            recalled => recalled.map(|()| false),
+        let keepers = self.clients.callbacks.keepers(self.cx, id, request.session);
+        let buffering = buffer.map(|(writer, _)| writer).filter(|it| *it != request.session);
+        let writers = Vec::from_iter(keepers.chain(buffering));
+        // Only a hold can tell its writer of the truncate.
+        let may_overtake = may_overtake
+            && writers.iter().all(|it| self.cx.state.own.holds.contains_key(&(id, *it)));
+        let recalled = self.clients.recall_buffer(self.cx, id, request);
+        match recalled.and_then(|()| self.clients.see_kept_stores(self.cx, id, request)) {
+            Err(Halt::Refuse(Error::Kept { .. })) if may_overtake => Ok(writers),
+            seen => seen.map(|()| Vec::new()),
         }
     }
 

@@ -35,6 +35,12 @@ impl Handler<'_> {
                 self.judge(admitted)?;
                 Outcome::Permitted(self.cx.config.permit_key.sign(session, id))
             }
+            Op::Keep { id } if id.is_directory() => return Err(Error::IsDirectory.into()),
+            Op::Keep { id } => {
+                self.judge(admitted)?;
+                self.clients.keep(self.cx, id, admitted)?;
+                return Ok(Response::done());
+            }
             Op::Sync { .. } => Outcome::Done,
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
@@ -107,13 +113,7 @@ impl Handler<'_> {
                 }
             }
             // While the store refuses the log, nothing is granted and no buffer can be given up.
-            Op::Map { .. } if self.cx.stored_state_since().is_some() => {
-                return Ok(Response {
-                    outcome: Ok(outcome),
-                    facts: Vec::new(),
-                    after: Lsn::default(),
-                });
-            }
+            Op::Map { .. } if self.cx.stored_state_since().is_some() => return Ok(Response::done()),
             Op::Map { id } => {
                 self.draft().check_reconciled(id, session)?;
                 self.clients.make_way_for_mapping(self.cx, id, admitted)?;

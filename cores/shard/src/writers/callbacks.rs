@@ -11,10 +11,11 @@ use super::liveness::Liveness;
 use crate::context::Context;
 use crate::sessions::Sessions;
 use crate::state::{Hold, ServiceTime};
-use crate::waiting::{Admitted, Wait};
+use crate::waiting::{Admitted, Halt, Wait};
 
 /// Beyond this many, a session counts as watching a file only once it has its hold.
 const EXPECTED_HOLDS_MAX: usize = 1 << 18;
+const KEEPERS_MAX: usize = 1 << 16;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -30,11 +31,20 @@ struct FlushRequest {
     kept_end: u64,
 }
 
+/// A session that keeps a mapping's stores without the right to buffer. See [`Op::Keep`](baton_protocol::Op::Keep).
+struct Keeper {
+    /// An answer to an earlier flush request says nothing of these stores.
+    nonce: u64,
+    /// From then on it counts as silent.
+    until: Tick,
+}
+
 #[derive(Default)]
 pub struct Callbacks {
     /// How many requests have arrived.
     arrivals: u64,
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
+    keepers: BTreeMap<(Id, SessionId), Keeper>,
     /// The highest nonce of a `CatchUp` that each holder has answered.
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
@@ -80,11 +90,59 @@ impl Callbacks {
     ) -> Result<(), Wait> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != read.session);
         let Some((writer, _)) = writer else { return Ok(()) };
-        let request = self.flush_requests.entry((id, writer)).or_default();
-        if request.answered >= read.arrived || liveness.is_silent(cx, sessions, id, writer) {
+        if self.has_flushed_for(id, writer, read) || liveness.is_silent(cx, sessions, id, writer) {
             return Ok(());
         }
         self.debts.incur(cx, id, writer, Owed::Flush(read.arrived));
+        self.ask_to_flush(cx, sessions, id, writer)
+    }
+
+    /// `Ok` once the same holds of the stores that other sessions keep without the right to buffer.
+    pub fn see_kept_stores(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: Id,
+        request: &Admitted,
+    ) -> Result<(), Halt> {
+        for keeper in Vec::from_iter(self.keepers(cx, id, request.session)) {
+            self.check_flushable(id, keeper, request)?;
+            if !self.has_flushed_for(id, keeper, request) {
+                self.ask_to_flush(cx, sessions, id, keeper)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the session among the file's keepers for a read lease.
+    pub fn keep(&mut self, cx: &Context, id: Id, session: SessionId) -> Result<Tick, Error> {
+        if self.keepers.len() >= KEEPERS_MAX && !self.keepers.contains_key(&(id, session)) {
+            return Err(Error::TooLarge);
+        }
+        let (nonce, until) = (self.next_arrival(), cx.now() + cx.timing().writer_silence());
+        self.keepers.insert((id, session), Keeper { nonce, until });
+        Ok(until)
+    }
+
+    /// The file's keepers, but for one session.
+    pub fn keepers(&self, cx: &Context, id: Id, but: SessionId) -> impl Iterator<Item = SessionId> {
+        let all = self.keepers.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
+        let live = all.filter(|(_, keeper)| cx.now() < keeper.until).map(|((_, it), _)| *it);
+        live.filter(move |it| *it != but)
+    }
+
+    fn has_flushed_for(&self, id: Id, writer: SessionId, read: &Admitted) -> bool {
+        self.flush_requests.get(&(id, writer)).is_some_and(|it| it.answered >= read.arrived)
+    }
+
+    fn ask_to_flush(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: Id,
+        writer: SessionId,
+    ) -> Result<(), Wait> {
+        let request = self.flush_requests.entry((id, writer)).or_default();
         let is_overdue = |(_, sent)| cx.now() - sent >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
@@ -98,6 +156,9 @@ impl Callbacks {
     /// The writer has flushed all that it had buffered when it got the flush request `nonce`.
     pub fn flush_done(&mut self, cx: &mut Context, id: Id, writer: SessionId, nonce: u64) {
         self.debts.flushed(id, writer, nonce);
+        if self.keepers.get(&(id, writer)).is_some_and(|keeper| keeper.nonce <= nonce) {
+            self.keepers.remove(&(id, writer));
+        }
         if let Some(request) = self.flush_requests.get_mut(&(id, writer)) {
             request.answered = request.answered.max(nonce.min(self.arrivals));
             request.asked.take_if(|(asked, _)| *asked <= nonce);
@@ -228,8 +289,9 @@ impl Callbacks {
         end: u64,
     ) {
         // After a truncate it may have nothing left to keep, so it is asked again once it has heard.
-        let is_current = |(of, hold): (_, &Hold)| of == writer && hold.truncated_to.is_none();
-        if cx.state.own.buffering(id).is_some_and(is_current) {
+        let hold = cx.state.own.holds.get(&(id, writer));
+        let may_keep = hold.is_some_and(Hold::buffers) || self.keepers.contains_key(&(id, writer));
+        if may_keep && hold.is_none_or(|hold| hold.truncated_to.is_none()) {
             let request = self.flush_requests.entry((id, writer)).or_default();
             (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
             request.kept_end = end;
@@ -240,7 +302,11 @@ impl Callbacks {
     /// Fails with `Error::Kept` if the request would wait for writes that cannot be flushed.
     pub fn check_not_kept(&self, cx: &Context, id: Id, request: &Admitted) -> Result<(), Error> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != request.session);
-        match writer.and_then(|(writer, _)| self.flush_requests.get(&(id, writer))?.keeping) {
+        writer.map_or(Ok(()), |(writer, _)| self.check_flushable(id, writer, request))
+    }
+
+    fn check_flushable(&self, id: Id, writer: SessionId, request: &Admitted) -> Result<(), Error> {
+        match self.flush_requests.get(&(id, writer)).and_then(|it| it.keeping) {
             Some((said, is_full)) if request.arrived <= said => Err(Error::Kept { is_full }),
             _ => Ok(()),
         }
@@ -261,7 +327,9 @@ impl Callbacks {
     pub fn forget_old(&mut self, cx: &Context) {
         let (holds, served) = (&cx.state.own, cx.served());
 
-        self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
+        self.keepers.retain(|_, keeper| cx.now() < keeper.until);
+        self.flush_requests
+            .retain(|key, _| holds.holds.contains_key(key) || self.keepers.contains_key(key));
         self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         let is_watching =
             |key: &_| holds.holds.contains_key(key) || self.expected_holds.contains_key(key);

@@ -75,9 +75,9 @@ impl Draft<'_> {
         hold.and_then(|hold| hold.truncated_to).map_or(Ok(()), |_| Err(Error::Truncated))
     }
 
-    /// Notes that a truncate to `size` comes after all that the file's writer has buffered.
-    pub fn overtake_buffer(&mut self, id: Id, size: u64) {
-        if let Some((writer, hold)) = self.own.buffering(id) {
+    /// Notes that a truncate to `size` comes after all that this writer has buffered.
+    pub fn overtake(&mut self, id: Id, writer: SessionId, size: u64) {
+        if let Some(hold) = self.own.holds.get(&(id, writer)) {
             let truncated_to = Some(hold.truncated_to.map_or(size, |other| other.min(size)));
             self.set_hold(id, writer, Some(Hold { truncated_to, ..hold.clone() }));
         }

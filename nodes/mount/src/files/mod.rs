@@ -178,6 +178,10 @@ impl Files {
         Ok(open)
     }
 
+    pub fn may_be_stored_into(&self, node: NodeId) -> bool {
+        self.mappings.may_be_stored_into(node)
+    }
+
     /// Takes over from a revocation the pages that may have been stored into. See [`Revocations::revoke`].
     pub fn revoke_mappings(
         &self,

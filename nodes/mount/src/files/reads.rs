@@ -59,7 +59,8 @@ impl Files {
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
             if self.mappings.may_be_stored_into(node) {
-                open.file.prepare_to_map().await;
+                self.client.prepare_to_map(open.file.id()).await;
+                open.file.check_room_for_stores()?;
             }
             if !held.begin_reading() {
                 continue;

@@ -1,6 +1,7 @@
 //! The calls that change a file's bytes, and the write-back of its mappings.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
 use baton_kernel_cache::Transit;
@@ -167,7 +168,12 @@ impl Files {
         let bytes = offset..offset + pages.len() as u64;
         let _held = self.revocations.hold(open.node, Transit::WriteBack, bytes);
         // No writers of different generations share a node, so the handle is as old as the mapping.
-        self.mappings.write_back(open.node, &open.file, offset, pages).await
+        let outcome = self.mappings.write_back(open.node, &open.file, offset, pages).await;
+        if open.file.check_room_for_stores().is_err() {
+            // The next store must fault, so that it can be refused.
+            self.caches.try_to_drop_pages(open.node, Duration::ZERO).await;
+        }
+        outcome
     }
 
     pub async fn fallocate(

@@ -143,7 +143,11 @@ impl Caches {
     }
 
     /// Looks after what no revocation announces. Never returns.
-    pub async fn sweep(self: Arc<Self>, client: Client) {
+    pub async fn sweep(
+        self: Arc<Self>,
+        client: Client,
+        may_be_stored_into: impl Fn(NodeId) -> bool,
+    ) {
         loop {
             let asleep_at = now();
             tokio::time::sleep(SWEEP_EVERY).await;
@@ -154,8 +158,13 @@ impl Caches {
                 let (caches, recall) = (self.clone(), self.ledger().revoke_timeouts());
                 tokio::spawn(async move { caches.recall(recall).await });
             }
-            for (node, id) in self.ledger().sweep(woken_at) {
-                tokio::spawn(self.clone().check_pages(client.clone(), node, id));
+            let doubtful = self.ledger().sweep(woken_at);
+            for file @ (node, _) in doubtful {
+                tokio::spawn(self.clone().check_pages(
+                    client.clone(),
+                    file,
+                    may_be_stored_into(node),
+                ));
             }
             self.settle_sizes();
         }

@@ -126,9 +126,21 @@ impl Caches {
 
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless we hear
     /// that they are current. Without a lease that holds only until the next sweep.
-    pub(super) async fn check_pages(self: Arc<Self>, client: Client, node: NodeId, id: Id) {
+    /// Pages that `may_be_stored_into` ask for their capability again, if they had to do without.
+    pub(super) async fn check_pages(
+        self: Arc<Self>,
+        client: Client,
+        (node, id): (NodeId, Id),
+        may_be_stored_into: bool,
+    ) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(MARGIN, client.getattr_for_reading(id)).await;
+        let attr = timeout(MARGIN, async {
+            if may_be_stored_into {
+                client.prepare_to_map(id).await;
+            }
+            client.getattr_for_reading(id).await
+        })
+        .await;
         let attr = attr.ok().and_then(|attr| attr.ok());
         let are_current = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -181,6 +182,36 @@ fn fill(disk: &Disk, mount: &Path) -> File {
 #[track_caller]
 fn assert_no_space<T, E: Into<std::io::Error>>(result: Result<T, E>) {
     assert_eq!(result.map(drop).map_err(|it| it.into().raw_os_error()), Err(Some(libc::ENOSPC)));
+}
+
+/// A mount keeps 256 MiB. The program syncs as it goes, so that its stores reach the mount.
+#[test]
+fn a_mapping_that_outgrows_what_a_mount_can_keep_is_told_and_nothing_hangs() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let (_cluster, here, _) = on(&disk);
+    let file = read_write(&here.join("cache"));
+    file.set_len(400 << 20).unwrap();
+    let _ballast = fill(&disk, &here);
+    let script = r#"
+import contextlib, mmap, os, sys
+mapping, step = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), 8 << 20
+for at in range(0, len(mapping), step):
+    mapping[at:at + step] = b"M" * step
+    print(at, flush=True)
+    with contextlib.suppress(OSError): mapping.flush()
+"#;
+    let ran =
+        Command::new("python3").args(["-c", script]).arg(here.join("cache")).output().unwrap();
+    assert_eq!(ran.status.signal(), Some(libc::SIGBUS));
+    let last: u64 = String::from_utf8(ran.stdout).unwrap().lines().last().unwrap().parse().unwrap();
+    assert!(last >= 200 << 20, "only {last} bytes were kept");
+
+    file.set_len(last + 1).unwrap();
+    drop(file);
+    let mut kept = [0];
+    File::open(here.join("cache")).unwrap().read_exact_at(&mut kept, last).unwrap();
+    assert_eq!(kept, *b"M");
+    fs::remove_file(here.join("cache")).unwrap();
 }
 
 #[test]

@@ -142,11 +142,26 @@ fn a_write_comes_after_the_stores_in_however_many_dirty_pages() {
 fn a_write_that_waits_for_a_takeover_still_comes_after_the_stores() {
     let farm = Farm::start();
     farm.cluster.baton(&["balancer", "off"]);
-    let [theirs, ours] = shared(&farm, PAGE);
+    let (server, [theirs, ours]) = (farm.cluster.server_of("/work"), shared(&farm, PAGE));
     theirs.write_all_at(b"its next write needs no new grant", 100).unwrap();
     let mapping = Mapping::of(&ours, PAGE);
     mapping.store_record(0);
-    farm.cluster.pause(&farm.cluster.server_of("/work"));
+    farm.cluster.pause(&server);
+    theirs.write_all_at(&WRITTEN, 0).unwrap();
+    ours.sync_all().unwrap();
+    assert_eq!(record(&theirs, 0), WRITTEN);
+}
+
+#[test]
+fn a_page_that_was_fetched_beside_a_silent_writer_is_ordered_again_once_that_has_woken() {
+    let farm = Farm::start();
+    let [theirs, ours] = shared(&farm, PAGE);
+    let mapping = Mapping::of(&ours, PAGE);
+    farm.cluster.pause("mount-0");
+    assert_eq!(mapping.load(0), 0);
+    farm.cluster.resume("mount-0");
+    std::thread::sleep(Duration::from_secs(1));
+    mapping.store_record(0);
     theirs.write_all_at(&WRITTEN, 0).unwrap();
     ours.sync_all().unwrap();
     assert_eq!(record(&theirs, 0), WRITTEN);
@@ -161,22 +176,22 @@ fn mounts_that_fault_store_and_write_without_pause_all_get_on_and_lose_nothing()
     farm.cluster.baton(&["balancer", "off"]);
     let files = shared(&farm, PAGES * PAGE);
     let mappings = files.each_ref().map(|file| Mapping::of(file, PAGES * PAGE));
-    let (began, rounds) = (Instant::now(), 4);
+    let rounds = 4;
     in_parallel(6, |thread| {
         for step in 0..rounds * PAGES {
-            let at = step * (2 * thread + 1) % PAGES * PAGE + thread;
+            let (began, at) = (Instant::now(), step * (2 * thread + 1) % PAGES * PAGE + thread);
             match thread {
                 0..4 => mappings[thread % 2].store(at, mappings[thread % 2].load(at) + 1),
                 _ => {
                     files[thread % 2].write_all_at(&[(1 + step / PAGES) as u8], at as u64).unwrap()
                 }
             }
+            assert!(began.elapsed() < lease / 4, "thread {thread} waited {:?}", began.elapsed());
             std::thread::sleep(Duration::from_millis(1));
         }
     });
     files.iter().for_each(|file| file.sync_all().unwrap());
     assert!((0..PAGES).all(|page| record(&files[0], page)[..6] == [rounds as u8; 6]));
-    assert!(began.elapsed() < lease, "it took {:?}", began.elapsed());
 }
 
 #[test]

@@ -52,8 +52,11 @@ fn done<T>(_: &T) -> Told {
 impl Actor {
     pub(super) fn start(cluster: &Cluster, number: usize, drift: u64, options: Options) -> Actor {
         let pid = Pid::start(Machine::Client(number), drift);
-        let kernel = world().dice.chance(cluster.settings.mounts).then(|| Kernel::new(pid));
+        let is_mount =
+            options.upper_cache.is_none() && world().dice.chance(cluster.settings.mounts);
+        let kernel = is_mount.then(|| Kernel::new(pid));
         let upper_cache = kernel.clone().map(|kernel| Arc::new(kernel) as _);
+        let upper_cache = upper_cache.or_else(|| options.upper_cache.clone());
         let host = SimulatedHost::start(cluster, number, pid);
         let client = Client::new(host, Options { upper_cache, ..options });
         Actor { number, pid, client, cluster: cluster.clone(), kernel }

@@ -357,6 +357,68 @@ fn a_write_back_is_kept_whatever_rights_its_client_has_and_whatever_the_store_re
 }
 
 #[test]
+#[cfg(debug_assertions)]
+fn a_write_back_that_is_kept_while_no_log_can_be_written_is_passed_by_no_reader_or_writer() {
+    use baton_protocol::sabotage::Defence;
+
+    use crate::defences::needs;
+    needs(Defence::KeepersAreAsked, "is_refused", async |stage| {
+        let (mapper, other) = (stage.cluster.client(), stage.cluster.client());
+        let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
+        let (mapped, theirs) =
+            (mapper.client.open(id, Access::Write), other.client.open(id, Access::Write));
+        assert!(theirs.read(0, 8).await.unwrap().is_empty());
+        let full = stage.cluster.fill_store(Room::None);
+        sleep(2 * READ_LEASE).await;
+        in_time(mapped.write_back_runs(0, &"stores".into(), &[const { 0..6 }])).await.unwrap();
+        for _ in 0..3 {
+            assert!(is_refused(theirs.read(0, 8)).await);
+            sleep(READ_LEASE).await;
+        }
+        full.heal();
+        while theirs.write(0, "T".into()).await.is_err() {
+            sleep(ms(10)).await;
+        }
+        mapped.sync().await.unwrap();
+        assert_eq!(theirs.read(0, 8).await.unwrap(), "Ttores");
+        // The history knows nothing of these bytes.
+        other.truncate(id, 0).await.unwrap();
+    });
+}
+
+#[test]
+fn the_write_backs_that_two_clients_keep_are_both_cut_off_and_neither_is_passed() {
+    for no in EVERY_NO {
+        tell(async move |stage| {
+            let [first, second, other] = [(); 3].map(|()| stage.cluster.client());
+            let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
+            let [first, second, theirs] =
+                [&first, &second, &other].map(|it| it.client.open(id, Access::Write));
+            first.write(0, "1".into()).await.and(second.write(0, "2".into()).await).unwrap();
+            let fault = no.begin(&stage);
+            sleep(ms(200)).await;
+            let len = if let No::RoomAtAll = no { 8 } else { 4096 };
+            for (file, at, fill) in [(&first, 0, b'A'), (&second, len, b'B')] {
+                let (page, all) = (vec![fill; len as usize].into(), at..at + len);
+                in_time(file.write_back_runs(at, &page, &[all])).await.unwrap();
+            }
+            assert!(is_refused(first.read(len, 1)).await);
+            let change = AttrChange { size: Some(len + 2), ..Default::default() };
+            in_time(theirs.setattr(change)).await.unwrap();
+
+            fault.heal();
+            while theirs.write(len, "T".into()).await.is_err() {
+                sleep(ms(10)).await;
+            }
+            first.sync().await.and(second.sync().await).unwrap();
+            assert_eq!(theirs.read(len - 1, 8).await.unwrap(), "ATB");
+            // The history knows nothing of these bytes.
+            other.truncate(id, 0).await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_kept_write_back_is_not_passed_by_another_writer_of_the_file() {
     for (no, is_truncated) in EVERY_NO.into_iter().flat_map(|no| [(no, false), (no, true)]) {
         tell(async move |stage| {

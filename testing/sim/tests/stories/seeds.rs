@@ -19,6 +19,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "garbage: leaves swept",
         "lease: holds expired",
         "lease: readers waited out",
+        "mapping: written back",
         "move: dropped before the export",
         "move: chunks sent ahead",
         "rogue: flushes past the grant refused",
@@ -34,6 +35,17 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     for path in rare {
         assert!(campaign.counts.get(path).is_some_and(|count| *count > 0), "never reached: {path}");
     }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn random_runs_find_a_mixture_if_a_write_may_pass_a_mappings_stores() {
+    use baton_protocol::sabotage::{Defence, without};
+    let mixes = |seed| {
+        let run = without(Defence::StoresGoFirst, || simulate(seed, false, workload::run(false)));
+        run.result.is_err_and(|why| why.contains("a mixture"))
+    };
+    assert!((0..100).any(mixes));
 }
 
 #[test]

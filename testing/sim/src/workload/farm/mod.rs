@@ -4,6 +4,7 @@
 //! when something else is absent (swarm testing).
 
 mod extremes;
+mod mapping;
 mod nemesis;
 mod program;
 mod succession;
@@ -48,6 +49,7 @@ pub async fn run(cluster: &Cluster) {
         Pid::DIRECTOR.spawn(farm.clone().shred(until)),
         Pid::DIRECTOR.spawn(farm.clone().churn(until)),
         Pid::DIRECTOR.spawn(farm.clone().succeed_a_client(until)),
+        Pid::DIRECTOR.spawn(farm.clone().store_and_write(until)),
     ];
     nemesis::run(&farm, until).await;
 
