@@ -26,7 +26,7 @@ Linux tells us of a fetch and of a write-back, and of neither `mmap` nor the fir
 - **A fetch that waits for the capability has its page locked,** and the drop for which the capability waits needs that lock. To fail the fetch would be `SIGBUS`. But such a page has no bytes yet, so the drop goes around it, and the fetch starts again.
 - **Then a busy writer could starve the fetch,** since each write would void it. So a revocation lets a fetch finish for 50 ms, twice as long each time that this was too short, and gives its thread a millisecond to use the page. These times guard progress, and no answer.
 - **A busy mapping could starve the writer** in turn, by being granted the inode again while its buffer was being recalled. `Map` waits for the writes that were there first.
-- **The kernel writes dirty pages back one at a time,** and a commit for each would soon outlast the read lease. So the mount takes the right to buffer, and keeps it to the last page.
+- **The kernel writes dirty pages back one at a time,** and a commit for each would soon outlast the read lease. So the mount takes the right to buffer, and keeps it to the last page. It gives way after a quarter of a write lease, though: a writer that ignores a recall for a whole one is evicted, which would lose all of the stores.
 - **A successor knows nothing of our capability,** and would take the write and the write-back in either order. A mount that is storing asks for the inode again, which the successor grants while it is still waiting out the old leases.
 - **A page sometimes has to be fetched without the capability,** beside a silent writer or while the log is refused, since reads must go on. The sweep that checks such pages asks for it again.
 

@@ -189,6 +189,7 @@ impl File {
         }
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
         self.is_awaited &= self.has_unflushed();
+        self.limit_storing(session);
         self.advance_kept(session);
         let room = session.pace.limit().saturating_sub(others);
         let mut progress = Progress::Done;

@@ -26,7 +26,9 @@ pub(super) struct Hold {
     pub confirmed: Tick,
     pub last_write: Tick,
     /// Another writer wants the buffer, or we have stopped using it.
-    recalled: bool,
+    pub recalled: bool,
+    /// Until then a mapping's write-backs may put that off.
+    pub heeds_recall_at: Option<Tick>,
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
     /// How many of the delegation's inode numbers are used.
@@ -127,6 +129,7 @@ impl File {
             confirmed: asked,
             last_write: now,
             recalled: false,
+            heeds_recall_at: None,
             ask_buffer_at: now + leases.read,
             async_creates: 0,
         });

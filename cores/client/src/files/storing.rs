@@ -3,7 +3,7 @@
 //! The shard waits for them only until our read lease ends, and the kernel writes one page back at
 //! a time. So while the upper cache is [storing](crate::upper), the file takes the right to buffer,
 //! whoever else may write. It accepts write-backs although it has no capability, and heeds a recall
-//! only once it has the last of them.
+//! only once it has the last of them, or would otherwise risk being evicted.
 
 use baton_protocol::Id;
 use baton_protocol::message::Cap;
@@ -41,6 +41,17 @@ impl Files {
 }
 
 impl File {
+    /// A recall is put off for a quarter of a write lease, since the flush may take as long again.
+    pub fn limit_storing(&mut self, session: &mut Session) {
+        let Some(hold) = &mut self.hold else { return };
+        if !hold.recalled {
+            hold.heeds_recall_at = None;
+        } else if self.is_storing {
+            let at = session.turn.now + session.config.leases.write / 4;
+            self.is_storing = !session.turn.reached(*hold.heeds_recall_at.get_or_insert(at));
+        }
+    }
+
     /// Whether the next job is a write-back that others are waiting for.
     pub fn is_write_back_awaited(&self) -> bool {
         self.is_storing && self.jobs.front().is_some_and(|job| job.is_write_back())

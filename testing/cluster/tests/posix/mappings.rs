@@ -129,7 +129,7 @@ fn a_store_replaces_the_whole_of_another_mounts_write_that_was_not_synced() {
 fn a_write_comes_after_the_stores_in_however_many_dirty_pages() {
     const PAGES: usize = 20_000;
     let lease = Duration::from_millis(500);
-    let farm = Farm::on(Cluster::builder().leases(lease, lease * 100).start());
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 10_000).start());
     let [ours, theirs] = shared(&farm, PAGES * PAGE);
     let mapping = Mapping::of(&ours, PAGES * PAGE);
     (0..PAGES).for_each(|page| mapping.store_record(page));
