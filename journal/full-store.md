@@ -86,6 +86,13 @@ Shards that had each stored half of their copies could have waited for each othe
 | Before | 8,124, 20 and 0 | 4 to 5 s |
 | After | 10,248 to 12,916, in six runs | 3 to 7 s, and 18 s in the two runs during which the machine's load rose to 140 |
 
+## A limit that fell at once
+The independent check filled a store in one moment, and five `syncfs` calls took 4.5 s although no append was refused. Every change waited on whichever shard owned one busy directory of databases.
+A shard's limit on dirty keys had fallen from 48 MiB to 128 KiB, and it could copy only a page at a time, so changes waited until nearly all that it had was written back.
+That is our reading of the code; the run recorded no dirty bytes. A story with 1.5 MB dirty shows the same wait.
+
+Those keys need their room whether or not anybody waits. So the level at which changes wait now stays 128 KiB above them, and falls only as they do.
+
 ## A write that fits and leaves no room
 
 A script filled the store, removed its files, and rewrote one file of 5 MB until that succeeded, as its sign that there was room again. But removed files are freed only after both leases, and a truncated one at once.

@@ -57,6 +57,9 @@ pub struct Context {
     store_is_full: bool,
     /// This shard's share of the room that is left in the store, in bytes.
     share_of_room: usize,
+    /// Changes wait at so many dirty bytes. A store can fill in a moment, and what was dirty by then
+    /// takes long to write back. So this follows the limit down only as fast as that gets on.
+    dirty_ceiling: usize,
     stranded_bytes: usize,
     now: Now,
     served: ServiceTime,
@@ -72,6 +75,7 @@ impl Context {
         config.timing().check_relations();
         Context {
             configured: config.limits,
+            dirty_ceiling: config.limits.dirty_bytes,
             budget: Budget::new(config.limits.keys_per_turn),
             config: ReadOnly(config),
             state: ReadOnly(State::default()),
@@ -172,12 +176,22 @@ impl Context {
             bytes + self.quarantine.unwritable_homes().map(dirty_in).sum::<usize>();
     }
 
+    /// Whether changes must wait for write-back.
+    pub fn is_too_dirty(&self) -> bool {
+        self.writable_bytes() >= self.dirty_ceiling
+    }
+
+    /// Puts the ceiling a little above what is dirty, but no higher than `most`, nor below the limit.
+    fn fit_dirty_ceiling(&mut self, most: usize) {
+        let ceiling = most.min(self.writable_bytes() + DIRTY_BYTES_MIN);
+        self.dirty_ceiling = ceiling.max(self.config.limits.dirty_bytes);
+    }
+
     /// `Ok` if the log can take a change now.
     pub fn may_change(&self) -> Result<(), Wait> {
-        let is_full = self.writable_bytes() >= self.config.limits.dirty_bytes;
         if self.now.tick < self.grace_until {
             Err(Wait::Grace)
-        } else if is_full || self.log.is_backed_up(&self.config) || !self.is_serving() {
+        } else if self.is_too_dirty() || self.log.is_backed_up(&self.config) || !self.is_serving() {
             Err(Wait::Log)
         } else {
             Ok(())
@@ -196,7 +210,11 @@ impl Context {
             self.txn_barrier = lsn;
         }
         self.unstored.record(lsn, &edit, &self.state);
+        let is_import = matches!(edit, Edit::Import { .. });
         self.state.0.apply(edit, lsn, self.served);
+        if is_import {
+            self.fit_dirty_ceiling(self.configured.dirty_bytes);
+        }
     }
 
     /// Something waits for the store to have the edits up to `lsn`, so their append is not put off.
@@ -278,6 +296,7 @@ impl Context {
         let (share, limits) = (self.share_of_room, &mut self.config.0.limits);
         limits.dirty_bytes = share.min(self.configured.dirty_bytes);
         limits.log_records = (share as u64 / RECORD_ROOM).min(self.configured.log_records);
+        self.fit_dirty_ceiling(self.dirty_ceiling.min(self.configured.dirty_bytes));
     }
 
     pub fn begin_recovery(&mut self) -> Recovery {
@@ -295,6 +314,7 @@ impl Context {
         }
         self.io.report(Event::Serving { term: log.term, replayed, took });
         (self.state.0, self.log.0) = (state, log);
+        self.fit_dirty_ceiling(self.configured.dirty_bytes);
         self.grace_until =
             leases_end.filter(|_| !is_off(Defence::SuccessorWaits)).unwrap_or_default();
     }

@@ -127,7 +127,6 @@ impl Handler<'_> {
 
     fn refusal_behind(&self, wait: Wait) -> Option<StoreRefusal> {
         let cx = &*self.cx;
-        let has_no_room = cx.writable_bytes() >= cx.config.limits.dirty_bytes;
         match wait {
             // It takes another page to say what it means that a head is missing.
             Wait::Page(page) if self.cache.is_unexplained(page.home) => {
@@ -135,7 +134,7 @@ impl Handler<'_> {
             }
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
-            Wait::Log if has_no_room => cx.log_refusal().or_else(|| {
+            Wait::Log if cx.is_too_dirty() => cx.log_refusal().or_else(|| {
                 use Purpose::{CreateHead, WriteHead, WriteLeaf};
                 cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
             }),

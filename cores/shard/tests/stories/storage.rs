@@ -155,6 +155,24 @@ fn open_new(stage: &mut Stage, called: &str) -> (Id, Token) {
 }
 
 #[test]
+fn a_change_does_not_wait_for_all_that_was_dirty_when_the_store_filled() {
+    let mut stage =
+        Stage::with(Limits { dirty_age: Duration::from_secs(3600), ..Limits::default() });
+    for number in 0..100 {
+        let dir = stage.make(A, Id::ROOT, &number.to_string(), Kind::Directory).id;
+        let reply = stage.call(WRITER, A, create(dir, "note", Kind::File, true));
+        let (token, extents) =
+            (Token(reply.seq.0), vec![Extent::inline(0, vec![7; 15_000].into())]);
+        stage.call(WRITER, A, Op::Flush(flush(created(reply).id, token, extents))).outcome.unwrap();
+    }
+    stage.set_room(A, 0);
+    stage.is_store_slow = true;
+    let change = AttrChange { mode: Some(0o700), ..AttrChange::default() };
+    stage.call_once(A, Op::SetAttr { id: Id::ROOT, change }).outcome.unwrap();
+    assert!(stage.status(A).dirty_bytes > 1_000_000);
+}
+
+#[test]
 fn a_shard_on_a_full_store_copies_only_a_page_at_a_time() {
     let mut stage = Stage::with(Limits { dirty_age: Duration::from_secs(1), ..Limits::default() });
     let mut files = Vec::new();
