@@ -47,6 +47,9 @@ On real mounts, the one without a loop device still failed. It declines early an
 But `sync` does not reach it, and so vouched for changes that were not stored. Now a read of its fails if the very key that it needs was changed early.
 A directory's times do not count, since one `mkdir` would close every path again. Showing the stored times instead would tell `make` or `git` that nothing had changed.
 
+The independent check then saw a write that had failed land on top of a later `ftruncate` that had succeeded. A mount that cannot see its caller answers a truncate to the present size without making it,
+and it had read that size from the stored state. It now waits for the log first, which costs such a truncate one round trip.
+
 ## Waiting for another shard
 Only the shard whose appends were refused knew of it, so whatever waited for it by way of another shard waited without limit.
 

@@ -28,9 +28,14 @@ impl Client {
     async fn have_owner_store(&self, id: Id, began: Moment) -> Result<()> {
         let has_stored = self.driver().with(|core| core.owner_has_stored(id, began));
         if !has_stored && !is_off(Defence::SyncsAskTheOwner) {
-            self.driver().ask(Op::Sync { id }).await?;
+            self.wait_for_owners_log(id).await?;
         }
         Ok(())
+    }
+
+    /// Returns once the store has every change that the file's shard has accepted so far.
+    pub async fn wait_for_owners_log(&self, id: Id) -> Result<()> {
+        self.driver().ask(Op::Sync { id }).await.map(drop)
     }
 
     /// Returns once the store has all that this client has been answered early.

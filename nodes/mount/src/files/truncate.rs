@@ -51,6 +51,8 @@ impl Files {
     /// which may be older than another mount's data. The request is that of `ftruncate`. So unless
     /// the file has that size anyway, we fail. A rollback ignores that, and a program can try again.
     async fn possible_rollback(&self, (node, id): (NodeId, Id), size: u64) -> Result<Leased<Attr>> {
+        // A write that a refusing store has failed may yet be made, and must not come after a success.
+        self.client.wait_for_owners_log(id).await?;
         let attr = self.client.getattr_for_reading(id).await?;
         if attr.value.size == size {
             return Ok(attr);

@@ -310,6 +310,23 @@ fn a_caller_that_the_mount_cannot_see_is_shown_no_size_but_can_remove_what_is_ke
     eventually("its writes are discarded", || syncfs(&here).is_ok());
 }
 
+/// A write that has failed may be in a record that the store takes later.
+#[test]
+fn a_truncate_that_would_change_nothing_fails_too_while_the_log_is_refused() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let builder = Cluster::builder().mounts(1).mounts_in_pid_namespaces();
+    let cluster = builder.option("--store", disk.path().to_str().unwrap()).start();
+    let file = read_write(&cluster.mount(0).join("frame"));
+    file.sync_all().unwrap();
+    let chattr = |flag| Command::new("chattr").arg(flag).arg(disk.path().join("log/0")).status();
+    assert!(chattr("+i").unwrap().success());
+    eventually("it is refused", || {
+        fs::create_dir(cluster.mount(0).join(fastrand::u64(..).to_string())).is_err()
+    });
+    assert_eio(file.set_len(0));
+    assert!(chattr("-i").unwrap().success());
+}
+
 #[test]
 fn fsck_does_not_take_a_file_with_kept_writes_for_one_without_a_name() {
     let (_turn, disk) = (turn(), Disk::new(96));
