@@ -28,7 +28,7 @@ The canary is an ordinary upload under the root directory's name, which gateways
 - A refusal starts the count again. A store that is all but full takes a block now and then, and such moments would add up against a writer whose own blocks it never takes.
 - No canary is sent to a store with less than 64 MiB left, where it would take the room that the writer is waiting for.
 - The canary has a credential of its own, so it passes where the farm's uploads wait. At first no time counted while any gateway turned anything away, and an attacker could so stop the clock for good, with its own allowance.
-  Now each gateway names the sessions that it has kept waiting: for memory, for the store, for an overdraft that others of the credential have, or for a server that is slow to settle. It also had to ask for an overdraft, or small allowances kept it out.
+  Now each gateway names the sessions that it has kept waiting: for memory, for the store, for an overdraft that others of the credential have, or for a server that is slow to settle. The canary now asks for an overdraft too, since small allowances had kept it out.
 - The writer is evicted, and does not just lose the one hold. It has been renewing, so it believes in its locks, and an eviction is the one way that we have of telling it otherwise.
 
 A thief can still have a gateway name it, by taking its credential's share from other sessions, and the gateway cannot tell that from an honest neighbour's plight. So the gateways' word is good for sixteen leases.
@@ -40,8 +40,17 @@ Such a client now sends a block that is a quarter of a lease late, and that some
 
 The test of a starved neighbour found another defect. The *reader's* hold expired, because its renewals waited for a `GetAttr` that was waiting for the flush. Had it held a lock there, its whole mount would have expired.
 
-With the first rule, we had eight mounts write 64 MiB each through two gateways to an emulated disk of 10 MB/s, while other mounts read their files. The write lease was 6 s.
-The reads waited for 34 to 63 s, and nobody was evicted or lost a write.
+We had eight mounts write 64 MiB each to an emulated disk of 10 MB/s, while other mounts called `stat` on their files. The write lease was 6 s, and nobody was evicted or lost a write.
+These are debug builds with a load of about 200 on 32 cores, where gateways that get no processor cause hedges under either rule.
+
+| | Longest `stat` | Carried by gateways and the server, for 512 MiB |
+|---|---|---|
+| Two gateways, the first rule | 108 s | 1,033 MiB |
+| Two gateways, now, in two runs | 15 and 17 s | 672 and 772 MiB |
+| The same, without passing over thin links | 16 s | 695 MiB |
+| Direct access, now | 14 s | 233 MiB |
+
+The last row is the price of a witness: with direct access, a store that is this busy does 45% more work while every file has a reader waiting. A shard could spare it that, by telling a writer when its time is being counted.
 
 The sweep used to give up altogether at a block under a live directory's name. A gateway that died with a canary would have left one, and so could any writer.
 
