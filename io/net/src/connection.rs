@@ -59,10 +59,6 @@ impl Buffer {
         &self.bytes[self.consumed..]
     }
 
-    fn memory(&self) -> usize {
-        if self.bytes.is_empty() { 0 } else { self.bytes.capacity() }
-    }
-
     fn consume(&mut self, count: usize) {
         self.consumed += count;
         if self.consumed >= self.unread().len() {
@@ -172,6 +168,9 @@ impl Connection {
         ready!(self.poll_fill(cx, end))?;
         let message = codec::decode(&self.inbox.unread()[LENGTH..end]).map_err(|_| Error::Junk)?;
         self.inbox.consume(end);
+        if end > SCRATCH {
+            self.inbox.bytes.shrink_to_fit();
+        }
         Poll::Ready(Ok(message))
     }
 
@@ -258,10 +257,10 @@ impl<T: Serialize> Sender<T> {
         self.0.lock().outbox.unread().len()
     }
 
-    /// The memory that the connection holds for what it has received, and for what it has yet to send.
-    pub fn buffered(&self) -> (usize, usize) {
-        let connection = self.0.lock();
-        (connection.inbox.memory(), connection.outbox.memory())
+    /// The memory that the backlog takes.
+    pub fn buffered(&self) -> usize {
+        let outbox = &self.0.lock().outbox.bytes;
+        if outbox.is_empty() { 0 } else { outbox.capacity() }
     }
 
     /// Sends what the socket takes at once, and hangs up.

@@ -75,7 +75,7 @@ impl Session {
         self.progress.fetch_add(1, Relaxed);
     }
 
-    fn queue(&mut self, op: Op) {
+    pub fn queue(&mut self, op: Op) {
         self.seq.0 += 1;
         let answered_below = Seq(self.seq.0.saturating_sub(2 * IN_FLIGHT_MAX as u64));
         let (seq, handled) = (self.seq, Vec::new());
@@ -96,7 +96,7 @@ impl Session {
         }
     }
 
-    async fn ask(&mut self, op: Op) -> Result<Option<Reply>, Error> {
+    pub async fn ask(&mut self, op: Op) -> Result<Option<Reply>, Error> {
         self.queue(op);
         self.sender.flush();
         self.answer().await

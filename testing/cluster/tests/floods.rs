@@ -4,10 +4,11 @@
 use std::fs;
 use std::time::Duration;
 
-use baton_protocol::Id;
+use baton_protocol::{AttrChange, Id, Op, XattrMode};
 use baton_testing::{ATTACKS, Attack, Attacker, Clients, Cluster, Load, eventually};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
 
 const MIB: u64 = 1 << 20;
 const MEMORY: u64 = 384 * MIB;
@@ -159,6 +160,38 @@ fn a_farm_that_asks_for_one_large_listing_at_once_gets_it_and_loses_no_link() {
     assert!(listings.iter().all(|names| names.len() == NAMES));
     assert!(!cluster.log("server-0").contains("closed links"));
     assert!(cluster.peak_memory("server-0") <= MEMORY);
+}
+
+/// The first bytes of the messages alone are more than the room that there is for messages.
+#[test]
+fn a_farm_that_sends_long_messages_at_once_is_heard_and_loses_no_link() {
+    const MOUNTS: u64 = 300;
+    let cluster = bounded().start();
+    let (_, id) = victims(&cluster);
+    let xattr = Some(("user.load".into(), Some(vec![7; 60_000].into()), XattrMode::Any));
+    let long = Op::SetAttr { id, change: AttrChange { xattr, ..AttrChange::default() } };
+    let (mut farm, go) = (Attacker::with(&cluster, "read-only"), watch::Sender::new(false));
+    let going = go.subscribe();
+    farm.run(MOUNTS as usize, move |mut session| {
+        let (long, mut going) = (long.clone(), going.clone());
+        async move {
+            session.count_progress();
+            _ = going.wait_for(|go| *go).await;
+            (0..8).for_each(|_| session.queue(long.clone()));
+            for _ in 0..9 {
+                session.ask(Op::Locate { id }).await?;
+            }
+            session.count_progress();
+            std::future::pending().await
+        }
+    });
+    eventually("all are linked", || farm.progress() >= MOUNTS);
+    cluster.pause("server-0");
+    go.send_replace(true);
+    std::thread::sleep(Duration::from_millis(300));
+    cluster.resume("server-0");
+    eventually("all are answered", || farm.progress() >= 2 * MOUNTS);
+    assert!(!cluster.log("server-0").contains("closed links"));
 }
 
 #[test]

@@ -214,8 +214,12 @@ impl Link {
         self.sender.close();
     }
 
+    /// The few bytes that show a message's length are part of the link's seat. If they counted here,
+    /// the links that wait for room could hold all of it.
     pub fn weight(&self) -> Weight {
-        let (received, unsent) = self.sender.buffered();
-        Weight { requests: self.queued_bytes + received.max(self.expected_bytes), replies: unsent }
+        Weight {
+            requests: self.queued_bytes + self.expected_bytes,
+            replies: self.sender.buffered(),
+        }
     }
 }
