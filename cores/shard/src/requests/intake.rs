@@ -13,6 +13,9 @@ use crate::waiting::{Admitted, Wait, Work};
 
 /// Bounds the count of requests by directory that is kept for the balancer.
 const HOMES_COUNTED: usize = 1 << 16;
+/// A large request that nobody else waits for is rare, and as good when it is sent again. It is kept
+/// only while its credential uses less than this part of its share.
+const DISPENSABLE_SHARE: usize = 32;
 
 #[derive(Default)]
 pub struct Intake {
@@ -72,7 +75,11 @@ impl Intake {
             return true;
         }
         let (Request { seq, op, .. }, credential) = (&request.request, request.rights.credential);
+        let is_dispensable = op.bulk_bytes() > 0 && !op.is_urgent();
         let is_over = wait == Wait::Share
+            || is_dispensable
+                && self.waiting.of(credential)
+                    >= cx.config.limits.waiting_bytes / DISPENSABLE_SHARE
             || !self.waiting.has_room(credential, 2 * cx.config.limits.waiting_bytes);
         // Keeping those that have begun is what bounds the transactions that one session can have.
         if is_over && !cx.state.own.transactions.contains_key(&(op.target(), request.call())) {

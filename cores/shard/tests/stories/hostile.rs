@@ -322,6 +322,18 @@ fn the_requests_of_many_credentials_that_wait_are_bounded_together() {
 }
 
 #[test]
+fn large_requests_that_nobody_waits_for_get_little_of_their_credentials_share() {
+    let mut stage = with_thieves(Limits { waiting_bytes: 4 << 20, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    stage.stalled = vec![A];
+    stage.pass(LEASES.read * 2);
+    let xattr = Some(("user.load".into(), Some(vec![7; 60_000].into()), XattrMode::Any));
+    let large = Op::SetAttr { id, change: AttrChange { xattr, ..AttrChange::default() } };
+    (100..120).for_each(|client| _ = stage.ask(Client(client), A, large.clone()));
+    assert_eq!(stage.status(A).waiting, 3);
+}
+
+#[test]
 fn long_watermarks_count_as_completion_records() {
     let mut stage = with_thieves(Limits { records: 10_000, ..Limits::default() });
     let stragglers = Vec::from_iter((0..40_000).map(Seq));
