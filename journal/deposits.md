@@ -32,6 +32,16 @@ While all is well, there is none: 100 creates with pauses from 0 to 700 ms cause
 shard's appends stall for half a second, each witness makes two reads and a write of up to 1 MiB, and tries again beside them every 125 ms, with at most four attempts under way.
 The wait before a blind fence has grown from 1.75 to 2.25 s.
 
+That broke the bound on calls. After a power cut of servers and clients together, the independent check saw reads of a dead writer's file end 4.75 s after the servers had started: the fence first, and then the writer's read lease.
+
+| Option | Verdict |
+|---|---|
+| Count the dead writer as a second fault, which doubles the bound | The formula can be read so, but it would mend the test and not the wait |
+| Let the writer's read lease run during the wait, since the successor accepts links | A writer that came with a move must first be sent here by the exporter's successor, which is waiting too |
+| *Chosen:* wait 1 s once later starts of both witnesses have answered | The rest of the wait is for early answers to stop, and without their witnesses they have |
+
+This assumes that a server's earlier start is dead. If both witnesses were only frozen, and wake beside their replacements while the owner cannot read its claim, an answer can be lost. The fence is blind, so that is reported.
+
 ## The model
 With `--cuts`, a successor may give up on its witnesses at any time, and that counts as no loss. We searched all five earlier scopes in that way, 35 million states
 in all, and found no counterexample. That took nine minutes on a busy machine, so the tests search one smaller scope, in which each of the two new rules has a counterexample when it is dropped.

@@ -143,11 +143,15 @@ impl Timing {
     }
 
     /// How long a successor that reaches no witness waits before it fences blind. Its predecessor
-    /// answers early only under a lease from the claim. Then the witnesses notice that they have been
-    /// left with a tail, and are given time to deposit it.
+    /// answers early only under a lease from the claim.
     pub fn blind_wait(self) -> Duration {
-        stretch_for_drift(self.claim_lease() + witness_tick(self.0) * TICKS_TO_DEPOSIT)
-            + self.0.read / 4
+        stretch_for_drift(self.claim_lease()) + self.tail_wait()
+    }
+
+    /// How long after the last early answer all of them are in the store. The witnesses notice that
+    /// they have been left with a tail, and are given time to deposit it.
+    pub fn tail_wait(self) -> Duration {
+        stretch_for_drift(witness_tick(self.0) * TICKS_TO_DEPOSIT) + self.0.read / 4
     }
 }
 

@@ -6,6 +6,8 @@
 //! predecessor has stopped answering early, and until whoever is left of the three has had time to get
 //! the edits into the store: the predecessor into its log, and a witness into a deposit. It takes what
 //! it finds there. Since that may not be all, its fence is **blind**, and the log says so.
+//!
+//! If both witnesses have restarted, as after a power cut, the early answers have stopped already.
 
 use std::time::Duration;
 
@@ -22,6 +24,7 @@ use crate::format::Claim;
 use crate::interface::{Config, Effect};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, NUMBERS_AT_RISK, State};
+use crate::timing::Timing;
 
 #[derive(Default)]
 pub struct Sealing {
@@ -31,6 +34,10 @@ pub struct Sealing {
     deposited: Option<Vec<Batch>>,
     /// Only time in which the store took writes counts, because the others need it to.
     waited: Duration,
+    /// The witnesses that we asked first. Whoever else answers for their servers has started since.
+    asked: Option<[WitnessId; 2]>,
+    /// How long we had waited when each of those was known to have restarted.
+    restarted: [Option<Duration>; 2],
     last_probe: Option<Tick>,
     is_asking_store: bool,
 }
@@ -92,18 +99,28 @@ impl Sealing {
             let message = ToWitness { shard, term, order: Order::Seal };
             io.effects.push(Effect::Witness { to: witness.server, message });
         }
+        self.asked = self.asked.or(state.terms.witnesses);
         self.last_probe.get_or_insert(now);
         if std::mem::replace(&mut self.is_asking_store, true) {
             return;
         }
         let (deposit, probe) = (Deposit::key(config.id), Purpose::Log(LogIo::Probe));
-        if self.waited >= config.timing().blind_wait() || is_off(Defence::BlindFencesWait) {
+        if self.waited >= self.wait(state, config.timing()) || is_off(Defence::BlindFencesWait) {
             io.get(Purpose::Log(LogIo::ReadDeposit), deposit);
         } else if is_off(Defence::BlindFencesWaitForWrites) {
             io.get(probe, Claim::key(config.id));
         } else {
             let key = format!("{deposit}.probe");
             io.put(probe, key.clone(), seal(&key, &()), Condition::Always);
+        }
+    }
+
+    fn wait(&self, state: &State, timing: Timing) -> Duration {
+        match self.restarted {
+            [Some(one), Some(other)] if self.asked == state.terms.witnesses => {
+                timing.blind_wait().min(one.max(other) + timing.tail_wait())
+            }
+            _ => timing.blind_wait(),
         }
     }
 
@@ -125,6 +142,11 @@ impl Sealing {
 
     pub fn heard(&mut self, FromWitness { witness, term, testimony }: FromWitness, state: &State) {
         let is_named = state.terms.witnesses.is_some_and(|pair| pair.contains(&witness));
+        for (named, restarted) in self.asked.iter().flatten().zip(&mut self.restarted) {
+            if *named != witness && named.server == witness.server {
+                restarted.get_or_insert(self.waited);
+            }
+        }
         if let Testimony::Sealed { tail } = testimony
             && (is_named || is_off(Defence::RestartedWitnessesDoNotCount))
             && term == state.terms.current

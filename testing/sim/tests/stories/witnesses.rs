@@ -191,6 +191,37 @@ fn a_successor_without_witnesses_gives_a_live_owner_time_to_store_its_answers() 
 }
 
 #[test]
+fn a_live_owner_has_time_to_store_its_answers_although_both_witnesses_have_restarted() {
+    needs(Defence::BlindFencesWait, GONE, async |stage| {
+        let (client, appends) = (client(&stage).await, Gate::default());
+        let _slow = Rule::hold(&appends, is_append_by(OWNER));
+        drop(make_early(&stage, &client, Kind::File).await);
+        kill(&stage, WITNESSES).heal();
+        stage.cluster.start_rival(A, SPARE);
+        sleep(ms(900)).await;
+        appends.open();
+        assert_it_survives(&stage).await;
+        client.sync_all().await.unwrap();
+    });
+}
+
+/// The writer's read lease is counted only from when the successor serves.
+#[test]
+fn after_a_power_cut_the_file_of_a_writer_that_died_in_it_is_read_within_the_bound() {
+    tell_with(five_servers(), async |stage| {
+        let ((writer, file), _) = (stage.writer(), client(&stage).await);
+        file.write(0..1).await.unwrap();
+        file.sync().await.unwrap();
+        stage.cluster.kill_client(&writer);
+        let cut = kill(&stage, 0..5);
+        sleep(secs(40)).await;
+        cut.heal();
+        let took = timed(stage.cluster.client().stat(stage.file)).await;
+        assert!(READ_LEASE < took && took < ms(3500), "{took:?}");
+    });
+}
+
+#[test]
 fn a_deposed_owner_stores_its_answers_before_it_stops() {
     needs(Defence::DeposedOwnersStoreTheirTail, GONE, async |stage| {
         let (client, owner) = (client(&stage).await, stage.cluster.host(A));
