@@ -35,8 +35,22 @@ fn position_in(stack: &str) -> Position {
 
 /// Whether a walk has found no name in the kernel's cache, and is waiting for the lock to ask us.
 pub fn waits_to_look_up(thread: u32) -> bool {
-    stack_of_sleeper(thread).is_ok_and(|stack| {
-        let looks_up = stack.contains("lookup_slow") || stack.contains("walk_component");
-        looks_up && !stack.contains("fuse_")
-    })
+    stack_of_sleeper(thread).is_ok_and(|stack| is_before_lookup(&stack))
+}
+
+/// For a walk that has the lock and has asked us. Whether [`waits_to_look_up`] would have known it
+/// before that, by the functions that it was in already. `None` while it is running.
+pub fn would_have_shown_its_wait(thread: u32) -> Option<bool> {
+    let stack = match stack_of_sleeper(thread) {
+        Err(Position::Running) => return None,
+        stack => stack.unwrap_or_default(),
+    };
+    let outer = ["fuse_", "__lookup_slow"]
+        .iter()
+        .fold(&*stack, |stack, inner| stack.rsplit(inner).next().unwrap_or(stack));
+    Some(is_before_lookup(outer))
+}
+
+fn is_before_lookup(stack: &str) -> bool {
+    (stack.contains("lookup_slow") || stack.contains("walk_component")) && !stack.contains("fuse_")
 }

@@ -27,6 +27,8 @@ pub struct Trial {
     thread: AtomicU32,
     /// Where the thread was when it asked for attributes, and `None` for its lookup.
     requests: Mutex<Vec<Option<Position>>>,
+    /// The stack of its last lookup had the functions by which we know a walk that waits for the lock.
+    shows_waits: AtomicBool,
     reads_stacks: AtomicBool,
 }
 
@@ -37,19 +39,26 @@ impl Trial {
 
     /// The trial's thread has asked for attributes. This blocks until it is asleep.
     pub fn asked_for_attrs(&self) {
-        let look = |_| match stacks::position(self.thread.load(SeqCst)) {
-            Position::Running => {
-                std::thread::sleep(LOOK_EVERY);
-                None
-            }
-            position => Some(position),
-        };
-        let position = (0..LOOKS).find_map(look).unwrap_or(Position::Unknown);
-        self.requests.lock().push(Some(position));
+        let position =
+            self.once_asleep(|it| Some(stacks::position(it)).filter(|it| *it != Position::Running));
+        self.requests.lock().push(Some(position.unwrap_or(Position::Unknown)));
     }
 
+    /// The same, for the name.
     pub fn asked_for_name(&self) {
+        let shows_waits = self.once_asleep(stacks::would_have_shown_its_wait);
+        self.shows_waits.store(shows_waits == Some(true), SeqCst);
         self.requests.lock().push(None);
+    }
+
+    /// `look` gives nothing while the trial's thread is running.
+    fn once_asleep<T>(&self, look: impl Fn(u32) -> Option<T>) -> Option<T> {
+        (0..LOOKS).find_map(|_| {
+            look(self.thread.load(SeqCst)).or_else(|| {
+                std::thread::sleep(LOOK_EVERY);
+                None
+            })
+        })
     }
 
     /// Where a thread is, if stacks have been seen to tell a path walk from a lock's holder.
@@ -74,7 +83,7 @@ impl Caches {
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         let naming = match allowed {
             _ if !self.notices_find_absent_names() => Naming::Loose,
-            Naming::Long if !reads_stacks => Naming::Short,
+            Naming::Long if !(reads_stacks && self.stacks_show_who_waits()) => Naming::Short,
             allowed => allowed,
         };
         self.ledger().set_naming(naming);
@@ -95,6 +104,14 @@ impl Caches {
             [.., Some(Position::Walking), None] => outcome == Err(Errno::ROFS),
             _ => false,
         }
+    }
+
+    /// Without that, an expiry would hold up paths for as long as its directory is locked.
+    fn stacks_show_who_waits(&self) -> bool {
+        let Some(probe) = &self.inode_probe else { return false };
+        self.trial.shows_waits.store(false, SeqCst);
+        let _ = self.trial.watch(|| probe.visit(NodeId::ROOT)?.look_up(NAME.as_bytes()));
+        self.trial.shows_waits.load(SeqCst)
     }
 
     /// From Linux 6.19 until it was mended in 7.1, a notice missed them, and took no lock for them.
