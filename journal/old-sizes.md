@@ -140,3 +140,16 @@ after any length of time. Only files that are open for reading and writing need 
 the last 256 MiB of those, and a write-back lays just the changed bytes over what the file has now. A hash of each page would need less memory, but could only fail the write-back.
 
 **Flags through io_uring and libaio.** `fuse_write_flags` passes on the descriptor's flags and those for syncing. The call's own are in memory that the kernel has already consumed.
+
+### An append by a caller that we cannot see
+In a pid namespace of its own, a mount cannot tell `RWF_APPEND` from a `pwrite` at the size that its kernel believes. We read 6.1 and 6.12 again for a way out. `generic_write_checks` replaces the offset with `i_size`
+under the inode's lock, and before any request. From there on the two calls run the same code.
+
+| Option | Why not |
+|---|---|
+| Have the kernel refresh the size first | `fuse_cache_write_iter` does so only with the write-back cache, under which the kernel ignores the sizes that we tell it |
+| Tell them apart by the lock, with `FOPEN_PARALLEL_DIRECT_WRITES` | `fuse_dio_wr_exclusive_lock` takes it exclusively for an append, and for any write past the end too |
+| Keep `i_size` exact while a descriptor can write | That is [a commit for every line](#what-it-would-cost-to-be-exact-about-unsynced-writes), and it still loses a race: another mount can append after the kernel has read the size. We would have to hold this kernel's lock throughout every other mount's append |
+| Raise the size and fail with `EINTR`, as for `ftruncate` | The error would mostly hit plain writes, as when two mounts fill one file, and `stdio` does not try again. It would trade a wrong answer to a rare flag for lost output of common programs |
+
+So it stays a limit, which the mount names in its warning at the start. `O_APPEND` is in every request, and is exact.
