@@ -74,6 +74,8 @@ There a descriptor that bypasses the page cache cannot be mapped shared, and we 
   or 1 s if its memory had not been read, and wrote the pieces apart. It also left out `writev`. Now the first wait has no limit, and the second ends in an error.
   We take one of those two waits for the cause of a torn record that we saw once on a loaded 6.1, but could make only `writev` tear again.
   Reading also found that a drop could vouch for a page which a misplaced append had spoilt behind it. That would have looked the same, and is mended too.
+  A second reading of `fuse_fill_write_pages` found another cut, which can fall anywhere: the copy from the caller takes no page faults, so it stops at a page of the buffer that was reclaimed or moved a moment before.
+  A thread that keeps unmapping such a page tore a record in the first run of 500 appends. So every append through the page cache now looks at its caller, at the cost of one read of `/proc`, and of a millisecond if the caller is not yet asleep.
 - **`a+` cannot be mapped.** Putting such descriptors through the cache would allow it, but would tear the appends of callers that we cannot see. An error for a rare mapping is better.
 - **Without a loop device** such writes never had other mounts catch up. Now they do.
 

@@ -51,9 +51,10 @@ impl Piece {
     }
 
     /// What to write for it. Other mounts could write or read between the pieces of a write that
-    /// has been cut, so the first piece brings the rest along.
+    /// has been cut, so the first piece brings the rest along. A write is also cut wherever a page of
+    /// its buffer goes missing, which only an append is worth a look at every caller for.
     async fn whole(&self, appends: bool) -> Result<Bytes> {
-        if !self.is_cached || !self.may_be_cut_short() {
+        if !self.is_cached || !(appends || self.may_be_cut_short()) {
             return Ok(self.data.clone());
         }
         let at_most = if appends { WHOLE_APPEND_MAX } else { page_size() as u64 };

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use baton_testing::{Cluster, eventually};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use crate::mappings::with_starved_callers;
 use crate::{Farm, TIME_LIMIT, in_parallel, succeed};
 
 /// Longer than any name would last without the option, and than the mount takes to trust a
@@ -236,6 +237,31 @@ fn a_slow_change_holds_up_no_path_through_its_directory_whatever_is_revoked_ther
         reader = farm.cluster.pid("mount-2")
     ));
     assert_eq!(said, "show/textures/wood\nshow/new\nshow/slow\n");
+}
+
+/// A render looks in one directory, and is then starved. If changes in another waited for it, it would
+/// have had a turn on the processor during every one of them.
+#[test]
+fn a_starved_process_holds_up_no_change_in_a_directory_that_it_has_not_used() {
+    let farm = farm(2, Duration::from_secs(2));
+    farm.bash("mkdir textures show; touch show/scene");
+    sleep(AT_REST);
+    let script = r#"
+def passes_the_render(n):
+    open(f"{here}/show/{n}", "w").close()
+    os.stat(f"{there}/show/{n}"), os.stat(f"{there}/show/scene")
+    looked = multiprocessing.Event()
+    render = confined(lambda: (os.path.exists(f"{there}/textures/{n}"), looked.set(), spin()))
+    looked.wait(), os.sched_setscheduler(render.pid, os.SCHED_IDLE, os.sched_param(0)), time.sleep(0.2)
+    time_run = lambda: open(f"/proc/{render.pid}/schedstat").read().split()[0]
+    before = time_run()
+    os.unlink(f"{here}/show/{n}"), os.stat(f"{there}/show/scene")
+    has_run = time_run() != before
+    os.sched_setscheduler(render.pid, os.SCHED_OTHER, os.sched_param(0)), render.kill(), render.join()
+    return not has_run
+print(any(passes_the_render(n) for n in range(20)))
+"#;
+    assert_eq!(with_starved_callers(&farm, script), "True\n");
 }
 
 /// Only a listing can give a long timeout to a name that the kernel already has. Each revalidation that

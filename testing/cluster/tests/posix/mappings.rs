@@ -335,11 +335,42 @@ fn appends_through_descriptors_that_could_be_mapped_land_whole() {
     );
 }
 
+/// Before Linux 6.6 a write is also cut wherever a page of its buffer goes missing during the copy.
+#[test]
+#[expect(
+    unsafe_code,
+    reason = "there is no safe way to write from a mapping, or to unmap its pages"
+)]
+fn appends_land_whole_while_a_page_of_their_buffer_keeps_being_unmapped() {
+    let farm = Farm::start();
+    let files = shared(&farm, 0);
+    files.iter().for_each(|file| fcntl_setfl(file, OFlags::APPEND).unwrap());
+    let source = farm.cluster.dir().join("source");
+    fs::write(&source, [b'w'; 2 * PAGE]).unwrap();
+    let buffer = Mapping::of(&read_write(&source), 2 * PAGE);
+    // SAFETY: nobody stores into the mapping.
+    let record = unsafe { std::slice::from_raw_parts(buffer.0[PAGE - 100].as_ptr(), 200) };
+    std::thread::scope(|scope| {
+        let appends = scope.spawn(|| (0..500).for_each(|_| (&files[0]).write_all(record).unwrap()));
+        let (second_page, advice) = (buffer.0[PAGE].as_ptr(), rustix::mm::Advice::LinuxDontNeed);
+        for turn in (0u32..).take_while(|_| !appends.is_finished()) {
+            // SAFETY: a shared mapping keeps its bytes.
+            unsafe { rustix::mm::madvise(second_page.cast(), PAGE, advice) }.unwrap();
+            if turn % 256 == 0 {
+                (&files[1]).write_all(b".").unwrap();
+            }
+        }
+    });
+    let log = fs::read(farm.there.join("f")).unwrap();
+    let runs: Vec<_> = log.split(|byte| *byte == b'.').map(<[u8]>::len).collect();
+    assert_eq!((runs.iter().find(|run| *run % 200 != 0), runs.iter().sum()), (None, 100_000));
+}
+
 /// Runs a Python script that has `starved(work)`. That starts a process which gets a processor only
 /// now and then, because others keep the only one that it may use busy.
-fn with_starved_callers(farm: &Farm, script: &str) -> String {
+pub fn with_starved_callers(farm: &Farm, script: &str) -> String {
     let prelude = r#"
-import mmap, multiprocessing, os, time
+import contextlib, mmap, multiprocessing, os, time
 here, there = os.environ["HERE"], os.environ["THERE"]
 processor = max(os.sched_getaffinity(0))
 def confined(work):
@@ -353,7 +384,8 @@ def starved(work):
     def starve():
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         work()
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        # This only hastens its exit, and the root of a user namespace may not do it.
+        with contextlib.suppress(PermissionError): os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     return confined(starve)
 "#;
     fs::write(farm.cluster.dir().join("starved.py"), [prelude, script].concat()).unwrap();
