@@ -124,7 +124,8 @@ fn a_loss_in_many_pieces_ends_with_the_last_one_that_a_write_or_a_mapping_replac
     let path = farm.here.join("f");
     put(&path, b'0');
     let (old, places) = (read_write(&path), || (0..200).map(|it| 16 * (it * 7 % 200)));
-    lose(&farm, || places().for_each(|at| old.write_all_at(b"A", at).unwrap()));
+    // The piece that will be replaced last is written last, since a slow machine may flush the first ones.
+    lose(&farm, || places().rev().for_each(|at| old.write_all_at(b"A", at).unwrap()));
     drop(old);
 
     let new = read_write(&path);
