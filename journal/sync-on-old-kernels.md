@@ -35,6 +35,12 @@ Each remedy with a test was taken out once, under 6.12, to see that test fail. T
 - We took Debian's 6.1 to lack expire-only names, which came with 6.2. It has them, and offers the feature's bit. A version says nothing, so `Abilities` never looks at one.
 - We took a user namespace to have no way to abort a connection, since it cannot mount `fusectl`. A forced unmount does it, so the watchdog now falls back on that.
 
+## Write-backs that a drop does not wait for
+The first whole run of the tests under 6.1 found an `fsync` that missed a store into a mapping from before an expiry. It collects such stores by dropping their pages, as `rename`, `link` and the end of a mount do.
+But before 6.16 the flusher copies a page and calls it clean at once, and `fuse_launder_folio` waits only for a dirty one. So a drop is now followed by the same wait for write-backs as a sync, for that one file.
+It costs two echoes for each file that may be mapped for writing, on those kernels and on mounts without a loop device. It does not pass the file's lock, since the caller of a `rename` or `link` holds that, and nobody else can then be holding write-backs back.
+That leaves the rename of a directory, while a file in it is being truncated, synced or closed just as the flusher comes by. It could pass the lock, unless it exchanges the directory with that very file.
+
 ## What remains worse than with the request
 - The caller waits for a page, so it cannot be killed meanwhile.
 - An error is told once through each open file, as on a local disk. So a failure that the flusher met can be told after it has been mended, and of

@@ -23,6 +23,7 @@ mod session;
 mod sys;
 mod watchdog;
 mod wire;
+mod write_backs;
 
 pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, unmount};
@@ -38,6 +39,7 @@ pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::memory_file;
+pub use write_backs::WriteBacks;
 
 /// The number by which the kernel names an open file or directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

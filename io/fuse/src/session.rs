@@ -15,8 +15,8 @@ use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, abilities,
-    hidden_root, watchdog,
+    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, WriteBacks,
+    abilities, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -31,6 +31,8 @@ pub struct Session {
     abilities: Abilities,
     /// Only where the kernel sends no request for a sync.
     sentinel: Option<Arc<Sentinel>>,
+    /// There too, and wherever we cannot tell, for want of a loop device.
+    write_backs: Option<Arc<WriteBacks>>,
     inode_probe: Option<InodeProbe>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
@@ -60,11 +62,14 @@ impl Session {
             aborts_when_killed: watchdog::start(&kernel, mountpoint).is_ok(),
             ..offered
         };
+        let write_backs = WriteBacks::new(kernel.clone());
         let sentinel = loop_device.filter(|_| abilities.hears_syncs).and_then(|it| {
-            Some(Sentinel::post(it.file, it.trigger?, kernel.clone(), inode_probe.clone()))
+            let (kernel, probe) = (kernel.clone(), inode_probe.clone());
+            Some(Sentinel::post(it.file, it.trigger?, kernel, probe, write_backs.clone()))
         });
+        let write_backs = (sentinel.is_some() || !abilities.hears_syncs).then_some(write_backs);
         let (requests, watch) = Default::default();
-        Ok(Session { kernel, abilities, sentinel, inode_probe, requests, watch })
+        Ok(Session { kernel, abilities, sentinel, write_backs, inode_probe, requests, watch })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -73,6 +78,11 @@ impl Session {
 
     pub fn inode_probe(&self) -> Option<InodeProbe> {
         self.inode_probe.clone()
+    }
+
+    /// `None` if the kernel is known to wait for them by itself.
+    pub fn write_backs(&self) -> Option<Arc<WriteBacks>> {
+        self.write_backs.clone()
     }
 
     pub fn abilities(&self) -> Abilities {
@@ -106,7 +116,7 @@ impl Session {
                 );
                 continue;
             }
-            let reading = sentinel.map(Sentinel::begin_reading);
+            let reading = self.write_backs.as_ref().map(|it| (it, it.begin_reading()));
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
@@ -120,6 +130,7 @@ impl Session {
                 Err(Errno::INTR | Errno::NOENT) => continue,
                 Err(Errno::NODEV) => {
                     drop(reading);
+                    self.write_backs.iter().for_each(|it| it.end());
                     sentinel.into_iter().for_each(Sentinel::stand_down);
                     return Ok(());
                 }
@@ -136,8 +147,8 @@ impl Session {
             if header.opcode == opcode::DESTROY {
                 self.kernel.note_unmount();
             }
-            if let Some(reading) = reading {
-                reading.note(&header, operation.as_ref().ok(), &mut reply);
+            if let Some((write_backs, _reading)) = reading {
+                write_backs.note(&header, operation.as_ref().ok(), &mut reply);
             }
 
             backlog += 1;

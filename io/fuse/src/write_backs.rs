@@ -1,14 +1,14 @@
-//! Waits until the stores into mappings that a sync has started to write back have been answered.
+//! Waits until the stores into mappings that the kernel has started to write back have been answered.
 //!
-//! A kernel that sends a request for a sync does this itself first. The others only start the
-//! write-backs, and each can then be in one of these places:
+//! A kernel that sends a request for a sync does this itself, before that request and before it
+//! drops a page. The others only start the write-backs, and each can then be in one of these places:
 //!
 //! 1. held back by a truncate or an `fsync`, which has the file locked meanwhile;
 //! 2. held back because `MAX_BACKGROUND` requests are under way;
 //! 3. in the kernel's queue, or in our hands;
 //! 4. chained to an earlier write-back of the same page, until that is answered.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -21,9 +21,8 @@ use crate::{HandleId, Kernel, NodeId, Operation, Reply, WriteSource};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
-pub(super) struct WriteBacks {
-    /// Shared by each thread from before it reads a request until it has noted it.
+pub struct WriteBacks {
+    kernel: Kernel,
     reading: RwLock<()>,
     state: Mutex<State>,
     changed: Condvar,
@@ -37,21 +36,29 @@ struct State {
     taken: u64,
     answered: u64,
     /// Each is known by the value of `taken` when it came.
-    unanswered_write_backs: BTreeSet<u64>,
+    unanswered_write_backs: BTreeMap<u64, NodeId>,
+    /// Echoes come in the order in which they were asked for.
+    echoes_asked: u64,
     echoes: u64,
     has_ended: bool,
 }
 
 impl WriteBacks {
+    pub(crate) fn new(kernel: Kernel) -> Arc<WriteBacks> {
+        let (reading, state, changed) = Default::default();
+        Arc::new(WriteBacks { kernel, reading, state, changed })
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics under this lock")
     }
 
-    pub fn begin_reading(&self) -> RwLockReadGuard<'_, ()> {
+    /// Must be held from before a request is read until it has been noted.
+    pub(crate) fn begin_reading(&self) -> RwLockReadGuard<'_, ()> {
         self.reading.read().expect("nothing panics under this lock")
     }
 
-    pub fn note(
+    pub(crate) fn note(
         self: &Arc<Self>,
         header: &Header,
         operation: Option<&Operation>,
@@ -65,11 +72,11 @@ impl WriteBacks {
             }
             Some(Operation::Release { handle }) => {
                 self.state().mappable.remove(handle);
-                self.take(false, reply)
+                self.take(None, reply)
             }
-            Some(Operation::Read { .. } | Operation::ReleaseDir { .. }) => self.take(false, reply),
+            Some(Operation::Read { .. } | Operation::ReleaseDir { .. }) => self.take(None, reply),
             Some(Operation::Write { source, .. }) => {
-                self.take(*source == WriteSource::Mapping, reply)
+                self.take((*source == WriteSource::Mapping).then_some(header.node), reply)
             }
             _ if header.opcode == opcode::NOTIFY_REPLY => {
                 self.state().echoes += 1;
@@ -79,29 +86,32 @@ impl WriteBacks {
         }
     }
 
-    fn take(self: &Arc<Self>, is_write_back: bool, reply: &mut Reply) {
+    fn take(self: &Arc<Self>, written_back: Option<NodeId>, reply: &mut Reply) {
         let mut state = self.state();
         let number = state.taken;
         state.taken += 1;
-        if is_write_back {
-            state.unanswered_write_backs.insert(number);
-        }
+        state.unanswered_write_backs.extend(written_back.map(|file| (number, file)));
         reply.observe(InHand { all: self.clone(), number });
     }
 
     /// The connection has ended, so no echo will come.
-    pub fn end(&self) {
+    pub(crate) fn end(&self) {
         self.state().has_ended = true;
         self.changed.notify_all();
     }
 
-    /// Only one thread at a time may wait.
-    pub fn wait(&self, kernel: &Kernel) -> Result<(), Errno> {
+    pub(crate) fn wait_for_all(&self) -> Result<(), Errno> {
         let files: BTreeSet<NodeId> = self.state().mappable.values().copied().collect();
-        files.iter().for_each(|file| kernel.pass_through_lock(*file));
+        files.iter().for_each(|file| self.kernel.pass_through_lock(*file));
+        self.wait_for(&files)
+    }
+
+    /// Blocks, and others must be serving requests. It takes no lock, so the caller of a request
+    /// may hold that of a file, and it misses what a truncate under way is holding back.
+    pub fn wait_for(&self, files: &BTreeSet<NodeId>) -> Result<(), Errno> {
         // The second round is for those that were chained to one of the first.
         for _ in 0..2 {
-            while !self.empty_the_queue(kernel, &files)? {
+            while !self.empty_the_queue(files)? {
                 std::thread::sleep(LOOK_AGAIN);
             }
         }
@@ -110,21 +120,23 @@ impl WriteBacks {
 
     /// Waits for the write-backs that are in the kernel's queue or in our hands. Returns false if
     /// so many requests were under way that the kernel may have held others back.
-    fn empty_the_queue(&self, kernel: &Kernel, files: &BTreeSet<NodeId>) -> Result<bool, Errno> {
-        let State { answered, echoes, .. } = *self.state();
-        match files
-            .iter()
-            .map(|file| kernel.ask_for_echo(*file))
-            .find(|it| *it != Err(Errno::NOENT))
-        {
+    fn empty_the_queue(&self, files: &BTreeSet<NodeId>) -> Result<bool, Errno> {
+        let mut state = self.state();
+        let mut asks = files.iter().map(|file| self.kernel.ask_for_echo(*file));
+        match asks.find(|it| *it != Err(Errno::NOENT)) {
             Some(asked) => asked?,
             // The kernel has none of the files any more, and so none of their pages.
             None => return Ok(true),
         }
-        self.wait_until(|state| state.echoes > echoes)?;
+        state.echoes_asked += 1;
+        let State { answered, echoes_asked, .. } = *state;
+        drop(state);
+        self.wait_until(|state| state.echoes >= echoes_asked)?;
         drop(self.reading.write());
         let taken = self.state().taken;
-        self.wait_until(|state| state.unanswered_write_backs.range(..taken).next().is_none())?;
+        self.wait_until(|state| {
+            !state.unanswered_write_backs.range(..taken).any(|(_, file)| files.contains(file))
+        })?;
         Ok(taken - answered < MAX_BACKGROUND.into())
     }
 
@@ -156,7 +168,7 @@ impl Drop for InHand {
     fn drop(&mut self) {
         let mut state = self.all.state();
         state.answered += 1;
-        if state.unanswered_write_backs.remove(&self.number) {
+        if state.unanswered_write_backs.remove(&self.number).is_some() {
             self.all.changed.notify_all();
         }
     }

@@ -9,14 +9,13 @@
 //! `journal/sync-on-old-kernels.md` goes through the races.
 
 mod trigger;
-mod write_backs;
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex, MutexGuard, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::OFlags;
@@ -24,10 +23,9 @@ use rustix::io::Errno;
 
 pub(crate) use self::trigger::Trigger;
 use self::trigger::{Device, Firing};
-use self::write_backs::WriteBacks;
 use crate::reply::Observer;
-use crate::request::{Header, OWN_FILE};
-use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, own_file, sys};
+use crate::request::OWN_FILE;
+use crate::{InodeProbe, Kernel, Operation, Reply, RequestId, WriteBacks, own_file, sys};
 
 pub(crate) struct Sentinel {
     kernel: Kernel,
@@ -48,12 +46,6 @@ struct State {
     has_ended: bool,
 }
 
-/// Must be held from before a request is read until it has been noted.
-pub(crate) struct Reading<'a> {
-    sentinel: &'a Sentinel,
-    _held: RwLockReadGuard<'a, ()>,
-}
-
 impl Sentinel {
     /// The file system must be mounted already, since mounting drops the device's pages.
     pub fn post(
@@ -61,9 +53,10 @@ impl Sentinel {
         Trigger(firings): Trigger,
         kernel: Kernel,
         inode_probe: Option<InodeProbe>,
+        write_backs: Arc<WriteBacks>,
     ) -> Arc<Sentinel> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let (write_backs, state, has_sync) = Default::default();
+        let (state, has_sync) = Default::default();
         let bell = bell.expect("descriptors can be opened");
         let device = Device(loop_device);
         device.arm(None);
@@ -89,7 +82,7 @@ impl Sentinel {
             return firing.end(Ok(()));
         }
         self.device.arm(Some(&firing));
-        match self.write_backs.wait(&self.kernel).and_then(|()| self.sync()) {
+        match self.write_backs.wait_for_all().and_then(|()| self.sync()) {
             Err(error) if !self.kernel.is_unmounted() => {
                 // It stays open until the firing has ended, since closing it may end the mount.
                 let root = self.inode_probe.as_ref().and_then(|it| it.open_root().ok());
@@ -151,13 +144,8 @@ impl Sentinel {
         state.sync.take()
     }
 
-    pub fn begin_reading(&self) -> Reading<'_> {
-        Reading { sentinel: self, _held: self.write_backs.begin_reading() }
-    }
-
     /// The connection has ended. If it was aborted, the trigger stays armed, and syncs fail.
     pub fn stand_down(&self) {
-        self.write_backs.end();
         let mut state = self.state();
         (state.has_ended, state.sync) = (true, None);
         drop(state);
@@ -165,12 +153,6 @@ impl Sentinel {
         if self.kernel.is_unmounted() {
             self.device.fire();
         }
-    }
-}
-
-impl Reading<'_> {
-    pub fn note(self, header: &Header, operation: Option<&Operation>, reply: &mut Reply) {
-        self.sentinel.write_backs.note(header, operation, reply);
     }
 }
 

@@ -98,7 +98,9 @@ impl Mappings {
     /// The files that may have stores in a shared mapping which the kernel has not written back.
     pub fn with_stores(&self) -> Vec<NodeId> {
         let mut nodes = self.originals.lock().nodes();
-        nodes.retain(|node| self.caches.pages(*node, |pages| pages.may_be_mapped()));
+        // A write-back can outlast its page.
+        nodes
+            .retain(|node| self.caches.pages(*node, |it| it.may_be_mapped() || it.has_transfers()));
         nodes
     }
 

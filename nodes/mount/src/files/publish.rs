@@ -24,7 +24,7 @@ impl Files {
     /// Has the kernel write back every mapping. Only a full store can make that wait for ever.
     pub async fn collect_all_stores(&self) {
         let mapped = self.mapped_for_writing().into_iter();
-        let mut collected = pin!(join_all(mapped.map(|node| self.caches.drop_pages(node, None))));
+        let mut collected = pin!(join_all(mapped.map(|node| self.caches.collect_stores(node))));
         while timeout(LAST_WRITE_BACK, &mut collected).await.is_err() {
             if self.client.unstored().await.iter().any(|file| file.is_kept) {
                 return;
@@ -48,6 +48,6 @@ impl Files {
                 mapped.retain(|node| self.caches.id(*node).is_ok_and(|id| below.contains(&id)));
             }
         }
-        join_all(mapped.into_iter().map(|node| self.caches.drop_pages(node, None))).await;
+        join_all(mapped.into_iter().map(|node| self.caches.collect_stores(node))).await;
     }
 }

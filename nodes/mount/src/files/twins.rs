@@ -32,9 +32,7 @@ impl Files {
     pub async fn collect_stores_of_twins(&self, node: NodeId) {
         let twins = self.caches.ledger().twins_of(node);
         for twin in twins.into_iter().filter(|twin| self.mappings.may_be_stored_into(*twin)) {
-            if self.caches.pages(twin, |pages| pages.may_be_mapped()) {
-                self.caches.drop_pages(twin, None).await;
-            }
+            self.caches.collect_stores(twin).await;
         }
     }
 

@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
 use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall, duties};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
@@ -42,6 +42,7 @@ pub struct Caches {
     mountpoint: PathBuf,
     kernel: Kernel,
     inode_probe: Option<InodeProbe>,
+    write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
     /// Notified whenever a chore has got further.
     woken: Notify,
@@ -62,16 +63,13 @@ impl Drop for Changing<'_> {
 }
 
 impl Caches {
-    pub fn new(
-        kernel: Kernel,
-        inode_probe: Option<InodeProbe>,
-        mountpoint: PathBuf,
-    ) -> Arc<Caches> {
+    pub fn new(session: &Session, mountpoint: PathBuf) -> Arc<Caches> {
         Arc::new_cyclic(|this| Caches {
             this: this.clone(),
             mountpoint,
-            kernel,
-            inode_probe,
+            kernel: session.kernel(),
+            inode_probe: session.inode_probe(),
+            write_backs: session.write_backs(),
             ledger: Mutex::new(Ledger::new()),
             woken: Notify::new(),
             trial: Trial::default(),

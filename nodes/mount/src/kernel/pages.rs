@@ -92,7 +92,16 @@ impl Caches {
         self.notify_of_pages(node, drop).await;
     }
 
-    /// Returns whether the node's pages were dropped within `patience`. A drop that takes longer goes
+    /// Returns once what has been stored into the node's mappings is in the file, or is lost. An old
+    /// kernel drops a page without waiting for a write-back that it had begun by itself.
+    pub async fn collect_stores(self: &Arc<Self>, node: NodeId) {
+        self.drop_pages(node, None).await;
+        if let Some(write_backs) = self.write_backs.clone() {
+            let _ = spawn_blocking(move || write_backs.wait_for(&[node].into())).await;
+        }
+    }
+
+    /// Returns whether [`Caches::collect_stores`] ended within `patience`. A drop that takes longer goes
     /// on, and no other is begun here meanwhile, since each holds a thread.
     pub async fn try_to_drop_pages(self: &Arc<Self>, node: NodeId, patience: Duration) -> bool {
         if !self.being_dropped.lock().insert(node) {
@@ -100,7 +109,7 @@ impl Caches {
         }
         let caches = self.clone();
         let dropping = tokio::spawn(async move {
-            caches.drop_pages(node, None).await;
+            caches.collect_stores(node).await;
             caches.being_dropped.lock().remove(&node);
         });
         timeout(patience, dropping).await.is_ok()

@@ -70,7 +70,7 @@ impl FileSystem {
     ) -> Arc<FileSystem> {
         let Options { long_names, sync_close, .. } = options;
         let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
-        let caches = Caches::new(session.kernel(), session.inode_probe(), mountpoint.clone());
+        let caches = Caches::new(session, mountpoint.clone());
         let arrivals = Arrivals::new(session.kernel(), caches.clone(), mountpoint);
         let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());

@@ -435,6 +435,22 @@ fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed(
 
 #[test]
 fn a_mapping_that_waits_for_a_dead_writer_holds_up_only_the_rename_of_its_own_directory() {
+    rename_beside_a_mapping_that_waits(|_| {});
+}
+
+/// Before Linux 6.16 such a page counts as clean, and can be dropped at once.
+#[test]
+fn so_does_one_whose_write_back_had_begun_already() {
+    rename_beside_a_mapping_that_waits(|file| {
+        #[expect(unsafe_code, reason = "nothing safe only starts a write-back")]
+        // SAFETY: it takes no pointer.
+        let outcome =
+            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+        assert_eq!(outcome, 0);
+    });
+}
+
+fn rename_beside_a_mapping_that_waits(after_the_store: impl FnOnce(&File)) {
     let _turn = turn();
     // The write lease outlasts the test.
     let cluster =
@@ -446,8 +462,10 @@ fn a_mapping_that_waits_for_a_dead_writer_holds_up_only_the_rename_of_its_own_di
     theirs.sync_all().unwrap();
     theirs.write_all_at(&[2], 0).unwrap();
     cluster.kill("mount-0");
-    let mapping = Mapping::of(&read_write(&here.join("own/cache")));
+    let ours = read_write(&here.join("own/cache"));
+    let mapping = Mapping::of(&ours);
     mapping.store(1, 3);
+    after_the_store(&ours);
 
     let (other, own) = std::thread::scope(|scope| {
         let rename = |dir: &str| {
