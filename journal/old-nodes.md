@@ -70,3 +70,10 @@ cannot watch the opener, it now pays that request, so the lock ends with its pro
 ## How we know
 The tests are in `testing/cluster/tests/expiry` and in `posix/locks.rs`. All that are new fail on 3dd44ad, except the one of old readers, which guards what twins could break.
 The test of SQLite at first passed there too: its index had never reached the file, and SQLite rebuilds one that reads as zeros. The harm needs a valid older index to go back to.
+
+## A new call by an old process
+The independent check saw a healthy mount's SQLite commit fail just after another mount had woken from its expiry. The old process had been frozen in its last sync, and went on to remove `db-journal` by path,
+which by then was its successor's. With 24 databases and one expiry, 5 lost their journal. By our reading it could as well open that journal and fill it with stale pages.
+
+We could fail every change by a process that has lost a lock. But a worker that holds one lock file for life would then be dead after each expiry, and we promise that new calls work.
+So the mount refuses such a process only the three files that SQLite keeps beside the locked one. That names one program again, as [the rule about its syncs](kept-writes.md#mending-a-loss) does.

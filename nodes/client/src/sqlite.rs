@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::{Id, Name};
 
-use crate::File;
+use crate::{Client, File};
 
 const DATABASE_HEADER: &[u8] = b"SQLite format 3\0";
-const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
+const INDEX: &[u8] = b"-shm";
+const SUFFIXES: [&[u8]; 3] = [b"-journal", b"-wal", INDEX];
 
 impl File {
     /// Whether this is a SQLite database that this handle has locked, or the journal of one that
@@ -24,15 +25,27 @@ impl File {
             self.client.driver().with(|core| core.lacks_only_lockers_writes(self.id))
                 && self.read(0, DATABASE_HEADER.len()).await.is_ok_and(|it| it == DATABASE_HEADER)
         } else {
-            self.database().await.is_some_and(is_locked)
+            let name = self.client.name_at_home(self.id).await;
+            let Some(name) = name.filter(|it| !it.as_bytes().ends_with(INDEX)) else {
+                return false;
+            };
+            self.client
+                .database_beside(self.id.home(), name.as_bytes())
+                .await
+                .is_some_and(is_locked)
         }
     }
+}
 
-    /// The file whose journal this would be, by its name.
-    async fn database(&self) -> Option<Id> {
-        let dir = self.id.home();
-        let (_, name) = self.client.names_in(dir, [self.id].into()).await.ok()?.remove(&self.id)?;
-        let stem = JOURNAL_SUFFIXES.iter().find_map(|it| name.as_bytes().strip_suffix(*it))?;
-        Some(self.client.lookup(dir, &Name::new(stem).ok()?).await.ok()?.value?.id)
+impl Client {
+    /// The file's name in the directory in which it was created. It lists that directory.
+    pub async fn name_at_home(&self, id: Id) -> Option<Name> {
+        Some(self.names_in(id.home(), [id].into()).await.ok()?.remove(&id)?.1)
+    }
+
+    /// The SQLite database whose journal or index would have this name.
+    pub async fn database_beside(&self, dir: Id, name: &[u8]) -> Option<Id> {
+        let stem = SUFFIXES.iter().find_map(|it| name.strip_suffix(*it))?;
+        Some(self.lookup(dir, &Name::new(stem).ok()?).await.ok()?.value?.id)
     }
 }

@@ -79,6 +79,10 @@ pub async fn truncates_to(thread: u32, size: u64) -> bool {
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
 }
 
+pub fn belongs_to(thread: u32, process: u32) -> bool {
+    std::fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
+}
+
 /// Whether the thread is in one of the `chown` calls, if we can see it.
 pub async fn changes_owner(thread: u32) -> Option<bool> {
     Some(match system_call(thread).await?.number {

@@ -1,10 +1,12 @@
 //! File locks. The shard decides who gets one; we release them on `close`, and end a wait when a
 //! signal arrives.
 
+mod journals;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Client;
+use baton_client::{Client, Generation};
 use baton_fuse::{Caller, Errno, HandleId, LockRequest};
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
@@ -26,6 +28,7 @@ type Owners = Arc<tokio::sync::Mutex<Vec<Owner>>>;
 struct Owner {
     kind: LockKind,
     owner: u64,
+    pid: u32,
     handle: HandleId,
     /// Set if the kernel will not say when this descriptor is closed.
     watched: Option<Descriptor>,
@@ -36,11 +39,14 @@ pub struct Locks {
     caches: Arc<Caches>,
     files: Arc<Files>,
     owners: Mutex<FxHashMap<Id, Owners>>,
+    /// The files that had owners when we first looked in this generation, and may still have old ones.
+    once_locked: Mutex<(Generation, Vec<Id>)>,
 }
 
 impl Locks {
     pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Locks {
-        Locks { client, caches, files, owners: Mutex::default() }
+        let once_locked = Mutex::new((client.generation(), Vec::new()));
+        Locks { client, caches, files, owners: Mutex::default(), once_locked }
     }
 
     pub async fn test_lock(&self, request: LockRequest) -> Result<baton_fuse::Lock> {
@@ -117,7 +123,8 @@ impl Locks {
         }
         // An old descriptor must not take the place of the one through which the owner has locks.
         open.file.check_generation()?;
-        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle, watched };
+        let Lock { kind, owner, pid, .. } = lock;
+        let owner = Owner { kind, owner, pid, handle: request.handle, watched };
         self.note(open.file.id(), owner).await;
         match waiting {
             None => open.file.lock(lock, false).await?,

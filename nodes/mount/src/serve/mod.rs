@@ -197,6 +197,7 @@ impl FileSystem {
         let (this, for_a_lock) = (self.clone(), listener.clone());
         let mut answer = Box::pin(Client::began_in(began, async move {
             let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
+            this.locks.guard_journals(context.id, caller.thread, &operation).await?;
             let rewritten = this.rewritten_by(node, &operation);
             let who = match &this.squash {
                 Some(squash) => squash.admit(node, caller, &operation).await?,

@@ -102,6 +102,25 @@ fn sqlite_is_told_of_a_loss_that_it_did_not_cause() {
     assert_eio(with_shared_lock(&database).sync_all());
 }
 
+#[test]
+fn a_process_that_has_lost_its_lock_on_a_database_leaves_its_successors_journal_alone() {
+    let farm = farm();
+    let [database, journal, log] = ["db", "db-journal", "db-wal"].map(|it| farm.here.join(it));
+    let old = with_shared_lock(&database);
+    lose(&farm, || {});
+    put(&farm.there.join("db-journal"), b'B');
+
+    assert_eio(fs::remove_file(&journal));
+    assert_eio(File::create(&journal));
+    assert_eio(File::create(&log));
+    assert_holds(&journal, b'B');
+    put(&farm.here.join("other-journal"), b'C');
+
+    let _new = with_shared_lock(&database);
+    fs::remove_file(&journal).unwrap();
+    drop(old);
+}
+
 fn with_shared_lock(path: &Path) -> File {
     let file = read_write(path);
     rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockShared).unwrap();
