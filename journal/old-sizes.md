@@ -121,6 +121,19 @@ The kernel opens a handle by its node id alone, which is 64 bits, and an [id](id
 every create a second write, for a feature that only a gateway uses. So the mount keeps a sparse table from inode number to id: in memory by default, and
 in a local file with `--file-handles`. Inode numbers are never used twice, so the generation stays zero. Two gateways do not share handles.
 
+## A smaller size in a user namespace
+Only attributes lower the kernel's size, and it ignores them if a write comes in between. So the mount calls `statx` on its own file until it sees that the kernel has listened. It reached the file by its handle, which takes
+a privilege that no user namespace has. There, `sendfile` gave zeros beyond another mount's truncate, and we had listed that as a limit of Linux. It was ours.
+
+| Way to the file | Verdict |
+|---|---|
+| None, but fail the read that falls short | Every read of the last page would fail after any truncate, since nothing shows whether the kernel has taken the size in |
+| Its path, or a made-up name in the root | It may have no path. And a lookup takes its directory's lock, whose holder may be waiting for us |
+| A descriptor of the [hidden directory](ordinary-user.md), kept open | It would keep the file system alive after an unmount |
+| *Chosen:* mount the hidden directory again for each visit, and look the node id up there | Nobody else locks that directory, and `fuse_get_tree` needs only our device. The code is `SideDoor` in `io/fuse/src/hidden_root.rs` |
+
+Each visit gives the kernel attributes, which would wipe out [the mark of a late answer](late-sizes.md). So it serves only to shorten, and the other limits of such a mount stay.
+
 ## What cannot be done
 **Waiting behind a write.** `fuse_direct_write_iter` holds the inode's lock from before the request until after our answer. These take the same lock:
 `fuse_file_llseek` for the end, data or a hole, `fuse_fsync`, `fuse_flush`, `__fuse_copy_file_range`, and a read in `fuse_direct_io` if

@@ -38,8 +38,18 @@ Each remedy with a test was taken out once, under 6.12, to see that test fail. T
 ## Write-backs that a drop does not wait for
 The first whole run of the tests under 6.1 found an `fsync` that missed a store into a mapping from before an expiry. It collects such stores by dropping their pages, as `rename`, `link` and the end of a mount do.
 But before 6.16 the flusher copies a page and calls it clean at once, and `fuse_launder_folio` waits only for a dirty one. So a drop is now followed by the same wait for write-backs as a sync, for that one file.
-It costs two echoes for each file that may be mapped for writing, on those kernels and on mounts without a loop device. It does not pass the file's lock, since the caller of a `rename` or `link` holds that, and nobody else can then be holding write-backs back.
-That leaves the rename of a directory, while a file in it is being truncated, synced or closed just as the flusher comes by. It could pass the lock, unless it exchanges the directory with that very file.
+It costs two echoes for each file that is open for reading and writing and has had pages, on those kernels and on mounts without a loop device. Whether it has pages *now* says nothing, since a write-back outlasts its page.
+
+[A revocation](stores-in-order.md) waits in the same way. It used to wait only for the write-backs that we had read, and under 6.1 another mount's write overtook one that was still in the kernel's queue, and was mixed with it.
+
+A truncate, `fsync` or `close` holds write-backs back, with the file's lock. The caller of a `link`, or of a file's `rename`, has that lock itself. The rename of a directory must pass it, and under 6.1 we saw one succeed without.
+
+| Option | Verdict |
+|---|---|
+| Wait for the lock, as a sync does | It can wait for ever. A rename does not say which inodes it has locked, and if another mount has just put a directory in a file's place, the caller holds that file |
+| Wait only for a truncate that we have in hand | It misses one that has yet to send its request, and `fsync` and `close`, which send none while they hold anything back |
+| Give up after a while, and rename | That is a guess that no thread is starved |
+| *Chosen:* wait while a truncate or a write-back of the file explains it, and otherwise fail after 2 s with `ESTALE` | The kernel then unlocks everything, looks the names up afresh and tries once more. Any other request that has the lock proves that nothing is held back, so a slow `write` holds up no rename |
 
 ## What remains worse than with the request
 - The caller waits for a page, so it cannot be killed meanwhile.

@@ -134,6 +134,10 @@ impl Pages {
         self.fills == self.dropped_fills
     }
 
+    pub fn was_ever_filled(&self) -> bool {
+        self.fills > 0
+    }
+
     pub fn is_stale(&self, inode: &Inode) -> bool {
         !self.is_empty() && self.version != Some(inode.data_version)
     }

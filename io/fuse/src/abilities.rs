@@ -15,6 +15,8 @@ pub struct Abilities {
     pub prunes: bool,
     /// The session has an `InodeProbe`.
     pub probes_inodes: bool,
+    /// It has that or a `SideDoor`, and so can make the kernel take in a smaller size.
+    pub shortens_files: bool,
     /// Our `/proc` numbers threads as requests do. If not, nothing may be looked up there.
     pub sees_callers: bool,
     /// No caller is outside our pid namespace, so none comes as thread zero.

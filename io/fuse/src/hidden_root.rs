@@ -5,19 +5,23 @@
 //! kernel's root is a hidden directory, whose one child is the file system's real root, and only that
 //! child is attached at the mount point. The hidden directory is mounted just for a moment, in a mount
 //! namespace of our own, so no other process ever sees it.
+//!
+//! Nobody ever locks that directory, which makes it a [`SideDoor`] to the kernel's inodes too.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::CWD;
+use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{MountPropagationFlags, MoveMountFlags, OpenTreeFlags};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
+};
 
 use crate::request::{Header, opcode};
 use crate::wire::Fields;
-use crate::{Attr, Entry, Kernel, NodeId, Reply, sys};
+use crate::{Attr, Entry, Kernel, NodeId, Operation, Reply, Request, Visited, sys};
 
 /// The name of the real root in the hidden directory. `/proc/self/mountinfo` shows it.
 pub const ROOT_NAME: &str = ".mount-root";
@@ -68,11 +72,15 @@ pub(crate) fn attach(real_root: &OwnedFd, mountpoint: &Path) -> Result<(), Errno
     rustix::mount::move_mount(real_root, "", CWD, mountpoint, flags)
 }
 
-/// The attributes given here are placeholders, so the kernel may not keep them.
+/// The kernel may not keep these.
+fn placeholder() -> Attr {
+    Attr { ino: 1, mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() }
+}
+
 fn answer_walk(kernel: &Kernel, request: &[u8]) {
     let Ok(header) = Header::decode(&mut Fields(request)) else { return };
     let reply = Reply::new(kernel.clone(), header.id, header.takes_a_reply());
-    let attr = Attr { ino: 1, mode: libc::S_IFDIR | 0o755, nlink: 2, ..Attr::default() };
+    let attr = placeholder();
     match header.opcode {
         opcode::LOOKUP => reply.entry(&Entry {
             node: REAL_ROOT,
@@ -85,4 +93,50 @@ fn answer_walk(kernel: &Kernel, request: &[u8]) {
         opcode::GETXATTR => reply.error(Errno::NODATA),
         _ => {}
     }
+}
+
+/// Reaches regular files without the privilege that file handles take, as in a user namespace. In
+/// the hidden directory, each has its node id for a name. Unlike a handle, that name is looked up
+/// each time, and so gives the kernel new attributes.
+#[derive(Clone)]
+pub struct SideDoor(Kernel);
+
+impl SideDoor {
+    /// `None` if there is no hidden directory, or it cannot be mounted again. Sends no request.
+    pub(crate) fn new(kernel: Kernel) -> Option<SideDoor> {
+        Some(SideDoor(kernel)).filter(|door| door.0.root == REAL_ROOT && door.open().is_ok())
+    }
+
+    /// Given the device of a connection that is in use, Linux mounts the same file system again. We
+    /// attach that nowhere, and do not keep it, since it would outlast an unmount.
+    fn open(&self) -> Result<OwnedFd, Errno> {
+        let context = rustix::mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        rustix::mount::fsconfig_set_string(&context, "fd", self.0.device.as_raw_fd().to_string())?;
+        rustix::mount::fsconfig_create(&context)?;
+        rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
+    }
+
+    /// Blocks, and others must be serving requests.
+    pub fn visit(&self, file: NodeId) -> Result<Visited, Errno> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        rustix::fs::openat(self.open()?, file.0.to_string(), flags, Mode::empty()).map(Visited)
+    }
+}
+
+/// Answers a request about the hidden directory, or returns what to ask the file system instead:
+/// the lookup that a file handle would have caused. Others get here only by a forged handle.
+pub(crate) fn answer(request: Request, reply: Reply) -> Option<(Request, Reply)> {
+    match &request.operation {
+        _ if !request.caller.is_the_mount() => reply.error(Errno::STALE),
+        Operation::GetAttr { .. } => reply.attr(&placeholder(), Duration::ZERO),
+        Operation::Lookup { name } => match str::from_utf8(name).map(str::parse) {
+            Ok(Ok(file)) => {
+                let operation = Operation::Lookup { name: ".".into() };
+                return Some((Request { node: NodeId(file), operation, ..request }, reply));
+            }
+            _ => reply.error(Errno::NOENT),
+        },
+        _ => reply.error(Errno::NODATA),
+    }
+    None
 }

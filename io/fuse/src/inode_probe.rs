@@ -26,7 +26,7 @@ pub struct InodeProbe {
 }
 
 /// An inode that the kernel has.
-pub struct Visited(OwnedFd);
+pub struct Visited(pub(crate) OwnedFd);
 
 impl InodeProbe {
     /// `None` without the privilege. Sends no request.

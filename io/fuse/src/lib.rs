@@ -28,7 +28,7 @@ mod write_backs;
 pub use abilities::Abilities;
 pub use attach::{MountError, MountOptions, unmount};
 pub use baton_kernel_cache::NodeId;
-pub use hidden_root::ROOT_NAME;
+pub use hidden_root::{ROOT_NAME, SideDoor};
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};

@@ -15,8 +15,8 @@ use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, WriteBacks,
-    abilities, hidden_root, watchdog,
+    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, SideDoor,
+    WriteBacks, abilities, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -34,6 +34,8 @@ pub struct Session {
     /// There too, and wherever we cannot tell, for want of a loop device.
     write_backs: Option<Arc<WriteBacks>>,
     inode_probe: Option<InodeProbe>,
+    /// Only for want of an inode probe.
+    side_door: Option<SideDoor>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
@@ -54,7 +56,9 @@ impl Session {
         });
         attach::raise_read_ahead(mountpoint);
         let inode_probe = InodeProbe::new(mountpoint, kernel.root);
+        let side_door = inode_probe.is_none().then(|| SideDoor::new(kernel.clone())).flatten();
         let abilities = Abilities {
+            shortens_files: inode_probe.is_some() || side_door.is_some(),
             prunes: kernel.notify(Notice::Prune(&[])),
             probes_inodes: inode_probe.is_some(),
             sees_callers: abilities::proc_is_of_our_pid_namespace(),
@@ -69,7 +73,16 @@ impl Session {
         });
         let write_backs = (sentinel.is_some() || !abilities.hears_syncs).then_some(write_backs);
         let (requests, watch) = Default::default();
-        Ok(Session { kernel, abilities, sentinel, write_backs, inode_probe, requests, watch })
+        Ok(Session {
+            kernel,
+            abilities,
+            sentinel,
+            write_backs,
+            inode_probe,
+            side_door,
+            requests,
+            watch,
+        })
     }
 
     pub fn kernel(&self) -> Kernel {
@@ -78,6 +91,10 @@ impl Session {
 
     pub fn inode_probe(&self) -> Option<InodeProbe> {
         self.inode_probe.clone()
+    }
+
+    pub fn side_door(&self) -> Option<SideDoor> {
+        self.side_door.clone()
     }
 
     /// `None` if the kernel is known to wait for them by itself.
@@ -140,7 +157,6 @@ impl Session {
             let mut header = Header::decode(&mut fields)?;
             let mut reply = Reply::new(self.kernel(), header.id, header.takes_a_reply());
             let requests = self.requests.fetch_add(1, Ordering::Relaxed);
-            // Only a forged file handle leads to the hidden directory, but `syncfs` names it.
             let is_hidden = header.node == NodeId::ROOT && self.kernel.root != NodeId::ROOT;
             header.node = hidden_root::from_kernel(header.node.0);
             let operation = Operation::decode(&header, &mut fields);
@@ -157,7 +173,12 @@ impl Session {
                 watch = None;
             }
             match operation {
-                Ok(_) if is_hidden && header.opcode != opcode::SYNCFS => reply.error(Errno::STALE),
+                Ok(operation) if is_hidden && header.opcode != opcode::SYNCFS => {
+                    let request = Request { node: header.node, caller: header.caller, operation };
+                    if let Some((request, reply)) = hidden_root::answer(request, reply) {
+                        handler(request, reply, stamp);
+                    }
+                }
                 Ok(operation) if header.node == OWN_FILE && header.takes_a_reply() => {
                     match sentinel {
                         Some(sentinel) => sentinel.answer_for_own_file(&operation, reply),

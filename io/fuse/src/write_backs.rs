@@ -3,14 +3,15 @@
 //! A kernel that sends a request for a sync does this itself, before that request and before it
 //! drops a page. The others only start the write-backs, and each can then be in one of these places:
 //!
-//! 1. held back by a truncate or an `fsync`, which has the file locked meanwhile;
+//! 1. held back by a truncate, an `fsync` or a `close`, which has the file locked meanwhile;
 //! 2. held back because `MAX_BACKGROUND` requests are under way;
 //! 3. in the kernel's queue, or in our hands;
 //! 4. chained to an earlier write-back of the same page, until that is answered.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, RwLockReadGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 
@@ -20,6 +21,8 @@ use crate::request::{Header, opcode};
 use crate::{HandleId, Kernel, NodeId, Operation, Reply, WriteSource};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
+/// How long we wait for a file's lock while none of its requests shows what the holder is waiting for.
+const UNKNOWN_HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct WriteBacks {
     kernel: Kernel,
@@ -32,15 +35,32 @@ pub struct WriteBacks {
 struct State {
     /// What is open for reading and writing. The kernel releases it only after its write-backs.
     mappable: HashMap<HandleId, NodeId>,
-    /// These count the requests of every kind that the kernel may send in the background.
+    /// These count the requests of every kind that the kernel may send in the background, and those
+    /// that have a role.
     taken: u64,
     answered: u64,
     /// Each is known by the value of `taken` when it came.
-    unanswered_write_backs: BTreeMap<u64, NodeId>,
+    unanswered: BTreeMap<u64, (NodeId, Role)>,
     /// Echoes come in the order in which they were asked for.
     echoes_asked: u64,
     echoes: u64,
     has_ended: bool,
+}
+
+/// What a request shows of a file's write-backs, until it is answered.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    WriteBack,
+    /// Its caller has the file's lock, and holds them back.
+    Truncate,
+    /// Its caller has the file's lock, and has let go of any that it held back.
+    OtherHolder,
+}
+
+impl State {
+    fn has(&self, file: NodeId, role: Role) -> bool {
+        self.unanswered.values().any(|it| *it == (file, role))
+    }
 }
 
 impl WriteBacks {
@@ -64,19 +84,38 @@ impl WriteBacks {
         operation: Option<&Operation>,
         reply: &mut Reply,
     ) {
+        use Operation::*;
+        let mut take = |role: Option<(NodeId, Role)>| self.take(role, reply);
         match operation {
-            Some(Operation::Open { flags } | Operation::Create { flags, .. })
+            Some(Open { flags } | Create { flags, .. })
                 if flags & libc::O_ACCMODE == libc::O_RDWR =>
             {
                 reply.observe(Opening { all: self.clone(), node: header.node })
             }
-            Some(Operation::Release { handle }) => {
+            Some(Release { handle }) => {
                 self.state().mappable.remove(handle);
-                self.take(None, reply)
+                take(None)
             }
-            Some(Operation::Read { .. } | Operation::ReleaseDir { .. }) => self.take(None, reply),
-            Some(Operation::Write { source, .. }) => {
-                self.take((*source == WriteSource::Mapping).then_some(header.node), reply)
+            Some(Read { .. } | ReleaseDir { .. }) => take(None),
+            Some(Write { source: WriteSource::Mapping, .. }) => {
+                take(Some((header.node, Role::WriteBack)))
+            }
+            Some(SetAttr(change)) if change.size.is_some() => {
+                take(Some((header.node, Role::Truncate)))
+            }
+            Some(
+                Write { .. }
+                | SetAttr(_)
+                | SetXattr { .. }
+                | RemoveXattr { .. }
+                | Fallocate { .. }
+                | Seek { .. }
+                | Fsync { .. },
+            ) => take(Some((header.node, Role::OtherHolder))),
+            Some(Link { target, .. }) => take(Some((*target, Role::OtherHolder))),
+            Some(CopyRange { to, .. }) => {
+                let file = self.state().mappable.get(to).copied();
+                take(file.map(|file| (file, Role::OtherHolder)))
             }
             _ if header.opcode == opcode::NOTIFY_REPLY => {
                 self.state().echoes += 1;
@@ -86,11 +125,11 @@ impl WriteBacks {
         }
     }
 
-    fn take(self: &Arc<Self>, written_back: Option<NodeId>, reply: &mut Reply) {
+    fn take(self: &Arc<Self>, role: Option<(NodeId, Role)>, reply: &mut Reply) {
         let mut state = self.state();
         let number = state.taken;
         state.taken += 1;
-        state.unanswered_write_backs.extend(written_back.map(|file| (number, file)));
+        state.unanswered.extend(role.map(|role| (number, role)));
         reply.observe(InHand { all: self.clone(), number });
     }
 
@@ -106,8 +145,35 @@ impl WriteBacks {
         self.wait_for(&files)
     }
 
-    /// Blocks, and others must be serving requests. It takes no lock, so the caller of a request
-    /// may hold that of a file, and it misses what a truncate under way is holding back.
+    /// Blocks until the kernel has let go of the write-backs that it is now holding back for this file.
+    ///
+    /// That takes the file's lock, which the caller of the very request that is being served may
+    /// hold: a rename does not say which inodes it has locked. So if the holder stays unknown this
+    /// fails with `ESTALE`, after which the kernel unlocks them, and makes its call again.
+    pub fn wait_for_release(&self, file: NodeId) -> Result<(), Errno> {
+        if self.state().has(file, Role::OtherHolder) {
+            return Ok(());
+        }
+        let (kernel, (passing, passed)) = (self.kernel.clone(), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            kernel.pass_through_lock(file);
+            drop(passing);
+        });
+        let mut explained_at = Instant::now();
+        while passed.recv_timeout(LOOK_AGAIN) == Err(RecvTimeoutError::Timeout) {
+            let state = self.state();
+            if state.has(file, Role::OtherHolder) {
+                break;
+            } else if state.has(file, Role::Truncate) || state.has(file, Role::WriteBack) {
+                explained_at = Instant::now();
+            } else if explained_at.elapsed() > UNKNOWN_HOLDER_PATIENCE {
+                return Err(Errno::STALE);
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks, and others must be serving requests. It takes no lock, and so misses what is held back.
     pub fn wait_for(&self, files: &BTreeSet<NodeId>) -> Result<(), Errno> {
         // The second round is for those that were chained to one of the first.
         for _ in 0..2 {
@@ -135,7 +201,8 @@ impl WriteBacks {
         drop(self.reading.write());
         let taken = self.state().taken;
         self.wait_until(|state| {
-            !state.unanswered_write_backs.range(..taken).any(|(_, file)| files.contains(file))
+            let mut earlier = state.unanswered.range(..taken);
+            !earlier.any(|(_, (file, role))| *role == Role::WriteBack && files.contains(file))
         })?;
         Ok(taken - answered < MAX_BACKGROUND.into())
     }
@@ -168,7 +235,7 @@ impl Drop for InHand {
     fn drop(&mut self) {
         let mut state = self.all.state();
         state.answered += 1;
-        if state.unanswered_write_backs.remove(&self.number).is_some() {
+        if let Some((_, Role::WriteBack)) = state.unanswered.remove(&self.number) {
             self.all.changed.notify_all();
         }
     }

@@ -24,6 +24,12 @@ pub fn report(abilities: Abilities) {
              the kernel believes, so reads bypass the kernel's page cache",
         ),
         (
+            abilities.shortens_files,
+            "this mount cannot make its kernel take in a smaller size, so after another mount has \
+             truncated a file that this one is writing, splice, sendfile and copy_file_range can \
+             give zeros beyond its end; mount as root, be it only of a user namespace",
+        ),
+        (
             abilities.sees_callers && abilities.numbers_every_caller,
             "this mount is in a pid namespace of its own, and a caller that it cannot see in /proc \
              gets an error where the kernel's request leaves its meaning open, and must append \

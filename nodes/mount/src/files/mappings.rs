@@ -98,9 +98,7 @@ impl Mappings {
     /// The files that may have stores in a shared mapping which the kernel has not written back.
     pub fn with_stores(&self) -> Vec<NodeId> {
         let mut nodes = self.originals.lock().nodes();
-        // A write-back can outlast its page.
-        nodes
-            .retain(|node| self.caches.pages(*node, |it| it.may_be_mapped() || it.has_transfers()));
+        nodes.retain(|node| self.caches.may_have_stores(*node));
         nodes
     }
 

@@ -187,8 +187,10 @@ impl Files {
         &self,
         recall: &mut Recall,
     ) -> impl Future<Output = Vec<Storing>> + use<> {
-        let nodes = recall.pages.extract_if(.., |node| self.mappings.may_be_stored_into(*node));
-        let revoked = join_all(nodes.map(|node| self.revocations.revoke(node)));
+        let mut nodes = Vec::from_iter(recall.attrs.keys().copied());
+        nodes.retain(|node| self.may_be_stored_into(*node) && self.caches.may_have_stores(*node));
+        recall.pages.retain(|node| !nodes.contains(node));
+        let revoked = join_all(nodes.into_iter().map(|node| self.revocations.revoke(node)));
         async { revoked.await.into_iter().flatten().collect() }
     }
 

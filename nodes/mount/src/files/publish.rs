@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use baton_fuse::NodeId;
 use baton_protocol::{Entry, Id};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use super::Files;
+use crate::convert::Result;
 
 /// How long the rename of a directory waits for the mapped files that may be elsewhere.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
@@ -33,21 +34,41 @@ impl Files {
     }
 
     /// Has the kernel write back what was stored into a file that is about to get another name, so
-    /// that those stores are committed first as writes are. A directory may hold any file.
+    /// that those stores are committed first as writes are. The caller has that file's lock, so
+    /// nobody is holding them back. The file's nodes are taken out of `mapped`.
+    pub async fn collect_stores_of(&self, file: Entry, mapped: &mut Vec<NodeId>) -> Result<()> {
+        let nodes = Vec::from_iter(mapped.extract_if(.., |node| node.ino() == file.ino));
+        let collect = async |node| {
+            if self.caches.ledger().node_for(file.ino) != node {
+                // No name leads to it, so its lock is not the caller's.
+                return self.caches.collect_stores(node).await;
+            }
+            self.caches.drop_pages(node, None).await;
+            self.caches.until_written_back(node).await;
+            Ok(())
+        };
+        try_join_all(nodes.into_iter().map(collect)).await.map(drop)
+    }
+
+    /// The same for a directory, which is in `parent` and may hold any of these files.
     ///
     /// A write-back can wait a whole write lease for a dead writer. So if some are slow, we find out
-    /// which files are really below the directory, which is in `parent`, and wait only for those.
-    pub async fn collect_stores(&self, mut mapped: Vec<NodeId>, published: Entry, parent: Id) {
-        mapped.retain(|node| published.id.is_directory() || node.ino() == published.ino);
-        if published.id.is_directory() {
-            let tries = mapped.iter().map(|it| self.caches.try_to_drop_pages(*it, SLOW_WRITE_BACK));
-            let mut were_dropped = join_all(tries).await.into_iter();
-            mapped.retain(|_| were_dropped.next() == Some(false));
-            let slow = mapped.iter().filter_map(|node| self.caches.id(*node).ok()).collect();
-            if let Ok(below) = self.client.published_with(published.id, parent, slow).await {
-                mapped.retain(|node| self.caches.id(*node).is_ok_and(|id| below.contains(&id)));
-            }
+    /// which files are really below the directory, and wait only for those.
+    pub async fn collect_stores_below(
+        &self,
+        dir: Id,
+        parent: Id,
+        mut mapped: Vec<NodeId>,
+    ) -> Result<()> {
+        let tries = mapped.iter().map(|it| self.caches.try_to_collect_stores(*it, SLOW_WRITE_BACK));
+        let mut were_collected = join_all(tries).await.into_iter();
+        mapped.retain(|_| were_collected.next() == Some(false));
+        let slow = mapped.iter().filter_map(|node| self.caches.id(*node).ok()).collect();
+        if let Ok(below) = self.client.published_with(dir, parent, slow).await {
+            mapped.retain(|node| self.caches.id(*node).is_ok_and(|id| below.contains(&id)));
         }
-        join_all(mapped.into_iter().map(|node| self.caches.collect_stores(node))).await;
+        try_join_all(mapped.into_iter().map(|node| self.caches.collect_stores(node)))
+            .await
+            .map(drop)
     }
 }

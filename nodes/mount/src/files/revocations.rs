@@ -100,6 +100,7 @@ impl Revocations {
                     true => self.caches.drop_pages(node, None).await,
                     false => self.caches.drop_some_pages(node, ranges).await,
                 }
+                self.caches.until_written_back(node).await;
             })
         };
         let mut ranges = self.in_hand.lock().around(node, &[Transit::Fetch]);
@@ -120,12 +121,6 @@ impl Revocations {
                 // The drop may be waiting for a page that has been locked since it began.
                 (dropping, ranges) = (start(free.clone()), free);
             }
-        }
-        // Before Linux 6.16 a drop does not wait for a write-back that was on its way already.
-        let dropped = self.in_hand.lock().now();
-        while self.in_hand.lock().has_write_back(node, dropped) {
-            say_storing();
-            sleep(next_look()).await;
         }
     }
 }

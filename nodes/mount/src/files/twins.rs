@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_fuse::NodeId;
+use baton_fuse::{Errno, NodeId};
 use baton_protocol::Id;
 
 use super::Files;
+use crate::convert::Result;
 
 impl Files {
     /// The file's bytes or size have been changed through `node`. Nobody revokes our own change
@@ -29,11 +30,13 @@ impl Files {
     }
 
     /// For `fsync`, before which the kernel writes back the mappings of `node` alone.
-    pub async fn collect_stores_of_twins(&self, node: NodeId) {
+    pub async fn collect_stores_of_twins(&self, node: NodeId) -> Result<()> {
         let twins = self.caches.ledger().twins_of(node);
         for twin in twins.into_iter().filter(|twin| self.mappings.may_be_stored_into(*twin)) {
-            self.caches.collect_stores(twin).await;
+            // The kernel makes no `fsync` again.
+            self.caches.collect_stores(twin).await.map_err(|_| Errno::AGAIN)?;
         }
+        Ok(())
     }
 
     async fn refresh(self: Arc<Self>, twin: NodeId, id: Id) {

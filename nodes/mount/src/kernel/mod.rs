@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_client::Client;
-use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, WriteBacks};
+use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks};
 use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall, duties};
 use baton_net::clock::tick as now;
 use baton_protocol::Id;
@@ -27,6 +27,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use self::pages::Transfer;
+use self::pages::Try;
 use self::trial::Trial;
 use crate::convert::Result;
 
@@ -42,6 +43,7 @@ pub struct Caches {
     mountpoint: PathBuf,
     kernel: Kernel,
     inode_probe: Option<InodeProbe>,
+    side_door: Option<SideDoor>,
     write_backs: Option<Arc<WriteBacks>>,
     ledger: Mutex<Ledger>,
     /// Notified whenever a chore has got further.
@@ -49,8 +51,8 @@ pub struct Caches {
     trial: Trial,
     /// Notified whenever the kernel is known to have taken in an answer that set a size.
     settled: Notify,
-    /// The nodes for which [`Caches::try_to_drop_pages`] is waiting for the kernel.
-    being_dropped: Mutex<FxHashSet<NodeId>>,
+    /// The tries that are still waiting for the kernel.
+    tries: Mutex<FxHashSet<(NodeId, Try)>>,
 }
 
 /// While this lasts, the kernel asks us for the node's attributes each time.
@@ -69,12 +71,13 @@ impl Caches {
             mountpoint,
             kernel: session.kernel(),
             inode_probe: session.inode_probe(),
+            side_door: session.side_door(),
             write_backs: session.write_backs(),
             ledger: Mutex::new(Ledger::new()),
             woken: Notify::new(),
             trial: Trial::default(),
             settled: Notify::new(),
-            being_dropped: Mutex::default(),
+            tries: Mutex::default(),
         })
     }
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, Stale};
-use baton_fuse::{ALL_PAGES, NodeId, Notice};
+use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice};
 use baton_kernel_cache::{MARGIN, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
+use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -17,6 +18,12 @@ use crate::convert::Result;
 
 /// How long a request waits for other mounts while it may be keeping this one from serving them.
 const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Try {
+    Drop,
+    Collect,
+}
 
 /// A request during which the kernel cannot drop pages that it will then keep.
 pub struct Transfer<'a>(&'a Caches, NodeId, fn(&mut Pages));
@@ -92,27 +99,62 @@ impl Caches {
         self.notify_of_pages(node, drop).await;
     }
 
-    /// Returns once what has been stored into the node's mappings is in the file, or is lost. An old
-    /// kernel drops a page without waiting for a write-back that it had begun by itself.
-    pub async fn collect_stores(self: &Arc<Self>, node: NodeId) {
-        self.drop_pages(node, None).await;
+    /// Whether something that was stored into the node's mappings may not be in the file yet. Under
+    /// an old kernel a write-back can outlast its page, and wait where we do not see it.
+    pub fn may_have_stores(&self, node: NodeId) -> bool {
+        let outlasts = self.write_backs.is_some();
+        self.pages(node, |it| it.may_be_mapped() || (outlasts && it.was_ever_filled()))
+    }
+
+    /// Waits for the write-backs that an old kernel had begun by itself, as its drop of their pages
+    /// does not. It misses those that the holder of the file's lock is holding back.
+    pub async fn until_written_back(&self, node: NodeId) {
         if let Some(write_backs) = self.write_backs.clone() {
             let _ = spawn_blocking(move || write_backs.wait_for(&[node].into())).await;
         }
     }
 
-    /// Returns whether [`Caches::collect_stores`] ended within `patience`. A drop that takes longer goes
-    /// on, and no other is begun here meanwhile, since each holds a thread.
-    pub async fn try_to_drop_pages(self: &Arc<Self>, node: NodeId, patience: Duration) -> bool {
-        if !self.being_dropped.lock().insert(node) {
+    /// Returns once what has been stored into the node's mappings is in the file, or is lost. Fails as
+    /// [`WriteBacks::wait_for_release`](baton_fuse::WriteBacks::wait_for_release) does.
+    pub async fn collect_stores(self: &Arc<Self>, node: NodeId) -> Result<()> {
+        self.drop_pages(node, None).await;
+        let mut released = Ok(());
+        if let Some(write_backs) = self.write_backs.clone() {
+            let releasing = spawn_blocking(move || write_backs.wait_for_release(node));
+            released = releasing.await.unwrap_or(Err(Errno::IO));
+        }
+        self.until_written_back(node).await;
+        Ok(released?)
+    }
+
+    /// Returns whether [`Caches::collect_stores`] succeeded within `patience`.
+    pub async fn try_to_collect_stores(self: &Arc<Self>, node: NodeId, patience: Duration) -> bool {
+        let caches = self.clone();
+        let collect = async move { caches.collect_stores(node).await.is_ok() };
+        self.attempt((node, Try::Collect), patience, collect).await
+    }
+
+    /// Drops the node's pages, but waits for that only so long.
+    pub async fn try_to_drop_pages(self: &Arc<Self>, node: NodeId, patience: Duration) {
+        let caches = self.clone();
+        let drop = async move { caches.drop_pages(node, None).await }.map(|()| true);
+        self.attempt((node, Try::Drop), patience, drop).await;
+    }
+
+    /// Work that takes longer than `patience` goes on, and no more of its kind is begun for that node
+    /// meanwhile, since each holds a thread.
+    async fn attempt(
+        self: &Arc<Self>,
+        what: (NodeId, Try),
+        patience: Duration,
+        work: impl Future<Output = bool> + Send + 'static,
+    ) -> bool {
+        if !self.tries.lock().insert(what) {
             return false;
         }
         let caches = self.clone();
-        let dropping = tokio::spawn(async move {
-            caches.collect_stores(node).await;
-            caches.being_dropped.lock().remove(&node);
-        });
-        timeout(patience, dropping).await.is_ok()
+        let working = tokio::spawn(work.inspect(move |_| _ = caches.tries.lock().remove(&what)));
+        matches!(timeout(patience, working).await, Ok(Ok(true)))
     }
 
     pub async fn drop_some_pages(self: &Arc<Self>, node: NodeId, ranges: Vec<Range<u64>>) {

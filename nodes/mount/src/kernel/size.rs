@@ -139,7 +139,7 @@ impl Caches {
             size.rely_on(inode);
             size.may_seem_longer_than(inode.size)
         });
-        if has_shrunk && self.inode_probe.is_some() {
+        if has_shrunk && (self.inode_probe.is_some() || self.side_door.is_some()) {
             // The kernel drops pages when it takes the size in.
             self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way)).await;
         }
@@ -189,9 +189,13 @@ impl Caches {
 
     /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
     fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
-        let Some(inode_probe) = &self.inode_probe else { return };
         self.size(node, Size::start_look);
-        let seen = inode_probe.visit(node).and_then(|file| {
+        let visited = match (&self.inode_probe, &self.side_door) {
+            (Some(inode_probe), _) => inode_probe.visit(node),
+            (None, Some(side_door)) => side_door.visit(node),
+            (None, None) => Err(Errno::PERM),
+        };
+        let seen = visited.and_then(|file| {
             let mut size = file.true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {
                 let believed = file.believed_size()?;

@@ -4,7 +4,7 @@ use baton_client::{Leased, RenameMode};
 use baton_fuse::{Errno, NodeId, Operation};
 use baton_kernel_cache::{Change, Place, duties};
 use baton_net::clock::tick as now;
-use baton_protocol::Name;
+use baton_protocol::{Id, Name};
 
 use super::{Names, in_directory};
 use crate::convert::Result;
@@ -48,12 +48,7 @@ impl Names {
         let (from, to) = (&places[0], &places[1]);
         let names = [(self.caches.id(from.0)?, &from.1), (self.caches.id(to.0)?, &to.1)];
         let moved = 0..1 + usize::from(mode == RenameMode::Exchange);
-        let mapped = self.files.mapped_for_writing();
-        for &(dir, name) in names[moved.clone()].iter().filter(|_| !mapped.is_empty()) {
-            if let Some(entry) = self.client.lookup(dir, name).await.map_err(in_directory)?.value {
-                self.files.collect_stores(mapped.clone(), entry, dir).await;
-            }
-        }
+        self.collect_stores(&names[moved.clone()]).await?;
         let [(from_dir, from), (to_dir, to)] = names;
         self.client.rename(from_dir, from, to_dir, to, mode).await.map_err(in_directory)?;
         for to in moved.clone().map(|source| 1 - source).filter(|_| from_dir != to_dir) {
@@ -75,6 +70,26 @@ impl Names {
         }
         let [from, to] = places;
         self.caches.ledger().renamed(from, to, mode == RenameMode::Exchange);
+        Ok(())
+    }
+
+    /// Has the kernel write back the mappings that a rename of these names publishes. Directories
+    /// come last, since one may hold a link to the file with which it is exchanged.
+    async fn collect_stores(&self, moved: &[(Id, &Name)]) -> Result<()> {
+        let (mut mapped, mut directories) = (self.files.mapped_for_writing(), Vec::new());
+        if mapped.is_empty() {
+            return Ok(());
+        }
+        for &(parent, name) in moved {
+            match self.client.lookup(parent, name).await.map_err(in_directory)?.value {
+                Some(entry) if entry.id.is_directory() => directories.push((entry.id, parent)),
+                Some(file) => self.files.collect_stores_of(file, &mut mapped).await?,
+                None => {}
+            }
+        }
+        for (dir, parent) in directories {
+            self.files.collect_stores_below(dir, parent, mapped.clone()).await?;
+        }
         Ok(())
     }
 }

@@ -108,7 +108,8 @@ impl Names {
             attr => attr?,
         };
         let (ino, kind) = (attr.value.ino, attr.value.kind);
-        if attr.value.nlink == 0 || !parent && ino != node.ino() {
+        let is_gone = attr.value.nlink == 0 && !self.files.any_of(node, |_| true);
+        if is_gone || !parent && ino != node.ino() {
             return Err(Errno::STALE.into());
         }
         self.caches.before_telling(if parent { NodeId(ino.0) } else { node }, &attr.value).await;
@@ -251,7 +252,7 @@ impl Names {
         let id = self.caches.id(target)?;
         let inode = self.client.getattr(id).await?.value;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
-        self.files.collect_stores(self.files.mapped_for_writing(), entry, Id::ROOT).await;
+        self.files.collect_stores_of(entry, &mut self.files.mapped_for_writing()).await?;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;
         self.caches.before_telling(target, &created.attr.value).await;
         Ok(found(name, created))

@@ -392,7 +392,7 @@ impl FileSystem {
             }
             Fsync { handle } => {
                 let open = files.get(handle)?;
-                files.collect_stores_of_twins(open.node).await;
+                files.collect_stores_of_twins(open.node).await?;
                 done(open.file.sync().await)
             }
             Flush { handle, lock_owner } => {

@@ -441,13 +441,27 @@ fn a_mapping_that_waits_for_a_dead_writer_holds_up_only_the_rename_of_its_own_di
 /// Before Linux 6.16 such a page counts as clean, and can be dropped at once.
 #[test]
 fn so_does_one_whose_write_back_had_begun_already() {
+    rename_beside_a_mapping_that_waits(start_write_back);
+}
+
+/// Such a kernel then tells the mount nothing of the write-back.
+#[test]
+fn and_one_whose_write_back_a_truncate_holds_back() {
     rename_beside_a_mapping_that_waits(|file| {
-        #[expect(unsafe_code, reason = "nothing safe only starts a write-back")]
-        // SAFETY: it takes no pointer.
-        let outcome =
-            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-        assert_eq!(outcome, 0);
+        let cut = file.try_clone().unwrap();
+        std::thread::spawn(move || cut.set_len(2 * SIZE as u64));
+        std::thread::sleep(Duration::from_secs(1));
+        start_write_back(file);
     });
+}
+
+/// As the kernel's flusher does.
+fn start_write_back(file: &File) {
+    #[expect(unsafe_code, reason = "nothing safe only starts a write-back")]
+    // SAFETY: it takes no pointer.
+    let outcome =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    assert_eq!(outcome, 0);
 }
 
 fn rename_beside_a_mapping_that_waits(after_the_store: impl FnOnce(&File)) {

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use baton_testing::Cluster;
-use rustix::fs::{FallocateFlags, OFlags, copy_file_range, fallocate, fcntl_setfl};
+use rustix::fs::{
+    Advice, FallocateFlags, OFlags, copy_file_range, fadvise, fallocate, fcntl_setfl,
+};
 use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::{Farm, in_parallel, read_write, size};
@@ -103,6 +105,22 @@ fn another_mounts_write_replaces_the_whole_of_a_store_that_was_not_written_back(
         if page % 4 == 3 {
             ours.sync_all().unwrap();
         }
+    }
+    ours.sync_all().unwrap();
+    assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
+}
+
+/// Before Linux 6.16 a drop does not wait for such a write-back, so the page can be gone before it ends.
+#[test]
+fn another_mounts_write_comes_after_a_write_back_that_nobody_waits_for() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, 20 * PAGE);
+    let mapping = Mapping::of(&ours, 20 * PAGE);
+    for page in 0..20 {
+        mapping.store_record(page);
+        // This starts the write-back of dirty pages, and drops the others.
+        fadvise(&ours, 0, None, Advice::DontNeed).unwrap();
+        theirs.write_all_at(&WRITTEN, (page * PAGE) as u64).unwrap();
     }
     ours.sync_all().unwrap();
     assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
