@@ -20,7 +20,7 @@ Each remedy with a test was taken out once, under 6.12, to see that test fail. T
 | Race | Remedy | Without it |
 |---|---|---|
 | A write returns after a sync has begun, and a second caller finds no dirty page | The next page is dirtied *before* the sync begins, so a caller always finds a page whose sync is still to come | With the page dirtied after the sync, callers returned before their own writes were covered |
-| The flusher, or reclaim, writes the page | It is treated as a sync, and so dirties the next page too. That costs a needless sync about twice a minute | |
+| The flusher, or reclaim, writes the page | It is treated as a sync, and so dirties the next page too. That costs a needless sync, which under 6.12 came every 5 s | |
 | Compaction locks the page and waits for its write, while we want the lock to dirty it | Two pages take turns | Read in `mm/migrate.c`, and not provoked |
 | The device's error is a flag that the first caller clears | We let the write succeed, and record the error in the superblock, by failing the write-back of a file that has no name | Of four callers, some got success during a lasting failure, and `ENOSPC` became `EIO` |
 | A sync only starts the write-back of mappings | We put an echo at the end of the kernel's queue, and wait for every write-back that came before it | 0 of 10 pages were covered |
@@ -30,8 +30,9 @@ Each remedy with a test was taken out once, under 6.12, to see that test fail. T
 
 ## Wrong guesses
 - We meant to use `FUSE_NOTIFY_RETRIEVE` on the root as the echo. These kernels allow it only for regular files.
-- We meant to open and `fsync` each mapped file, which is the kernel's own way to wait for write-backs. That would break leases and raise inotify events twice a minute.
+- We meant to open and `fsync` each mapped file, which is the kernel's own way to wait for write-backs. That would break leases and raise inotify events at each of those syncs.
 - We first made the loop device in the private namespace in which the [hidden root](ordinary-user.md) is mounted. The serving thread kept that namespace alive, and no unmount ended.
+- We expected the flusher every half minute, which is the age at which a dirty page is due. It came at each of its rounds, 5 s apart.
 - We took Debian's 6.1 to lack expire-only names, which came with 6.2. It has them, and offers the feature's bit. A version says nothing, so `Abilities` never looks at one.
 - We took a user namespace to have no way to abort a connection, since it cannot mount `fusectl`. A forced unmount does it, so the watchdog now falls back on that.
 
@@ -54,7 +55,8 @@ A truncate, `fsync` or `close` holds write-backs back, with the file's lock. The
 ## What remains worse than with the request
 - The caller waits for a page, so it cannot be killed meanwhile.
 - An error is told once through each open file, as on a local disk. So a failure that the flusher met can be told after it has been mended, and of
-  threads that call `syncfs` at once through one descriptor only one may be told.
+  threads that call `syncfs` at once through one descriptor only one may be told. The write of the page does not say who wants it, so we must record every failure.
+  We could use the record up with a `syncfs` of our own, but that would also hide a loss that is told only once. A false alarm is the lesser evil.
 - If the mount has left its mount point, we cannot open the file that has no name, and fail the device's write instead.
 - When the mount has died, nobody dirties the next page. The first `syncfs` fails, and later ones succeed.
 

@@ -68,7 +68,7 @@ impl Counting {
         rustix::fs::syncfs(File::open(self.dir.path()).unwrap())
     }
 
-    /// What the kernel does unasked, every half minute and when it is short of memory.
+    /// What the kernel does unasked, every few seconds and when it is short of memory.
     fn write_back_and_reclaim_the_device(&self) {
         let name = fs::read_link(format!("/sys/dev/block/{}", self.device)).unwrap();
         let device = File::open(format!("/dev/{}", name.file_name().unwrap().display())).unwrap();

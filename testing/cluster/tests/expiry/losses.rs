@@ -236,6 +236,21 @@ for at in range(0, len(mapping), step):
 
 #[test]
 fn a_full_store_loses_nothing_and_another_mount_can_remove_and_truncate_what_is_kept() {
+    fill_the_store_and_make_room(syncfs);
+}
+
+/// Linux 6.1 and 6.12 can fail that `syncfs` for an earlier sync of their own, but no second one.
+#[test]
+fn a_full_store_fails_one_syncfs_at_most_once_it_has_room_again() {
+    fill_the_store_and_make_room(|mount| {
+        syncfs(mount).or_else(|error| {
+            assert_no_space(Err::<(), _>(error));
+            syncfs(mount)
+        })
+    });
+}
+
+fn fill_the_store_and_make_room(sync: impl Fn(&Path) -> std::io::Result<()>) {
     let (_turn, disk) = (turn(), Disk::new(96));
     let (cluster, here, there) = on(&disk);
     let names = ["kept", "cut", "removed"];
@@ -264,7 +279,7 @@ fn a_full_store_loses_nothing_and_another_mount_can_remove_and_truncate_what_is_
 
     ballast.set_len(0).unwrap();
     eventually("it is stored", || fs::read(there.join("kept")).is_ok_and(|it| it == frame));
-    syncfs(&here).unwrap();
+    sync(&here).unwrap();
     assert_holds(&there.join("mapped"), b'M');
     assert_eq!(fs::read(there.join("cut")).unwrap(), b"");
 }
