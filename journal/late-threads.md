@@ -79,6 +79,10 @@ with the directories that the balancer moves.
 
 `tar` pays about one request a file, which we put down to the answers to changes having no timeouts.
 
+The mount's calls on itself also keep it busy, and the independent check once saw `umount` fail with `EBUSY` after its load had ended. We could make those calls
+through a private copy of the mount. But Linux syncs only when the last copy goes, so an `umount` during such a call would succeed with nothing stored.
+An error is better than that, and the package has a helper for `umount` that tries again.
+
 ## Wrong guesses
 - **"Debian's 6.1 has no expire-only notice."** It was carried back, and the kernel offers it in the handshake.
 - **We reached directories by their file handles.** The kernel expires the name of whatever a handle opens, so each renewal cost the directory its own name, and

@@ -29,8 +29,10 @@ impl Farm {
         fs::write(dir.join("inside"), inside).unwrap();
         self.bash(&format!(
             "mkdir -p $LOCAL/{{sbin,mnt/extra}}; ln -sf {} $LOCAL/sbin/mount.baton
+             cp {}/../../packaging/umount.baton $LOCAL/sbin/umount.fuseblk.baton
              unshare --mount --propagation slave bash -euo pipefail $LOCAL/inside",
-            binary().display()
+            binary().display(),
+            env!("CARGO_MANIFEST_DIR")
         ))
     }
 }
@@ -48,6 +50,15 @@ fn fstab_mounts_and_plain_umount_flushes_and_ends_the_process() {
         farm.bash("cat f; findmnt -no FSTYPE -T .; df --output=size . | wc -l"),
         "kept\nfuseblk.baton\n2\n"
     );
+}
+
+#[test]
+fn umount_outwaits_a_brief_call_and_reports_a_lasting_use() {
+    let said = Farm::start().with_fstab(
+        "defaults",
+        "exec 3< $EXTRA/work; umount $EXTRA 2>&1 || true; sleep 0.3 & exec 3<&-; umount $EXTRA",
+    );
+    assert!(said.contains("busy") && said.lines().count() == 1, "{said}");
 }
 
 /// It moves a directory, as it checks a size, by a call on itself.
