@@ -75,6 +75,28 @@ late with each answer, and changes there wait for any recall. A hostile reader c
 
 Our first test of a client that never reads passed on the old build too. Its own socket gave up after 2 s, because it could not send. It now sends little, and checks who hung up.
 
+## What a second look found
+We thought that the work was finished, and then asked of every wait in the shard what ends it. With a root-squashed credential, four attacks on a real server each had a polite call still waiting after 30 s, with a write lease of 8 s.
+The others were shown on the core alone. `cores/shard/tests/stories/stalls.rs` and `hostile.rs` have them.
+
+| Attack | What we had missed | Now |
+|---|---|---|
+| Lose races for a name that it may not change, on a real server | It joined the queue before its permission was checked | That is checked first |
+| Take `Op::Map` on two files in turn, on a real server | A mapping is granted however contended the file is, and anybody could ask | It needs the right to write |
+| Renew `Op::Keep` and never answer, on a real server | A keeper ran up no debt, and every symbolic link lets everybody write | Plain files only, and a reader gives up after a write lease |
+| Answer flush requests for one reader at a time, on a real server | Each answer ended the debt | It owes the latest request |
+| Always have the reply to some `Acquire` waiting for the log | The recall was put off, and the debt with it | The debt comes first |
+| Rename a name that it says leads to `/` | The root's part was prepared, and hid it, before the name was looked at | The coordinator checks its own names first |
+| Line up links to one file behind a reader that ignores revocations | Each took a read lease, and nothing bounded the row | A transaction is aborted after a write lease |
+| Overlap renames that hold a directory still | Such intents are shared, so there was always one | New ones give way to a waiting change |
+| Begin transactions and hang up | Only requests were counted, and they go with the link | Credentials share them |
+| Keep one directory colder than the one that it hoards names in | Only the coldest was recalled | Grants stop above the limit |
+| Say that it watches 262,144 files | The table was one for all | Credentials share it |
+
+We did not evict keepers, since a thief would take turns with many sessions, and a reader of kept stores is refused anyway. Nor did we have a transaction give up at its first wait, which would shorten
+the hiding of a file: revocations are common, and each would cost an honest rename a second round. Floods of `CatchUp` and of lock waiters delayed a `mkdir` by at most 369 and 232 ms on a debug build,
+but their cost grew with the product of two things that a thief chooses. Both are now charged to the turn's budget.
+
 ## The attacks, on `cb817b4`
 The wire has changed since, so we ported each attack to that commit's own test harness, and ran it once on a debug build, with a directory as the store. All of them succeeded.
 

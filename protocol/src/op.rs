@@ -68,6 +68,7 @@ pub enum Op {
     /// The session must keep a mapping's stores, and cannot get the right to buffer: another is keeping
     /// writes too, or the shard can log nothing. Answered once nobody else caches the file. For a read
     /// lease, others' reads and writes then wait for its `FlushDone` or `Keeping`. Nothing is logged.
+    /// One that is still waiting after a write lease is refused, as if the answer had been `Keeping`.
     Keep {
         id: Id,
     },

@@ -99,10 +99,9 @@ impl Op {
             | Op::Forgo { .. }
             | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
-            Op::OpenForWriting { .. } | Op::Keep { .. } => {
+            Op::OpenForWriting { .. } | Op::Keep { .. } | Op::Map { .. } => {
                 Properties { is_judged: true, ..read(Needs::Write, None) }
             }
-            Op::Map { .. } => read(Needs::Write, None),
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
             Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {

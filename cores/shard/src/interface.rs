@@ -58,7 +58,8 @@ pub struct Limits {
     pub dirty_age: Duration,
     /// A checkpoint trims the log after this many records, or after `dirty_bytes` of them.
     pub log_records: u64,
-    /// Read capabilities. Beyond it the shard recalls the coldest directories.
+    /// Read capabilities. Beyond it the shard recalls the coldest directories, and a quarter further
+    /// on it grants no more to readers.
     pub capabilities: usize,
     /// Extents in one window that make it worth compacting.
     pub fragments: usize,

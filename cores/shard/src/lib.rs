@@ -29,6 +29,7 @@ mod resignation;
 mod routing;
 mod sessions;
 mod shard;
+mod shared_map;
 mod state;
 mod storage;
 #[cfg(test)]

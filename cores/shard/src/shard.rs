@@ -263,7 +263,9 @@ impl Shard {
             ToShard::Keeping { id, is_full, end } => {
                 cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full, end));
             }
-            ToShard::Watching { id } => clients.callbacks.expect_hold(cx, id, session),
+            ToShard::Watching { id } => {
+                clients.callbacks.expect_hold(cx, id, (credential, session))
+            }
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
             ToShard::Answered(watermark)
                 if watermark.is_well_formed()

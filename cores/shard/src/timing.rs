@@ -248,6 +248,12 @@ impl Timing {
         self.0.read / 16
     }
 
+    /// How long a transaction may go without a verdict, if the store takes `one_append` for each
+    /// record. The largest has 64 commands to prepare, one after another, and each needs two.
+    pub fn txn_limit(self, one_append: Duration) -> Duration {
+        self.0.write + one_append * 128
+    }
+
     /// How long a name is kept for the next rename in its queue, besides the time for a few
     /// appends.
     pub fn rename_turn(self) -> Duration {

@@ -7,7 +7,7 @@ fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
         "ids", "timing", "format", "state", "peer", "quarantine", "interface",
-        "io", "waiting", "budget", "log", "context", "testkit",
+        "io", "waiting", "budget", "shared_map", "log", "context", "testkit",
         "storage", "namespace", "routing", "sessions", "caps", "writers", "commit",
         "txn", "migration", "maintenance", "requests", "resignation",
         "audit", "shard",

@@ -78,6 +78,8 @@ pub struct Facts<'a> {
     listing_bytes: usize,
     /// Nothing that is read from the stored state may be cached, so nothing is told of it unasked.
     pub may_grant: bool,
+    /// Otherwise only writers and mappings are granted anything, since they cannot do without.
+    has_room: bool,
     is_for_mapping: bool,
     told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
@@ -96,6 +98,7 @@ impl<'a> Facts<'a> {
         let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
         let (is_for_mapping, left_out) = (false, None);
         let listing_bytes = cx.config.limits.listing_bytes;
+        let has_room = !caps.is_overfull(cx.config.limits.capabilities);
         Facts {
             view,
             caps,
@@ -104,6 +107,7 @@ impl<'a> Facts<'a> {
             session,
             now,
             may_grant,
+            has_room,
             is_for_mapping,
             listing_bytes,
             told,
@@ -129,6 +133,7 @@ impl<'a> Facts<'a> {
     pub fn known_name(&mut self, dir: Id, name: Name, entry: Option<Entry>, worth_it: bool) {
         let granted = worth_it
             && self.may_grant
+            && self.has_room
             && !self.is_buffered_elsewhere(dir)
             && (entry.is_some() || !self.caps.is_busy(dir, self.now))
             && self.caps.may_grant(Cap::Name(dir, name.hashed()), self.now);
@@ -166,7 +171,7 @@ impl<'a> Facts<'a> {
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
                 false
             }
-            None => self.is_for_mapping || self.caps.may_grant(cap, now),
+            None => self.is_for_mapping || self.has_room && self.caps.may_grant(cap, now),
         };
         let times_granted = granted
             && id.is_directory()
@@ -178,6 +183,7 @@ impl<'a> Facts<'a> {
     fn may_list(&self, dir: Id) -> Result<bool, Halt> {
         Ok(dir.is_directory()
             && self.may_grant
+            && self.has_room
             && self.caps.is_quiet(dir, self.now)
             && !self.is_buffered_elsewhere(dir)
             && self.view.own.intents_on(dir).next().is_none()
@@ -219,8 +225,10 @@ impl<'a> Facts<'a> {
     }
 
     pub fn empty_listing(&mut self, dir: Id) {
-        let listing = encode(&Listing::default()).into();
-        self.told.push(Fact::Listing { dir, listing, granted: true });
+        if self.has_room {
+            let listing = encode(&Listing::default()).into();
+            self.told.push(Fact::Listing { dir, listing, granted: true });
+        }
     }
 
     fn encode_listing(&self, dir: Id, layout_max: u64) -> Result<Option<Encoded>, Halt> {

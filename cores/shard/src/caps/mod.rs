@@ -19,6 +19,9 @@ use crate::context::Context;
 use crate::sessions::Sessions;
 use crate::timing::Timing;
 
+/// However low the limit is, there may be this many more capabilities while recalls catch up.
+const OVERSHOOT_MIN: usize = 4096;
+
 pub struct Caps {
     timing: Timing,
     /// By home directory.
@@ -50,6 +53,12 @@ impl Caps {
 
     pub fn count(&self) -> usize {
         self.capabilities
+    }
+
+    /// Whether grants have outrun the recalls. A thief can see to that, by always having a colder
+    /// directory than the one in which it hoards.
+    pub fn is_overfull(&self, limit: usize) -> bool {
+        self.capabilities > limit.saturating_add(OVERSHOOT_MIN.max(limit / 4))
     }
 
     /// Recalls a few of the coldest directories, if there are more capabilities than the limit.

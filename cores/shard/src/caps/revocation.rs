@@ -95,16 +95,23 @@ impl Caps {
         let Some(pending) = relevant.find(|cap| self.is_revoking(*cap)) else {
             return Ok(());
         };
-        // Waiting work is tried again far more often than this, which renews the mark.
-        let until = now + self.timing.contention();
-        self.contended.entry(pending).or_default().wanted_until = until;
+        self.want(pending, now);
         for &cap in caps {
-            self.contended.entry(cap).or_default().wanted_until = until;
+            self.want(cap, now);
             if let Cap::Name(dir, _) = cap {
                 self.name_changing(dir, now);
             }
         }
         Err(Wait::Revocation(pending))
+    }
+
+    /// A change that ends the capability has to wait. It is tried again long before the mark lapses.
+    pub fn want(&mut self, cap: Cap, now: Tick) {
+        self.contended.entry(cap).or_default().wanted_until = now + self.timing.contention();
+    }
+
+    pub fn has_waiting_change(&self, cap: Cap, now: Tick) -> bool {
+        self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
     }
 
     /// `Ok` once the client may change the file's bytes without passing the stores in another's

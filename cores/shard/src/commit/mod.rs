@@ -62,6 +62,7 @@ impl Clients {
             if let Cap::Inode(id) = *cap
                 && cx.state.own.intents_on(id).any(|step| matches!(step, Step::Verify(_)))
             {
+                self.caps.want(*cap, cx.now());
                 return Err(Wait::File(id));
             }
         }
@@ -168,7 +169,7 @@ impl Clients {
 
     /// `Ok` once nobody can read or write past the stores that the request's client keeps.
     pub fn keep(&mut self, cx: &mut Context, id: Id, request: &Admitted) -> Result<(), Halt> {
-        let until = self.callbacks.keep(cx, id, request.session)?;
+        let until = self.callbacks.keep(cx, id, request)?;
         self.caps.withhold(Cap::Inode(id), until);
         self.listings.forget(id.home());
         Ok(self.caps.clear(cx, &mut self.sessions, &[Cap::Inode(id)], |_| Some(request.client))?)

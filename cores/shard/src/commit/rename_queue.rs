@@ -81,6 +81,9 @@ impl RenameQueue {
     ) -> Result<(), Halt> {
         for step in steps {
             let Step::Name { name, from, to: Some(_), or: Error::Raced } = step else { continue };
+            // Whoever may not change the name must not have it kept.
+            let mut needs = steps.iter().filter(|it| matches!(it, Step::Needs(..)));
+            needs.try_for_each(|need| Draft::of(cx, cache).step(dir, need))?;
             let key = (dir, name.hashed());
             let has_lost = Draft::of(cx, cache).name(dir, key.1)?.map(|(_, entry)| entry) != *from;
             let (turns, since) = (&mut self.0, cx.now());

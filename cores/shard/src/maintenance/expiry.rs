@@ -28,7 +28,7 @@ pub fn expire_hold(
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
         let hold = &cx.state.own.holds[&(id, session)];
-        let is_evicted = hold.is_evicted;
+        let (is_evicted, credential) = (hold.is_evicted, hold.credential);
         if hold.buffers() {
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
@@ -37,7 +37,7 @@ pub fn expire_hold(
         clients.commit(cx, draft.change, session, |_| None)?;
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
         if is_evicted {
-            clients.callbacks.expect_hold(cx, id, session);
+            clients.callbacks.expect_hold(cx, id, (credential, session));
         }
         cx.raise_read_barrier();
         cx.io.report(Event::Expired { session, file: id });

@@ -260,7 +260,8 @@ impl Handler<'_> {
                 {
                     return Err(Error::from(cause).into());
                 } else if !plan.keys().all(|id| self.cx.owns(*id)) {
-                    self.transactions.begin(self.cx, admitted, plan);
+                    self.check_claimed_names(op.target(), &plan[&op.target()], session)?;
+                    self.transactions.begin(self.cx, admitted, plan)?;
                     return Err(Wait::File(op.target()).into());
                 }
                 plan.iter().try_for_each(|(id, steps)| {
@@ -284,6 +285,24 @@ impl Handler<'_> {
         self.check_room(op)?;
         self.cx.quarantine.check_writable(draft.change.puts.keys().map(|(home, _)| *home))?;
         Ok((draft.change, outcome, written))
+    }
+
+    /// A transaction hides each inode that it names from all readers. So before it begins, the names in
+    /// its own directory must lead where its client says, or a thief could have it hide the root.
+    fn check_claimed_names(
+        &mut self,
+        dir: Id,
+        steps: &[Step],
+        session: SessionId,
+    ) -> Result<(), Halt> {
+        let mut draft = self.draft();
+        draft.heeds_intents = false;
+        let mut claims = steps.iter().filter(|it| matches!(it, Step::Name { from: Some(_), .. }));
+        let checked = claims.try_for_each(|step| draft.step(dir, step));
+        if checked == Err(Error::Raced.into()) {
+            self.clients.renames.await_turn((self.cx, self.cache), dir, steps, session, false)?;
+        }
+        checked
     }
 
     /// Waits for the buffered changes that could undo a change of attributes. If the change is a

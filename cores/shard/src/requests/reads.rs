@@ -115,6 +115,7 @@ impl Handler<'_> {
             // While the store refuses the log, nothing is granted and no buffer can be given up.
             Op::Map { .. } if self.cx.stored_state_since().is_some() => return Ok(Response::done()),
             Op::Map { id } => {
+                self.judge(admitted)?;
                 self.draft().check_reconciled(id, session)?;
                 self.clients.make_way_for_mapping(self.cx, id, admitted)?;
             }

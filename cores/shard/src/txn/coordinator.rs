@@ -12,26 +12,46 @@ use crate::io::StoreRefusal;
 use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::routing::Routing;
-use crate::state::{Call, Completion, Edit, Transaction};
+use crate::shared_map::SharedMap;
+use crate::state::{Call, Completion, Edit, ServiceTime, Transaction};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
 const LATER_MAX: usize = 64;
+/// The parts of all the transactions that have been begun here. Credentials share them.
+const PARTS_MAX: usize = 1 << 16;
 
 /// How far one round of commands has got: those to prepare, or those that give the verdict.
-#[derive(Default)]
 struct Round {
     acknowledged: BTreeSet<u16>,
+    began: ServiceTime,
     resend_at: Tick,
+}
+
+impl Round {
+    fn new(cx: &Context) -> Round {
+        Round { acknowledged: BTreeSet::new(), began: cx.served(), resend_at: Tick(0) }
+    }
 }
 
 #[derive(Default)]
 pub struct Coordinator {
     /// Lost in a move or a takeover, after which the same commands are simply given again.
     rounds: BTreeMap<(Id, Call), Round>,
+    /// A transaction outlives its request's link, so the limits on requests do not bound these.
+    begun: SharedMap<(Id, Call), ()>,
 }
 
 impl Coordinator {
+    /// Counts a transaction that is about to begin against its credential, if there is room for it.
+    pub fn charge(&mut self, key: (Id, Call), credential: u64, plan: &Plan) -> Result<(), Wait> {
+        if !self.begun.has_room(&key, credential, PARTS_MAX) {
+            return Err(Wait::Share);
+        }
+        self.begun.insert(key, (), credential, plan.len());
+        Ok(())
+    }
+
     pub fn begin(
         &mut self,
         cx: &mut Context,
@@ -63,6 +83,18 @@ impl Coordinator {
         }
     }
 
+    /// The same for those that are taking too long, as when a thief has lined many up behind a reader
+    /// that ignores revocations. Their clients try again, behind whoever has been waiting.
+    pub fn abort_overdue(&mut self, cx: &mut Context, mailbox: &mut Mailbox) {
+        let limit = cx.timing().txn_limit(cx.log.latency);
+        let old = self.rounds.iter().filter(|(_, round)| cx.served().since(round.began) >= limit);
+        for key in Vec::from_iter(old.map(|(key, _)| *key)) {
+            if cx.state.own.transactions[&key].verdict.is_none() {
+                self.decide(cx, mailbox, key, Err(Error::Raced));
+            }
+        }
+    }
+
     fn decide(
         &mut self,
         cx: &mut Context,
@@ -85,7 +117,7 @@ impl Coordinator {
         (coordinator, call): (Id, Call),
     ) {
         let Transaction { parts, verdict } = &cx.state.own.transactions[&(coordinator, call)];
-        let round = self.rounds.entry((coordinator, call)).or_default();
+        let round = self.rounds.entry((coordinator, call)).or_insert_with(|| Round::new(cx));
         round.resend_at = cx.now() + cx.timing().txn_resend();
         let pending = (0..).zip(parts).filter(|(part, _)| !round.acknowledged.contains(part));
         for (part, (id, steps)) in pending.take(if verdict.is_none() { 1 } else { usize::MAX }) {
@@ -120,7 +152,7 @@ impl Coordinator {
             }
             return;
         };
-        let round = self.rounds.entry(key).or_default();
+        let round = self.rounds.entry(key).or_insert_with(|| Round::new(cx));
         if transaction.verdict.is_some() || !round.acknowledged.insert(part) {
             return;
         }
@@ -137,11 +169,12 @@ impl Coordinator {
     pub fn finished(&mut self, cx: &mut Context, key @ (id, call): (Id, Call), part: u16) {
         let transaction = cx.state.own.transactions.get(&key);
         let Some(&Transaction { ref parts, verdict: Some(verdict) }) = transaction else { return };
-        let round = self.rounds.entry(key).or_default();
+        let round = self.rounds.entry(key).or_insert_with(|| Round::new(cx));
         if !round.acknowledged.insert(part) || round.acknowledged.len() != parts.len() {
             return;
         }
         self.rounds.remove(&key);
+        self.begun.remove(&key);
         let record = Completion { id, outcome: verdict.map(|()| Outcome::Done) };
         let answered_below = cx.state.own.watermark(call.session).floor();
         cx.log(Edit::Transaction { id, call, transaction: None });
@@ -153,10 +186,12 @@ impl Coordinator {
 
     pub fn export(&mut self, region: &Region) {
         self.rounds.retain(|(id, _), _| !region.contains(id));
+        self.begun.retain(|(id, _), _| !region.contains(id));
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        assert!(self.rounds.keys().all(|key| cx.state.own.transactions.contains_key(key)));
+        let mut keys = self.rounds.keys().chain(self.begun.range(..).map(|(key, _)| key));
+        assert!(keys.all(|key| cx.state.own.transactions.contains_key(key)));
     }
 }
 

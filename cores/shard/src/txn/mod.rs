@@ -43,10 +43,12 @@ pub struct Transactions {
 
 impl Transactions {
     /// Begins the transaction for a request. The work that waits for its target is woken at the end.
-    pub fn begin(&mut self, cx: &mut Context, admitted: &Admitted, plan: Plan) {
+    pub fn begin(&mut self, cx: &mut Context, admitted: &Admitted, plan: Plan) -> Result<(), Wait> {
         let (call, request) = (admitted.call(), &admitted.request);
+        self.coordinator.charge((request.op.target(), call), admitted.rights.credential, &plan)?;
         cx.advance_watermark(call.session, &Watermark::at(request.answered_below.min(call.seq)));
         self.coordinator.begin(cx, &mut self.mailbox, (request.op.target(), call), plan);
+        Ok(())
     }
 
     /// Takes a message for `to`, or passes it on if this shard does not own that id.
@@ -113,6 +115,7 @@ impl Transactions {
 
     pub fn repeat_commands(&mut self, cx: &mut Context, routing: &Routing) {
         self.coordinator.abort_stranded(cx, routing, &mut self.mailbox);
+        self.coordinator.abort_overdue(cx, &mut self.mailbox);
         self.coordinator.repeat_commands(cx, &mut self.mailbox);
     }
 

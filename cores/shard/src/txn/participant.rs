@@ -178,6 +178,11 @@ fn prepare(
         return Ok(());
     }
     cx.may_change()?;
+    // Any number may hold a directory still at once, so they could keep a change of it waiting for ever.
+    let holds_still = steps.iter().any(|step| matches!(step, Step::Verify(_)));
+    if holds_still && clients.caps.has_waiting_change(Cap::Inode(id), cx.now()) {
+        return Err(Error::Raced.into());
+    }
     clients.renames.await_turn((cx, cache), id, steps, call.session, part > 0)?;
     let mut draft = Draft::of(cx, cache);
     match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {

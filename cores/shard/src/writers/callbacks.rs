@@ -10,12 +10,13 @@ use super::debts::{Debts, Owed};
 use super::liveness::Liveness;
 use crate::context::Context;
 use crate::sessions::Sessions;
+use crate::shared_map::SharedMap;
 use crate::state::{Hold, ServiceTime};
 use crate::waiting::{Admitted, Halt, Wait};
 
-/// Beyond this many, a session counts as watching a file only once it has its hold.
-const EXPECTED_HOLDS_MAX: usize = 1 << 18;
-const KEEPERS_MAX: usize = 1 << 16;
+/// Credentials share these. Beyond its share, a session counts as watching a file only once it has its hold.
+const EXPECTED_HOLDS_MAX: usize = 1 << 19;
+const KEEPERS_MAX: usize = 1 << 17;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -44,13 +45,13 @@ pub struct Callbacks {
     /// How many requests have arrived.
     arrivals: u64,
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
-    keepers: BTreeMap<(Id, SessionId), Keeper>,
+    keepers: SharedMap<(Id, SessionId), Keeper>,
     /// The highest nonce of a `CatchUp` that each holder has answered.
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
     /// Since when a session that has the file open has been about to take a hold.
-    expected_holds: BTreeMap<(Id, SessionId), ServiceTime>,
+    expected_holds: SharedMap<(Id, SessionId), ServiceTime>,
     /// The files that were flushed while another session held them, until their writer sends
     /// `CatchUp`: since when, and the arrivals before the last such flush.
     unannounced: BTreeMap<Id, (ServiceTime, u64)>,
@@ -93,11 +94,17 @@ impl Callbacks {
         if self.has_flushed_for(id, writer, read) || liveness.is_silent(cx, sessions, id, writer) {
             return Ok(());
         }
-        self.debts.incur(cx, id, writer, Owed::Flush(read.arrived));
-        self.ask_to_flush(cx, sessions, id, writer)
+        let wait = self.ask_to_flush(cx, sessions, id, writer);
+        // It owes the latest request, or it could take a write lease for each reader in turn.
+        let asked = self.flush_requests[&(id, writer)].asked.map_or(0, |(nonce, _)| nonce);
+        self.debts.incur(cx, id, writer, Owed::Flush(asked.max(read.arrived)));
+        wait
     }
 
     /// `Ok` once the same holds of the stores that other sessions keep without the right to buffer.
+    ///
+    /// A keeper has no hold to lose, and a thief could take turns at being one. So the request gives up
+    /// after a write lease, with the error that it would have had while the store refused those stores.
     pub fn see_kept_stores(
         &mut self,
         cx: &mut Context,
@@ -107,20 +114,24 @@ impl Callbacks {
     ) -> Result<(), Halt> {
         for keeper in Vec::from_iter(self.keepers(cx, id, request.session)) {
             self.check_flushable(id, keeper, request)?;
-            if !self.has_flushed_for(id, keeper, request) {
-                self.ask_to_flush(cx, sessions, id, keeper)?;
+            if self.has_flushed_for(id, keeper, request) {
+                continue;
+            } else if cx.served().since(request.heard) >= cx.timing().write_lease() {
+                return Err(Error::Kept { is_full: false }.into());
             }
+            self.ask_to_flush(cx, sessions, id, keeper)?;
         }
         Ok(())
     }
 
     /// Counts the session among the file's keepers for a read lease.
-    pub fn keep(&mut self, cx: &Context, id: Id, session: SessionId) -> Result<Tick, Error> {
-        if self.keepers.len() >= KEEPERS_MAX && !self.keepers.contains_key(&(id, session)) {
+    pub fn keep(&mut self, cx: &Context, id: Id, request: &Admitted) -> Result<Tick, Error> {
+        let (credential, session) = request.owner();
+        if !self.keepers.has_room(&(id, session), credential, KEEPERS_MAX) {
             return Err(Error::TooLarge);
         }
         let (nonce, until) = (self.next_arrival(), cx.now() + cx.timing().writer_silence());
-        self.keepers.insert((id, session), Keeper { nonce, until });
+        self.keepers.insert((id, session), Keeper { nonce, until }, credential, 1);
         Ok(until)
     }
 
@@ -166,9 +177,9 @@ impl Callbacks {
         }
     }
 
-    pub fn expect_hold(&mut self, cx: &Context, id: Id, session: SessionId) {
-        if self.expected_holds.len() < EXPECTED_HOLDS_MAX {
-            self.expected_holds.insert((id, session), cx.served());
+    pub fn expect_hold(&mut self, cx: &Context, id: Id, (credential, session): (u64, SessionId)) {
+        if self.expected_holds.has_room(&(id, session), credential, EXPECTED_HOLDS_MAX) {
+            self.expected_holds.insert((id, session), cx.served(), credential, 1);
         }
     }
 
@@ -176,6 +187,12 @@ impl Callbacks {
     pub fn expected_holders(&self, id: Id) -> impl Iterator<Item = SessionId> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         self.expected_holds.range(all).map(|((_, session), _)| *session)
+    }
+
+    /// How many sessions a request for the file may have to look at.
+    pub fn crowd(&self, cx: &Context, id: Id) -> usize {
+        let others = self.expected_holders(id).chain(self.keepers(cx, id, SessionId(0)));
+        cx.state.own.holds_on(id).count() + others.count()
     }
 
     /// The file has been flushed while another session holds it.
@@ -260,6 +277,7 @@ impl Callbacks {
     ) -> Result<(), Wait> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != session);
         let Some((writer, _)) = writer else { return Ok(()) };
+        self.debts.incur(cx, id, writer, Owed::Buffer);
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && !self.recalls.contains_key(&id)
         {
@@ -270,7 +288,6 @@ impl Callbacks {
             self.recalls.insert(id, cx.served());
             client.send(ToClient::Recall { id }, &mut cx.io);
         }
-        self.debts.incur(cx, id, writer, Owed::Buffer);
         Err(Wait::File(id))
     }
 

@@ -21,6 +21,11 @@ use crate::state::SubtreeState;
 
 /// Beyond this a waiter gets no place, and goes on asking on its timer.
 const WAITERS_MAX: usize = 1 << 16;
+/// Each waiter is compared with each lock. After this many comparisons the others get no notice, and
+/// find their turns when they next ask.
+const COMPARISONS_MAX: usize = 1 << 20;
+/// This many cost as much as one key of the turn's budget.
+const COMPARISONS_PER_KEY: usize = 32;
 
 /// A lock, held or wanted, and by which session.
 pub type LockClaim = (SessionId, Lock);
@@ -76,17 +81,33 @@ impl LockQueues {
     }
 
     /// Gives a turn to each waiter that nothing is in the way of, in order, and returns those.
-    fn give_turns(&mut self, id: Id, mut held: Vec<LockClaim>, now: Tick) -> Vec<LockClaim> {
+    /// Adds the comparisons that it makes to `compared`.
+    fn give_turns(
+        &mut self,
+        id: Id,
+        held: Vec<LockClaim>,
+        now: Tick,
+        compared: &mut usize,
+    ) -> Vec<LockClaim> {
         let Some(queue) = self.queues.get_mut(&id) else { return Vec::new() };
-        held.extend(turns(queue));
-        let before = held.len();
-        for waiter in queue.iter_mut().filter(|waiter| waiter.turn.is_none()) {
-            if !held.iter().any(|it| are_in_conflict(it, &waiter.claim)) {
-                waiter.turn = Some(now);
-                held.push(waiter.claim);
+        // Shared waiters are not compared with each other, so any number of them is cheap.
+        let is_exclusive = |(_, lock): &LockClaim| lock.mode == LockMode::Exclusive;
+        let (mut exclusive, mut shared): (Vec<_>, Vec<_>) =
+            held.into_iter().chain(turns(queue)).partition(is_exclusive);
+        let mut given = Vec::new();
+        for Waiter { claim, turn, .. } in queue.iter_mut().filter(|waiter| waiter.turn.is_none()) {
+            if *compared >= COMPARISONS_MAX {
+                break;
+            }
+            let rivals =
+                exclusive.iter().chain(if is_exclusive(claim) { &shared[..] } else { &[] });
+            if !rivals.inspect(|_| *compared += 1).any(|it| are_in_conflict(it, claim)) {
+                *turn = Some(now);
+                if is_exclusive(claim) { &mut exclusive } else { &mut shared }.push(*claim);
+                given.push(*claim);
             }
         }
-        held.split_off(before)
+        given
     }
 
     /// Drops whoever has not asked for `silence`, or not used its turn for `turn_limit`. Returns the
@@ -141,25 +162,56 @@ impl LockQueues {
     /// Tells the waiters whose turn has come. The notice does not wait for the log, since a waiter's
     /// own request is logged behind the unlock.
     pub fn notify(&mut self, cx: &mut Context, sessions: &mut Sessions, id: Id) {
-        if self.waiters(id).next().is_none() {
-            return;
+        if self.waiters(id).next().is_some() {
+            self.notify_all(cx, sessions, &[id]);
         }
-        for (session, lock) in self.give_turns(id, held(cx, id), cx.now()) {
-            if let Some(client) = sessions.of_mut(session) {
-                client.send(ToClient::Unlocked { id, owner: lock.owner }, &mut cx.io);
+    }
+
+    fn notify_all(&mut self, cx: &mut Context, sessions: &mut Sessions, files: &[Id]) {
+        let mut compared = 0;
+        for &id in files {
+            for (session, lock) in self.give_turns(id, held(cx, id), cx.now(), &mut compared) {
+                if let Some(client) = sessions.of_mut(session) {
+                    client.send(ToClient::Unlocked { id, owner: lock.owner }, &mut cx.io);
+                }
             }
         }
+        cx.budget.charge_turn(compared / COMPARISONS_PER_KEY);
     }
 
     pub fn pass_over_absent(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         let turn_limit = cx.timing().lock_turn() + 8 * cx.log.latency;
-        for id in self.drop_absent(cx.timing().read_lease(), turn_limit, cx.now()) {
-            self.notify(cx, sessions, id);
-        }
+        let files = self.drop_absent(cx.timing().read_lease(), turn_limit, cx.now());
+        self.notify_all(cx, sessions, &files);
     }
 
     pub fn check_invariants(&self) {
         assert_eq!(self.waiters, self.queues.values().map(Vec::len).sum::<usize>());
         assert!(self.waiters <= WAITERS_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::LockKind;
+
+    use super::*;
+
+    fn claim(mode: LockMode, byte: u64) -> LockClaim {
+        let kind = LockKind::Range;
+        (SessionId(1), Lock { kind, mode, owner: byte, pid: 1, first: byte, last: byte })
+    }
+
+    #[test]
+    fn all_shared_waiters_get_their_turns_at_once_and_a_costly_queue_gets_them_by_asking() {
+        for (mode, told) in [(LockMode::Shared, 2000..2001), (LockMode::Exclusive, 1000..1500)] {
+            let (mut queues, (session, lock)) =
+                (LockQueues::default(), claim(LockMode::Exclusive, 0));
+            let whole = [(session, Lock { last: u64::MAX, ..lock })];
+            (1..=2000).for_each(|it| _ = queues.join(Id::ROOT, claim(mode, it), &whole, Tick(0)));
+            let given = queues.give_turns(Id::ROOT, Vec::new(), Tick(0), &mut 0);
+            assert!(told.contains(&given.len()), "{}", given.len());
+            assert!(queues.join(Id::ROOT, claim(mode, 2000), &[], Tick(0)));
+        }
     }
 }

@@ -94,6 +94,37 @@ fn answering_flush_requests_does_not_meet_a_recall() {
 }
 
 #[test]
+fn a_writer_cannot_drag_a_flush_out_by_answering_for_one_reader_at_a_time() {
+    let (mut it, _) = Standoff::new(read);
+    let id = it.id;
+    let first = it.stage.take(WRITER, A, |message| match *message {
+        ToClient::FlushRequest { nonce, .. } => Some(nonce),
+        _ => None,
+    });
+    (0..10).for_each(|_| _ = it.stage.ask(Client(3), A, read(id)));
+    let is_evicted = (first.unwrap()..).take(3).any(|nonce| {
+        let evicted = it.last(LEASES.write * 3 / 4, &ready(), |_| None);
+        it.stage.send(WRITER, A, ToShard::FlushDone { id, nonce });
+        evicted.is_some()
+    });
+    assert!(is_evicted);
+}
+
+#[test]
+fn a_writer_cannot_put_off_a_recall_by_always_having_another_hold_on_its_way() {
+    let (Standoff { mut stage, id, token }, _) = Standoff::new(|_| LOCATE);
+    let renewal = Op::Acquire { id, token: Some(token), write_to: None, to_keep: false };
+    stage.is_store_slow = true;
+    stage.ask(WRITER, A, renewal.clone());
+    stage.ask(OTHER, A, write(id));
+    for _ in 0..2 * LEASES.read.as_millis() / 10 {
+        (0..2).for_each(|_| _ = stage.ask(WRITER, A, renewal.clone()));
+        stage.pass(Duration::from_millis(10));
+    }
+    assert_eq!(stage.status(A).overdue_flushes, 1);
+}
+
+#[test]
 fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
     let (mut it, request) = Standoff::new(read);
     let keeps = |message: &ToClient| match *message {

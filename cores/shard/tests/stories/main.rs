@@ -9,5 +9,6 @@ mod leases;
 mod mappings;
 mod rights;
 mod stage;
+mod stalls;
 mod storage;
 mod transactions;
