@@ -242,6 +242,31 @@ fn a_session_that_hoards_locks_or_completion_records_is_refused_and_others_are_n
 }
 
 #[test]
+fn holds_that_a_reader_leaves_to_expire_do_not_flood_the_servers_log() {
+    let cluster = guarded().leases(READ_LEASE, WRITE_LEASE).start();
+    let polite = Clients::with_credential(&cluster, "admin");
+    let files = Vec::from_iter((0..50).map(|it| Load::new(&polite).file_in(&format!("/{it}"))));
+    let thief = Thief::with(&cluster, "read-only");
+    for _ in 0..30 {
+        let mut session = thief.runtime.block_on(Hoarder::of(&thief));
+        let hold = |it| Op::Acquire {
+            id: files[it as usize],
+            token: None,
+            write_to: None,
+            to_keep: false,
+        };
+        assert_eq!(thief.runtime.block_on(session.ask_many(0..50, None, hold)), (50, None));
+    }
+    eventually("the log says that it leaves lines out", || {
+        cluster.log("server-0").contains("will be left out")
+    });
+    eventually("the holds have expired", || {
+        cluster.status().servers[0].shards[0].gauges["holds"] == 0
+    });
+    assert_eq!(cluster.log("server-0").matches("a write lease expired").count(), 1000);
+}
+
+#[test]
 fn a_request_that_would_swell_when_it_is_decoded_ends_its_link() {
     let cluster = guarded().start();
     let thief = Thief::with(&cluster, "read-only");
