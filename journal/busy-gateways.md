@@ -43,6 +43,9 @@ woke, and stored it again. No extent used that copy and its hold lived on, so it
 We had foreseen such copies, and had wrongly thought that they needed a full store too. The client cannot clean up after them, since it cannot know when the last copy has landed. So the shard now logs how far
 each hold's blocks have been committed, refuses earlier ones, and calls them garbage if no extent uses them. That costs one small edit in each flush that has blocks, and no round trip.
 
+"That batch needs nothing more" was wrong as well. Once a mapping could take the right to buffer from other writers, a flush of theirs could hold the only overdraft and wait for the mapping's, which needed it.
+After sixteen write leases the honest mapper was evicted, in 5 of 1,000 runs, none of them among the 300 that the tests made. Batches with and without that right now have separate overdrafts, and the first kind waits for nobody.
+
 With the overdraft switched off, and allowances of at least four blocks, one of 300 runs hangs. With the old patience put back, six fail.
 
 ## Waiting

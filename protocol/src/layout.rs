@@ -39,6 +39,15 @@ impl BlockId {
     }
 }
 
+/// The blocks that a hold commits next, all in one flush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NextBatch {
+    /// That of its first block.
+    pub number: u64,
+    /// The hold has the right to buffer. Otherwise the flush may have to wait for a writer that has.
+    pub is_buffered: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     /// As many bytes as the extent is long.

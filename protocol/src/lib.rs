@@ -32,7 +32,7 @@ pub use inode::{
     AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, XATTR_BYTES_MAX,
     XattrMode,
 };
-pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, Source, WINDOW};
+pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, NextBatch, Source, WINDOW};
 pub use lock::{Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Entry, Id, Inode, Leases, Name, SessionId, ShardId};
+use baton_protocol::{Entry, Id, Inode, Leases, Name, NextBatch, SessionId, ShardId};
 
 use crate::Error;
 
@@ -41,9 +41,8 @@ pub enum Urgency {
     Unwanted,
     /// An earlier batch of its file has blocks to upload too.
     Later,
-    /// Its batch can commit as soon as its own blocks are stored. A batch is numbered as its first
-    /// block is.
-    Next { batch: u64 },
+    /// Its batch can commit as soon as its own blocks are stored.
+    Next { batch: NextBatch },
 }
 
 /// Chosen by the driver to pair a call with its [`Effect::Done`](crate::Effect::Done).

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_net::problems::Report;
 use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::store::{Condition, StoreError, StoreOp, StoreResult};
-use baton_protocol::{BlockId, Id, Leases, SessionId, ShardId, Tick, Timestamp};
+use baton_protocol::{BlockId, Id, Leases, NextBatch, SessionId, ShardId, Tick, Timestamp};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -83,8 +83,8 @@ pub struct Upload {
     pub file: Id,
     pub block: BlockId,
     pub body: Bytes,
-    /// The number of its batch, if that asks to go beyond a gateway's limit on uncommitted blocks.
-    pub overdraft: Option<u64>,
+    /// Its batch, if that asks to go beyond a gateway's limit on uncommitted blocks.
+    pub overdraft: Option<NextBatch>,
 }
 
 pub type Uploading = BoxFuture<'static, Result<Uploaded, StoreError>>;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use baton_client_core::Urgency;
 use baton_net::problems::Report;
 use baton_protocol::store::{StoreError, StoreOp, StoreReply};
-use baton_protocol::{BlockId, Id, Tick, block};
+use baton_protocol::{BlockId, Id, NextBatch, Tick, block};
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{Either, pending, select};
@@ -166,9 +166,9 @@ impl Driver {
         }
     }
 
-    /// Waits until the block's batch is its file's next, and returns the batch's number. Returns
+    /// Waits until the block's batch is its file's next, and returns the batch. Returns
     /// `None` if the core gives the block up instead.
-    async fn park(&self, file: Id, block: BlockId) -> Result<Option<u64>> {
+    async fn park(&self, file: Id, block: BlockId) -> Result<Option<NextBatch>> {
         let batch = loop {
             let (wake, woken) = oneshot::channel();
             self.uploads.parked.lock().insert((file, block), wake);

@@ -31,7 +31,7 @@ use baton_net::security::SessionSecret;
 use baton_net::{Connection, Dialer, Error, clock};
 use baton_protocol::message::Rights;
 use baton_protocol::store::Delayed;
-use baton_protocol::{BlockId, Id, SessionId, Tick};
+use baton_protocol::{BlockId, Id, NextBatch, SessionId, Tick};
 use baton_store::{Store, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -216,13 +216,13 @@ impl Gateway {
         caller: Caller,
         file: Id,
         block: BlockId,
-        overdraft: Option<u64>,
+        overdraft: Option<NextBatch>,
         body: Bytes,
     ) -> Result<Reply, StoreError> {
         let (key, bytes) = ((file, block), body.len() as u64);
         if !self.uploads.lock().begin(clock::tick(), caller.credential, key, bytes, overdraft) {
             self.count_throttled();
-            if overdraft.is_some() && self.is_not_at_fault(caller, block.session) {
+            if overdraft.is_some_and(|batch| self.is_not_at_fault(caller, block.session, batch)) {
                 self.delays.lock().note(clock::tick(), block.session);
             }
             // The blocks that are in its way may be waiting for room, which could take any time.
@@ -242,8 +242,8 @@ impl Gateway {
 
     /// For a session that is refused an overdraft. Its own may be long committed, if servers are slow
     /// to say so.
-    fn is_not_at_fault(&self, caller: Caller, session: SessionId) -> bool {
-        self.uploads.lock().waits_for_neighbours(session, caller.credential)
+    fn is_not_at_fault(&self, caller: Caller, session: SessionId, batch: NextBatch) -> bool {
+        self.uploads.lock().waits_for_neighbours(session, caller.credential, batch)
             || self.questions.lock().first().is_some_and(|asked| clock::tick() - *asked > SLOW)
     }
 

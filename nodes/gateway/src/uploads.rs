@@ -10,13 +10,15 @@
 //! and in its file's order, so an allowance can be full of blocks that all wait for others. A few
 //! batches at a time may therefore have an **overdraft**, which has room for the whole of any batch.
 //! An honest client asks for one only for the batch that its file commits next. That batch then waits
-//! for nothing, so its overdraft comes back, however small the allowances are.
+//! for nothing, so its overdraft comes back, however small the allowances are. The exception is a batch
+//! without the right to buffer, which may wait for one with that right. So the two kinds have
+//! overdrafts of their own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_net::admin::{SETTLE_MAX, Unsettled};
-use baton_protocol::{BATCH_BYTES_MAX, BlockId, FLUSH_EXTENTS_MAX, Id, SessionId, Tick};
+use baton_protocol::{BATCH_BYTES_MAX, BlockId, FLUSH_EXTENTS_MAX, Id, NextBatch, SessionId, Tick};
 
 use crate::Limits;
 
@@ -24,8 +26,8 @@ use crate::Limits;
 pub const AUDIT_GAP: Duration = Duration::from_millis(250);
 /// Every upload counts as at least this many bytes, which limits their number too.
 const CHARGE_MIN: u64 = 256 << 10;
-/// A session or credential may have one overdraft for so much of its allowance, and at least one.
-/// So overdrafts can at most double the number of its blocks.
+/// A session or credential may have one overdraft of each kind for so much of its allowance, and at
+/// least one. So overdrafts can at most treble the number of its blocks.
 const ALLOWANCE_PER_OVERDRAFT: u64 = FLUSH_EXTENTS_MAX as u64 * CHARGE_MIN;
 /// Discards have a limit of their own, since they are what empties a full allowance.
 const DISCARDS_PER_SESSION: u64 = SETTLE_MAX as u64;
@@ -37,8 +39,12 @@ const ROUND: Duration = Duration::from_secs(2);
 const QUESTION_GAP_MAX: Duration = Duration::from_secs(60);
 
 pub type Key = (Id, BlockId);
-/// A batch is named as a block is, with its own number in place of the block's.
-type BatchKey = Key;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BatchKey {
+    first_block: Key,
+    kind: Item,
+}
 
 pub struct Uploads {
     unsettled: BTreeMap<Key, Upload>,
@@ -88,14 +94,14 @@ impl Uploads {
     }
 
     /// Returns whether the block may be put. If so, call [`Uploads::end`] when the put is over,
-    /// however it ends. With the number of a `batch`, it may use that batch's overdraft.
+    /// however it ends. With a `batch`, it may use that batch's overdraft.
     pub fn begin(
         &mut self,
         now: Tick,
         credential: u64,
         key: Key,
         bytes: u64,
-        batch: Option<u64>,
+        batch: Option<NextBatch>,
     ) -> bool {
         let earlier = self.unsettled.get(&key);
         let credential = earlier.map_or(credential, |upload| upload.credential);
@@ -111,11 +117,14 @@ impl Uploads {
     }
 
     /// Whether the session's own limit would allow it another overdraft, while its credential's does not.
-    pub fn waits_for_neighbours(&self, session: SessionId, credential: u64) -> bool {
-        let has_all = |owner| {
-            self.accounts.used(Item::Overdrafts, owner)
-                >= self.accounts.limit(Item::Overdrafts, owner)
-        };
+    pub fn waits_for_neighbours(
+        &self,
+        session: SessionId,
+        credential: u64,
+        batch: NextBatch,
+    ) -> bool {
+        let kind = Item::Overdrafts { is_buffered: batch.is_buffered };
+        let has_all = |owner| self.accounts.used(kind, owner) >= self.accounts.limit(kind, owner);
         !has_all(Owner::Session(session)) && has_all(Owner::Credential(credential))
     }
 
@@ -191,7 +200,7 @@ impl Uploads {
             }
         }
         for (batch, Overdraft { credential, blocks, bytes }) in &self.overdrafts {
-            assert!(accounts.take(Item::Overdrafts, owners(*batch, *credential), 1));
+            assert!(accounts.take(batch.kind, owners(batch.first_block, *credential), 1));
             assert!(*blocks <= FLUSH_EXTENTS_MAX && *bytes <= BATCH_BYTES_MAX);
             assert_eq!(overdrawn.remove(batch), Some((*blocks, *bytes)));
         }
@@ -209,15 +218,16 @@ impl Uploads {
         credential: u64,
         key: Key,
         bytes: u64,
-        batch: Option<u64>,
+        batch: Option<NextBatch>,
     ) -> Option<Charge> {
         let owners = owners(key, credential);
         if self.accounts.take(Item::Allowance, owners, bytes.max(CHARGE_MIN)) {
             return Some(Charge { bytes, overdraft: None });
         }
-        let batch = (key.0, BlockId { number: batch?, ..key.1 });
-        if !self.overdrafts.contains_key(&batch) && self.accounts.take(Item::Overdrafts, owners, 1)
-        {
+        let NextBatch { number, is_buffered } = batch?;
+        let first_block = (key.0, BlockId { number, ..key.1 });
+        let batch = BatchKey { first_block, kind: Item::Overdrafts { is_buffered } };
+        if !self.overdrafts.contains_key(&batch) && self.accounts.take(batch.kind, owners, 1) {
             self.overdrafts.insert(batch, Overdraft { credential, blocks: 0, bytes: 0 });
         }
         let overdraft = self.overdrafts.get_mut(&batch)?;
@@ -242,7 +252,7 @@ impl Uploads {
         let overdraft = self.overdrafts.get_mut(&batch).expect("it lasts as long as its blocks");
         (overdraft.blocks, overdraft.bytes) = (overdraft.blocks - 1, overdraft.bytes - bytes);
         if overdraft.blocks == 0 {
-            self.accounts.give_back(Item::Overdrafts, owners(batch, overdraft.credential), 1);
+            self.accounts.give_back(batch.kind, owners(batch.first_block, overdraft.credential), 1);
             self.overdrafts.remove(&batch);
         }
     }
@@ -275,7 +285,9 @@ struct Accounts {
 enum Item {
     /// In bytes.
     Allowance,
-    Overdrafts,
+    Overdrafts {
+        is_buffered: bool,
+    },
     Discards,
 }
 
@@ -325,7 +337,7 @@ impl Accounts {
         };
         match item {
             Item::Allowance => allowance,
-            Item::Overdrafts => (allowance / ALLOWANCE_PER_OVERDRAFT).max(1),
+            Item::Overdrafts { .. } => (allowance / ALLOWANCE_PER_OVERDRAFT).max(1),
             Item::Discards => discards,
         }
     }
@@ -353,8 +365,12 @@ mod tests {
         is_accepted.then(|| uploads.end(Tick(now), key)).is_some()
     }
 
+    fn buffered(number: u64) -> NextBatch {
+        NextBatch { number, is_buffered: true }
+    }
+
     fn overdraw(uploads: &mut Uploads, key: Key, bytes: u64, batch: u64) -> bool {
-        let is_accepted = uploads.begin(Tick(1), 7, key, bytes, Some(batch));
+        let is_accepted = uploads.begin(Tick(1), 7, key, bytes, Some(buffered(batch)));
         is_accepted.then(|| uploads.end(Tick(1), key)).is_some()
     }
 
@@ -383,10 +399,25 @@ mod tests {
         assert!(uploads.discard(Tick(1), 7, key(2, 99)));
 
         assert!(!overdraw(&mut uploads, key(2, 1), MIB, 1), "the credential has one overdraft");
-        assert_eq!([1, 2].map(|it| uploads.waits_for_neighbours(SessionId(it), 7)), [false, true]);
+        assert_eq!(
+            [1, 2].map(|it| uploads.waits_for_neighbours(SessionId(it), 7, buffered(1))),
+            [false, true]
+        );
         uploads.check_invariants();
         uploads.settle(Tick(2), &Vec::from_iter((1..10).map(|number| key(1, number))));
         assert!(overdraw(&mut uploads, key(2, 1), MIB, 1));
+        uploads.check_invariants();
+    }
+
+    #[test]
+    fn a_flush_that_waits_for_a_buffer_does_not_have_the_overdraft_which_that_buffer_needs() {
+        let mut uploads = with_allowances(0, 0);
+        let unbuffered = Some(NextBatch { number: 1, is_buffered: false });
+        assert_eq!(
+            [1, 2].map(|it| uploads.begin(Tick(1), 7, key(it, 1), MIB, unbuffered)),
+            [true, false]
+        );
+        assert_eq!([3, 4].map(|it| overdraw(&mut uploads, key(it, 1), MIB, 1)), [true, false]);
         uploads.check_invariants();
     }
 

@@ -4,7 +4,8 @@ use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockHash, BlockId, Error as Refusal, Extent, FILE_SIZE_MAX, FLUSH_EXTENTS_MAX,
-    FLUSH_INLINE_MAX, Flush, Op, Outcome, Release, Source, Timestamp, WINDOW, shorten_for_drift,
+    FLUSH_INLINE_MAX, Flush, NextBatch, Op, Outcome, Release, Source, Timestamp, WINDOW,
+    shorten_for_drift,
 };
 
 use super::buffer::{Batch, Buffer, Marks, Standing, Waiter};
@@ -276,7 +277,7 @@ impl File {
             return Urgency::Later;
         }
         let first = self.batches[at].extents.iter().find_map(Extent::block).unwrap_or(block);
-        Urgency::Next { batch: first.number }
+        Urgency::Next { batch: NextBatch { number: first.number, is_buffered: self.has_buffer() } }
     }
 
     pub fn uploaded(

@@ -10,7 +10,7 @@ mod link;
 use std::time::Duration;
 
 use baton_protocol::store::StoreError;
-use baton_protocol::{BlockId, Id};
+use baton_protocol::{BlockId, Id, NextBatch};
 pub use frame::{FrameReader, FrameWriter, Progress};
 pub use link::{BlockLink, Sign};
 use serde::{Deserialize, Serialize};
@@ -40,9 +40,8 @@ pub enum Request {
     Read { file: Id, block: BlockId, offset: u32, len: u32, fresh: bool },
     /// The frame's body is the object. The secret shows that the block's session is the caller's.
     Write { file: Id, block: BlockId, secret: SessionSecret },
-    /// A write that may go beyond the limits on uncommitted blocks. The block belongs to the batch
-    /// that its file commits next, which has this number.
-    Overdraw { file: Id, block: BlockId, secret: SessionSecret, batch: u64 },
+    /// A write that may go beyond the limits on uncommitted blocks. The block belongs to that batch.
+    Overdraw { file: Id, block: BlockId, secret: SessionSecret, batch: NextBatch },
     /// Asks for the memory that a write of this length needs. The reply is [`Reply::Invited`].
     Announce { len: u32, secret: SessionSecret },
     /// The caller will never commit this block of its own. A server deletes it if no extent uses it.

@@ -8,7 +8,7 @@ use baton_net::blocks::{BlockLink, Reply, Request};
 use baton_net::problems::DATA_STORE;
 use baton_net::security::SessionSecret;
 use baton_protocol::store::{Delayed, StoreError};
-use baton_protocol::{BlockId, Id, Token, WINDOW};
+use baton_protocol::{BlockId, Id, NextBatch, Token, WINDOW};
 use baton_shard::Canary;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,7 +29,8 @@ pub async fn send(node: Arc<Node>) -> Canary {
     // overdraft, it gets in however small the allowances are.
     let secret = SessionSecret::random();
     let block = BlockId { session: secret.session(), token: Token(0), number: 0 };
-    let write = Request::Overdraw { file: Id::ROOT, block, secret, batch: 0 };
+    let batch = NextBatch { number: 0, is_buffered: true };
+    let write = Request::Overdraw { file: Id::ROOT, block, secret, batch };
     let link = BlockLink::dial(node.dialer.clone(), carrier, drop);
     let sent = Instant::now();
     match timeout(lease, link.call(write, vec![0; WINDOW as usize].into())).await {

@@ -11,7 +11,8 @@ use baton_net::security::SessionSecret;
 use baton_net::{Receiver, Sender};
 use baton_protocol::message::{self, Cap, Deadline, HANDLED_MAX, ToClient, ToShard};
 use baton_protocol::{
-    AttrChange, BlockId, Error, Id, Lock, LockKind, LockMode, Op, Outcome, Seq, ShardId, Token,
+    AttrChange, BlockId, Error, Id, Lock, LockKind, LockMode, NextBatch, Op, Outcome, Seq, ShardId,
+    Token,
 };
 use baton_store::{Listing, Store, StoreError, StoreOp, StoreReply, StoreResult, Usage};
 use baton_testing::{Clients, Cluster, Load, eventually};
@@ -96,7 +97,7 @@ impl Hoarder {
     /// a batch of its own, so that it soon has all the overdrafts that it can get.
     async fn sit(mut self, file: Id, token: Token, links: Arc<[BlockLink]>) -> Option<()> {
         for number in 1.. {
-            let (secret, batch) = (self.secret, number);
+            let (secret, batch) = (self.secret, NextBatch { number, is_buffered: true });
             let block = BlockId { session: secret.session(), token, number };
             for link in &*links {
                 let write = Request::Overdraw { file, block, secret, batch };

@@ -227,10 +227,11 @@ impl Gateway {
         ) {
             trace!(self.pid.machine(), "{key} is over the limit, with overdraft {overdraft:?}");
             world().trace.count("gateways: uploads over the limit");
-            let is_not_at_fault =
-                self.uploads.borrow().waits_for_neighbours(block.session, credential)
-                    || self.question.get().is_some_and(|asked| self.tick() - asked > SLOW);
-            if overdraft.is_some() && is_not_at_fault {
+            let is_not_at_fault = |batch| {
+                self.uploads.borrow().waits_for_neighbours(block.session, credential, batch)
+                    || self.question.get().is_some_and(|asked| self.tick() - asked > SLOW)
+            };
+            if overdraft.is_some_and(is_not_at_fault) {
                 self.delays.borrow_mut().note(self.tick(), block.session);
             }
             let is_full = overdraft.is_some() && world().store.room.get() != Room::Plenty;

@@ -74,7 +74,7 @@ fn random_runs_with_buffered_names_keep_every_promise() {
 #[test]
 fn random_runs_through_gateways_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::of(0..300, threads, workload::run_through_gateways, |_, _| {});
+    let campaign = Campaign::of(0..600, threads, workload::run_through_gateways, |_, _| {});
     if let Some((seed, why)) = campaign.failures.first_key_value() {
         panic!(
             "seed {seed}: {why}\nFor its trace: cargo run -p baton-sim -- --gateways --trace {seed}"
