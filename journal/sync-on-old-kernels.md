@@ -23,6 +23,7 @@ Each remedy with a test was taken out once, under 6.12, to see that test fail. T
 | The flusher, or reclaim, writes the page | It is treated as a sync, and so dirties the next page too. That costs a needless sync, which under 6.12 came every 5 s | |
 | Compaction locks the page and waits for its write, while we want the lock to dirty it | Two pages take turns | Read in `mm/migrate.c`, and not provoked |
 | The device's error is a flag that the first caller clears | We let the write succeed, and record the error in the superblock, by failing the write-back of a file that has no name | Of four callers, some got success during a lasting failure, and `ENOSPC` became `EIO` |
+| The store that dirties that file can meet a write-back of its page, and then waits in `fuse_page_mkwrite` with our address space locked | A child process makes the store | Not provoked in the mount. But the tests made their own stores in the process that served them, and under 6.1 hung in just this way |
 | A sync only starts the write-back of mappings | We put an echo at the end of the kernel's queue, and wait for every write-back that came before it | 0 of 10 pages were covered |
 | A truncate or `fsync` holds those write-backs back | We first pass through the lock of each file that is open for reading and writing, by a notice | 0 of 10 pages |
 | So does the limit of 8,192 background requests | We repeat until fewer were under way | 28,532 of 32,868 pages |

@@ -128,20 +128,32 @@ pub fn with_only(
     outcome.recv().map_err(io::Error::other)?
 }
 
-/// Dirties the first page of a file through a shared mapping.
+/// Dirties the first page of a file through a shared mapping, in a child process.
+///
+/// The store can wait for a write-back of that page, with its address space locked. If that space
+/// were ours, the threads that are to answer the write-back could be waiting for the lock.
 pub fn store_through_a_mapping(file: &File) -> Result<(), Errno> {
-    let access = libc::PROT_READ | libc::PROT_WRITE;
-    // SAFETY: nobody else knows the mapping. The kernel makes the store, so a fault is no signal.
-    unsafe {
-        let page =
-            libc::mmap(std::ptr::null_mut(), 1, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
-        if page == libc::MAP_FAILED {
-            return Err(last_errno());
-        }
-        let stored = libc::syscall(libc::SYS_getrandom, page, 1, 0) == 1;
-        libc::munmap(page, 1);
-        if stored { Ok(()) } else { Err(Errno::FAULT) }
-    }
+    let (tell, has_stored) = std::sync::mpsc::channel();
+    let store = move |file: OwnedFd| {
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: the child makes only system calls, and never returns. The kernel makes the store,
+        // so a fault, or a mapping that has failed, is no signal.
+        let child = unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                let (anywhere, file) = (std::ptr::null_mut(), file.as_raw_fd());
+                let page = libc::mmap(anywhere, 1, access, libc::MAP_SHARED, file, 0);
+                libc::_exit((libc::syscall(libc::SYS_getrandom, page, 1, 0) != 1).into());
+            }
+            child
+        };
+        let Some(child) = Pid::from_raw(child.max(0)) else { return };
+        let wait = || rustix::process::waitpid(Some(child), WaitOptions::empty());
+        let ended = rustix::io::retry_on_intr(wait).ok().flatten();
+        let _ = tell.send(ended.is_some_and(|(_, status)| status.exit_status() == Some(0)));
+    };
+    file.try_clone().and_then(|file| with_only(file.into(), store)).map_err(|_| Errno::IO)?;
+    if has_stored.recv() == Ok(true) { Ok(()) } else { Err(Errno::FAULT) }
 }
 
 /// Writes `bytes`, followed by one byte from an address at which there is none.

@@ -160,26 +160,44 @@ fn in_parallel(work: impl Fn() + Sync) {
     scope(|scope| (0..CALLERS).for_each(|_| _ = scope.spawn(&work)));
 }
 
-struct Mapping(*mut u8);
+/// A process that has a file mapped. It is not this one, since a store can wait for a write-back with
+/// its address space locked, and the threads that are to answer may need that lock.
+struct Mapping(libc::pid_t);
 
 impl Mapping {
     /// Stores into every second page, so that each is written back by a request of its own.
     fn with_dirty_pages(file: &File, pages: usize) -> Mapping {
+        assert!(2 * pages * PAGE <= SIZE);
         let (anywhere, access) = (std::ptr::null_mut(), libc::PROT_READ | libc::PROT_WRITE);
-        // SAFETY: the mapping is new, and the stores are within it.
-        unsafe {
-            let start = libc::mmap(anywhere, SIZE, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
-            assert!(start != libc::MAP_FAILED && 2 * pages * PAGE <= SIZE);
-            (0..pages).for_each(|page| start.cast::<u8>().add(2 * page * PAGE).write_volatile(1));
-            Mapping(start.cast())
-        }
+        let mut status = 0;
+        // SAFETY: the child only makes system calls, stores within its new mapping, and never returns.
+        let child = unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+                let start =
+                    libc::mmap(anywhere, SIZE, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
+                libc::syscall(libc::SYS_close_range, 0, u32::MAX, 0);
+                (0..pages)
+                    .for_each(|page| start.cast::<u8>().add(2 * page * PAGE).write_volatile(1));
+                libc::kill(libc::getpid(), libc::SIGSTOP);
+                libc::_exit(0);
+            }
+            assert!(child > 0 && libc::waitpid(child, &mut status, libc::WUNTRACED) == child);
+            child
+        };
+        assert!(libc::WIFSTOPPED(status));
+        Mapping(child)
     }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: nothing points into it.
-        unsafe { libc::munmap(self.0.cast(), SIZE) };
+        // SAFETY: the process is our child, and nobody else waits for it.
+        unsafe {
+            libc::kill(self.0, libc::SIGKILL);
+            libc::waitpid(self.0, std::ptr::null_mut(), 0);
+        }
     }
 }
 

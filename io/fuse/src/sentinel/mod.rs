@@ -12,7 +12,6 @@ mod trigger;
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -112,8 +111,6 @@ impl Sentinel {
     /// error there is a failed write-back, so we make one, in a file that has no name.
     fn record(&self, error: Errno, root: &OwnedFd) -> Result<(), Errno> {
         let file = File::from(sys::open_node(root, OWN_FILE.0, OFlags::RDWR)?);
-        // A fault that had to ask for the page could hold up the threads that are to answer.
-        file.read_exact_at(&mut [0], 0).map_err(|_| Errno::IO)?;
         self.state().error = Some(error);
         sys::store_through_a_mapping(&file)?;
         let _ = file.sync_data();
