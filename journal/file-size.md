@@ -40,6 +40,20 @@ list everything that can touch the inode, and run each of those in a loop beside
 Two guards rest on reading the kernel alone, since no test failed without them in the runs that we made: dropping the zero-padded
 last page before a greater size is told, and setting the size right for `SEEK_END`.
 
+## A mapping past the old end
+We had taken the kernel's size for a matter of reads alone. Then random calls on two mounts, checked against a model, lost 15 stored bytes. Another mount had appended,
+and the last page was fetched with the new bytes in it. A mapping can store into all of a page, but the kernel cuts the write-back off at the size that it believes. `stat` was no help, since the caller gets even
+an answer that the kernel ignores. A process that marked each record as another mount appended it lost 507 marks of 2,811, and got `SIGBUS` 154 times. Now it loses none of 2,232, and gets none.
+
+A fetch of a page that can be stored into, and a `stat` of an open file, now raise the size first. But the notice goes on to wait for the last page, which the fetch has locked.
+
+| Option | Verdict |
+|---|---|
+| A notice that stores no bytes, and so takes no page | We built it. Linux 7.3 accepts it and leaves the size alone |
+| Send the notice after the answer | A store and its `msync` can come first |
+| Have each write to a file that is open elsewhere wait for that mount | Exact for the further pages too, but no such write could be buffered |
+| *Chosen:* send it, and look at the inode until the size has risen | Exact where the mount can look. Elsewhere it [waits 50 ms](../docs/limits.md#reads-writes-and-mappings) |
+
 ## Zeros during a truncate, which stay
 A `read` that races with another mount's `truncate` can get a page that we answered short, and the kernel padded, while it still
 believes the old size. We tried holding each short answer until the kernel's size had been seen to fall (`c7dbb56`, with a test;

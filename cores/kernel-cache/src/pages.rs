@@ -28,6 +28,10 @@ pub struct Pages {
     missed_writes: u64,
     /// Some page may hold a write of ours, which an expired lease would take back.
     written: bool,
+    /// Some page has been handed out while the file was open for reading and writing.
+    expects_stores: bool,
+    /// The kernel may be trusting attributes by which the file is all one hole.
+    seems_a_hole: bool,
     trusted_until: Tick,
     is_being_checked: bool,
 }
@@ -37,6 +41,10 @@ pub struct Pages {
 pub struct Dropping {
     fills: u64,
     missed_writes: u64,
+}
+
+fn is_a_hole(inode: &Inode) -> bool {
+    inode.size > 0 && inode.stored == 0
 }
 
 impl Pages {
@@ -53,6 +61,8 @@ impl Pages {
             dropped_fills: 0,
             missed_writes: 0,
             written: false,
+            expects_stores: false,
+            seems_a_hole: is_a_hole(inode),
             trusted_until: Tick(0),
             is_being_checked: false,
         }
@@ -151,7 +161,22 @@ impl Pages {
     /// with them read its pages without asking.
     pub fn told(&mut self, inode: &Inode, until: Tick) -> bool {
         self.size.told(inode);
-        self.confirm(inode, until) || self.handles == 0
+        let hides_stores = self.would_hide_stores(inode);
+        self.seems_a_hole |= is_a_hole(inode) && !hides_stores;
+        (self.confirm(inode, until) || self.handles == 0) && !hides_stores
+    }
+
+    /// The kernel is getting a page that a mapping may store into. Returns whether it must forget the
+    /// attributes that it has, because they [would hide that](Pages::would_hide_stores).
+    pub fn expect_stores(&mut self) -> bool {
+        self.expects_stores = true;
+        std::mem::take(&mut self.seems_a_hole)
+    }
+
+    /// Whether these attributes give no blocks to a file that may have been stored into. `tar -S`
+    /// would not read it.
+    pub fn would_hide_stores(&self, inode: &Inode) -> bool {
+        self.expects_stores && is_a_hole(inode)
     }
 
     /// Returns whether the pages are those of this inode, which is current until then.
@@ -166,6 +191,7 @@ impl Pages {
 
     pub fn closed(&mut self) {
         self.handles = self.handles.saturating_sub(1);
+        self.expects_stores &= self.handles > 0;
         if let Some((answer, _)) = self.size.marked().filter(|_| self.handles == 0) {
             self.size.looked_for(answer, false);
         }

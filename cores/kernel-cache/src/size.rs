@@ -94,6 +94,11 @@ impl Size {
         self.at_least < size
     }
 
+    /// Whether that could be so even when the late answer has been taken in.
+    pub fn may_stay_shorter_than(&self, size: u64) -> bool {
+        self.may_seem_shorter_than(size) && self.late.as_ref().is_none_or(|late| late.span.0 < size)
+    }
+
     /// False only if the kernel has surely believed other sizes for as long as the inode has been
     /// locked. Its holder may have read the size a while before we hear from it.
     pub fn may_be_believed(&self, size: u64) -> bool {

@@ -22,6 +22,15 @@ impl Files {
         self.mappings.with_stores()
     }
 
+    /// For a call that must come after the file's stores, although the kernel does not see to that.
+    /// Its caller has the file's lock, or has waited for the write-backs that were held back.
+    pub(super) async fn follow_stores(&self, node: NodeId) {
+        if self.may_be_stored_into(node) && self.caches.may_have_stores(node) {
+            self.caches.drop_pages(node, None).await;
+            self.caches.until_written_back(node).await;
+        }
+    }
+
     /// Has the kernel write back every mapping. Only a full store can make that wait for ever.
     pub async fn collect_all_stores(&self) {
         let mapped = self.mapped_for_writing().into_iter();
@@ -43,8 +52,7 @@ impl Files {
                 // No name leads to it, so its lock is not the caller's.
                 return self.caches.collect_stores(node).await;
             }
-            self.caches.drop_pages(node, None).await;
-            self.caches.until_written_back(node).await;
+            self.follow_stores(node).await;
             Ok(())
         };
         try_join_all(nodes.into_iter().map(collect)).await.map(drop)

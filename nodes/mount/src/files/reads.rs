@@ -1,9 +1,12 @@
-//! Reads through the kernel's page cache.
+//! Reads through the kernel's page cache, and the other calls that must agree with its pages.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fuse::{Caller, Errno, HandleId};
-use baton_kernel_cache::{Size, Transit};
+use baton_client::Attr;
+use baton_fuse::{Caller, Errno, HandleId, NodeId};
+use baton_kernel_cache::{Pages, Size, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -76,10 +79,54 @@ impl Files {
                 size.may_end_at(end);
                 size.newer_than(began_at).is_some_and(|newer| newer > end)
             };
-            if (end == asked.end || !self.caches.size(node, is_overtaken)) && held.end_reading() {
+            if (end == asked.end || !self.caches.size(node, is_overtaken))
+                && self.prepare_for_stores(node, began_at, offset..end).await
+                && held.end_reading()
+            {
                 self.mappings.end_fetch(fetch, &pieces);
                 return Ok(pieces);
             }
         }
+    }
+
+    /// The kernel is about to get these bytes, which are no older than this data version. Returns
+    /// false if they must be read again.
+    async fn prepare_for_stores(&self, node: NodeId, data_version: u64, bytes: Range<u64>) -> bool {
+        if bytes.is_empty() || !self.mappings.may_be_stored_into(node) {
+            return true;
+        }
+        if self.caches.pages(node, Pages::expect_stores) {
+            self.caches.forget_attrs(node);
+        }
+        // A mapping can store into all of a page, but the write-back ends at the kernel's size.
+        self.caches.let_mappings_reach(node, data_version, bytes.end).await
+    }
+
+    /// The attributes for a `stat`, or a check of permissions.
+    pub async fn prepare_to_stat(&self, node: NodeId, attr: &mut Attr) {
+        self.caches.before_telling(node, attr).await;
+        let (is_open, hides_stores) =
+            self.caches.pages(node, |pages| (pages.is_open(), pages.would_hide_stores(attr)));
+        // The caller gets this size even if the kernel ignores it, and may use a mapping up to there.
+        if is_open {
+            self.caches.let_mappings_reach(node, attr.data_version, attr.size).await;
+        }
+        if hides_stores {
+            Arc::make_mut(attr).stored = 1;
+        }
+    }
+
+    /// Reads past the page cache. Before Linux 6.6 the kernel does not write the mappings back first.
+    pub async fn read(&self, open: &OpenFile, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+        if open.is_direct && !self.maps_direct_files {
+            self.follow_stores(open.node).await;
+        }
+        Ok(open.file.read_pieces(offset, len).await?)
+    }
+
+    /// Finds data or a hole. What a mapping has stored into a hole is data.
+    pub async fn seek(&self, open: &OpenFile, offset: u64, whence: i32) -> Result<u64> {
+        self.follow_stores(open.node).await;
+        open.seek(offset, whence).await
     }
 }

@@ -28,6 +28,10 @@ impl Files {
             changed.map_or_else(|| self.attrs.of_a_removed_file(node, &asked), Ok)
         };
         let Some(size) = asked.size else {
+            // A later write-back would raise the mtime again.
+            if asked.mtime.is_some() {
+                self.follow_stores(node).await;
+            }
             let attr = change().await?;
             self.caches.before_telling(node, &attr.value).await;
             return Ok(attr);

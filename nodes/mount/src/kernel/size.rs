@@ -1,15 +1,17 @@
 //! Sets right the size that the kernel believes a file to have, by means that it cannot ignore.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_fuse::{Errno, NodeId, Notice};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
+use futures::future::select;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::Caches;
+use super::{Caches, LOCK_PATIENCE};
 use crate::convert;
 
 /// Each fails only if something else touches the inode at that very time.
@@ -167,6 +169,47 @@ impl Caches {
         self.notify_of_pages(node, move |caches| caches.lengthen(node, (u64::MAX, size + 1))).await;
         // The last page is padded with zeros. If it is dirty, it stays until the caller has answered.
         self.try_to_drop_pages(node, Duration::ZERO).await;
+    }
+
+    /// Makes the kernel believe that the file is at least this long, for the sake of its mappings. No
+    /// page below `end` may be padded with zeros, but the last may be locked until the caller answers.
+    ///
+    /// Returns false if a smaller size is known that is newer than `data_version`.
+    pub async fn let_mappings_reach(
+        self: &Arc<Self>,
+        node: NodeId,
+        data_version: u64,
+        end: u64,
+    ) -> bool {
+        // Without a probe a doubt would cost much, so we count on the answer that is on its way.
+        let (is_in_doubt, patience) = match self.inode_probe {
+            Some(_) => (self.size(node, |it| it.may_seem_shorter_than(end)), MARK_PATIENCE),
+            None => (self.size(node, |it| it.may_stay_shorter_than(end)), LOCK_PATIENCE),
+        };
+        let is_overtaken =
+            || self.size(node, |it| it.newer_than(data_version)).is_some_and(|it| it < end);
+        if !is_in_doubt {
+            return true;
+        } else if is_overtaken() {
+            return false;
+        } else if timeout(LOCK_PATIENCE, self.believes_at_least(node, end)).await == Ok(true) {
+            return true;
+        }
+        // The notice sets the size and then waits for the last page, so we look instead of waiting for it.
+        let notice = self.notify_of_pages(node, move |it| it.lengthen(node, (data_version, end)));
+        let is_seen = async {
+            while !self.believes_at_least(node, end).await && !is_overtaken() {
+                sleep(MARK_LOOK_EVERY).await;
+            }
+        };
+        let _ = timeout(patience, select(pin!(notice), pin!(is_seen))).await;
+        !is_overtaken()
+    }
+
+    async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
+        let caches = self.clone();
+        let look = move || caches.inode_probe.as_ref()?.visit(node).ok()?.believed_size().ok();
+        matches!(spawn_blocking(look).await, Ok(Some(believed)) if believed >= size)
     }
 
     fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {

@@ -326,10 +326,10 @@ impl FileSystem {
             FsyncDir => done(client.sync_file(id).await),
 
             GetAttr { handle } => {
-                let attr = names.attributes(&context, caller, handle.is_some()).await?;
+                let mut attr = names.attributes(&context, caller, handle.is_some()).await?;
                 match handle {
                     Some(handle) => files.prepare_to_read(handle, caller, &attr.value).await?,
-                    None => self.caches.before_telling(node, &attr.value).await,
+                    None => files.prepare_to_stat(node, &mut attr.value).await,
                 }
                 Ok(Answer::Attr(attr))
             }
@@ -355,7 +355,7 @@ impl FileSystem {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {
                     true => files.fetch(&open, offset, size as usize, caller).await?,
-                    false => open.file.read_pieces(offset, size as usize).await?,
+                    false => files.read(&open, offset, size as usize).await?,
                 }))
             }
             Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
@@ -378,7 +378,7 @@ impl FileSystem {
                 })
             }
             Seek { handle, offset, whence } => {
-                files.get(handle)?.seek(offset, whence).await.map(Answer::Offset)
+                files.seek(&*files.get(handle)?, offset, whence).await.map(Answer::Offset)
             }
             CopyRange { from, from_offset, to, to_offset, length } => {
                 let (from, to) = (files.get(from)?, files.get(to)?);

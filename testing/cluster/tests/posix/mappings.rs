@@ -2,17 +2,18 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use baton_testing::Cluster;
 use rustix::fs::{
-    Advice, FallocateFlags, OFlags, copy_file_range, fadvise, fallocate, fcntl_setfl,
+    Advice, FallocateFlags, OFlags, SeekFrom, copy_file_range, fadvise, fallocate, fcntl_setfl,
+    seek,
 };
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::{Farm, in_parallel, read_write, size};
+use crate::{Farm, in_parallel, read_write, size, text};
 
 const PAGE: usize = 4096;
 const STORED: [u8; 8] = *b"s\0s\0s\0s\0";
@@ -34,6 +35,12 @@ impl Mapping {
 
     fn load(&self, at: usize) -> u8 {
         self.0[at].load(Relaxed)
+    }
+
+    /// Has the kernel load a byte, which gives an error where our own load would get `SIGBUS`.
+    fn send(&self, at: usize, to: &mut impl Write) -> std::io::Result<()> {
+        // SAFETY: only the kernel reads it, and nobody changes it meanwhile.
+        to.write_all(unsafe { std::slice::from_raw_parts(self.0[at].as_ptr(), 1) })
     }
 
     fn store_at_once(&self, first: [u8; 8]) {
@@ -449,4 +456,68 @@ for n in range(4):
 print(kept)
 "#;
     assert_eq!(with_starved_callers(&Farm::start(), script), "[1, 1, 1, 1]\n");
+}
+
+#[test]
+fn a_store_into_what_another_mount_has_just_appended_is_kept() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, 8);
+    let mapping = Mapping::of(&ours, PAGE);
+    for at in (1..=20).map(|round| round * 100) {
+        theirs.write_all_at(b"w", at as u64).unwrap();
+        assert_eq!(mapping.load(at), b'w');
+        mapping.store(at, b's');
+        ours.sync_all().unwrap();
+        assert_eq!(text(&theirs).as_bytes()[at], b's');
+    }
+}
+
+#[test]
+fn a_mapping_reaches_as_far_as_stat_has_said() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, PAGE);
+    let mapping = Mapping::of(&ours, 21 * PAGE);
+    let (_outlet, mut pipe) = std::io::pipe().unwrap();
+    for at in (1..=20).map(|page| page * PAGE) {
+        theirs.write_all_at(b"w", at as u64).unwrap();
+        // A page in the way makes the mount send a notice, and so the kernel ignore its answer.
+        mapping.store(0, (at / PAGE) as u8);
+        assert_eq!(ours.metadata().unwrap().len(), at as u64 + 1);
+        mapping.send(at, &mut pipe).unwrap();
+    }
+}
+
+/// `cp` and `tar -S` read only what `stat` and `lseek` say is there.
+#[test]
+fn a_store_into_a_hole_is_data_before_it_is_written_back() {
+    let farm = Farm::start();
+    let [ours, _] = shared(&farm, 64 * PAGE);
+    let mapping = Mapping::of(&ours, 64 * PAGE);
+    assert_eq!(ours.metadata().unwrap().blocks(), 0);
+    mapping.store(40 * PAGE, b's');
+    assert_ne!(ours.metadata().unwrap().blocks(), 0);
+    assert_ne!(fs::metadata(farm.here.join("f")).unwrap().blocks(), 0);
+    assert_eq!(seek(&ours, SeekFrom::Data(0)), Ok(40 * PAGE as u64));
+}
+
+#[test]
+fn the_write_back_of_a_store_does_not_undo_a_later_change_of_mtime() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, PAGE);
+    let mapping = Mapping::of(&ours, PAGE);
+    mapping.store(0, b's');
+    ours.set_modified(UNIX_EPOCH).unwrap();
+    ours.sync_all().unwrap();
+    assert_eq!(theirs.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+    assert_eq!(record(&theirs, 0)[0], b's');
+}
+
+#[test]
+fn a_descriptor_that_appends_reads_what_a_mapping_has_just_stored() {
+    let farm = Farm::start();
+    let [ours, _] = shared(&farm, PAGE);
+    let appender = File::options().read(true).append(true).open(farm.here.join("f")).unwrap();
+    let mapping = Mapping::of(&ours, PAGE);
+    mapping.store_record(0);
+    assert_eq!(record(&appender, 0), STORED);
 }
