@@ -272,7 +272,7 @@ fn may_be_refused(case: &Case, op: &Op, refusal: &Fault, unstored: &Unstored) ->
         }
         Reread(name) => is_kept(File::Frame(name.0)),
         // The call that made the file also wrote it.
-        Look(spot) if unstored.has(&spot.path(), op) => true,
+        Look(spot) if !spot.is_symlink() && unstored.has(&spot.path(), op) => true,
         Probe(name) | Fetch(name) | Grip(name) => is_kept(File::Frame(name.0)) || names_are_kept(),
         List(_) | Look(_) | Survey(_) | Roll => names_are_kept(),
         _ => op.call.only_removes() && log_is_refused,

@@ -58,6 +58,24 @@ fn a_stat_fails_rather_than_miss_writes_that_are_being_kept() {
 }
 
 #[test]
+fn a_call_that_takes_a_stat_fails_only_for_a_file_whose_writes_may_be_kept() {
+    let job = |job| (Write(File::Job(ANN, job), 0..1), Get(Key::JobOwner(ANN, Job::Owning)));
+    let frame = |frame| (Fill(frame), Probe(FrameName(FRAME, 0)));
+    let spot = |made, seen| (Plant(Spot(7, made)), Look(Spot(7, seen)));
+    let fails = |(change, read)| {
+        let story = Story::new().under(Effect::ReserveOnly, 5000, 9000);
+        story.and(ANN, 5100, change, Done).and(CAT, 6000, read, Failed(ENOSPC))
+    };
+    for calls in [job(Job::Owning), frame(FRAME), spot(1, 1)] {
+        fails(calls).is_lawful();
+    }
+    // The last is a symbolic link, which has no writes.
+    for calls in [job(Job::Idle), frame(Stamp(78)), spot(1, 2), spot(4, 4)] {
+        fails(calls).breaks(Promise::FullStore);
+    }
+}
+
+#[test]
 fn a_refusal_is_reported_while_it_lasts_and_no_longer() {
     for (effect, errno) in REFUSALS {
         let story = overwritten().0.under(effect, 50, 9000);
