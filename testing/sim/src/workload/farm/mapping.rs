@@ -38,7 +38,9 @@ struct State {
     write_backs: usize,
     /// When the lease ends that covers the page. Nothing is promised of a write-back that is later.
     covered_until: Tick,
+    /// Whether the last write-back was. One that is in time mends what an earlier one has mixed.
     was_late: bool,
+    late_ones: u64,
 }
 
 impl Mapping {
@@ -83,7 +85,9 @@ impl Mapping {
             drop(file.write_back_runs(0, &page.to_vec().into(), &[const { 1..2 }]).await);
             let is_late = pid.now().tick >= covered_until;
             world().trace.count(if is_late { "mapping: late" } else { "mapping: written back" });
-            self.state.lock().was_late |= is_late;
+            let mut state = self.state.lock();
+            state.was_late = is_late;
+            state.late_ones += u64::from(is_late);
         }
         self.state.lock().write_backs -= 1;
     }
@@ -138,12 +142,17 @@ impl Farm {
                 if dice.chance(0.2) {
                     cluster.wish(id.home(), self.any_shard());
                 }
+                let (was_late, late_ones) = {
+                    let state = mapping.state.lock();
+                    (state.was_late, state.late_ones)
+                };
                 if dice.chance(0.3)
                     && let Ok(found) = written.read(0, 2).await
                     && let [first, second] = found[..]
                 {
                     let state = mapping.state.lock();
-                    let is_excused = state.was_late || state.write_backs > 0;
+                    let is_excused =
+                        was_late || state.late_ones > late_ones || state.write_backs > 0;
                     assert!(first == second & !STORED || is_excused, "a mixture: {found:?}");
                 }
             }
