@@ -215,8 +215,10 @@ fn mounts_that_fault_store_and_write_without_pause_all_get_on_and_lose_nothing()
             std::thread::sleep(Duration::from_millis(1));
         }
     });
+    let began = Instant::now();
     files.iter().for_each(|file| file.sync_all().unwrap());
     assert!((0..PAGES).all(|page| record(&files[0], page)[..6] == [rounds as u8; 6]));
+    assert!(began.elapsed() < lease / 4, "the syncs and reads took {:?}", began.elapsed());
 }
 
 #[test]

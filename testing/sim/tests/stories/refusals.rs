@@ -335,7 +335,8 @@ fn calls_fail_in_time_on_a_shard_that_the_store_lets_nobody_take_over() {
 #[test]
 fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_time() {
     let was_caught = Rc::new(Cell::new(false));
-    for (shard, appends) in [A, B].into_iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+    let stops = [A, B].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)));
+    for ((shard, appends), goes_back) in stops.flat_map(|it| [(it, false), (it, true)]) {
         let was_caught = was_caught.clone();
         tell(async move |stage| {
             let (shot, there, reader) = (stage.shot, stage.anchors[2], stage.cluster.client());
@@ -343,9 +344,12 @@ fn a_rename_that_one_refused_log_stops_halfway_fails_only_what_needs_it_and_in_t
             for dir in [shot, there] {
                 stage.operator.create(dir, &other, Kind::File).await.unwrap();
             }
-            // The file stays with its shard, so that its own part is not the coordinator's.
-            let (from, to) = ((there, name("file")), (shot, name("file")));
-            stage.operator.rename(to.clone(), from.clone(), RenameMode::Replace).await.unwrap();
+            let (mut from, mut to) = ((shot, name("file")), (there, name("file")));
+            // The file stays with its shard, so on its way back its own part is not the coordinator's.
+            if goes_back {
+                stage.operator.rename(from.clone(), to.clone(), RenameMode::Replace).await.unwrap();
+                (from, to) = (to, from);
+            }
             sleep(2 * READ_LEASE).await;
             let (seen, gate) = (Cell::new(0), Gate::default());
             let is_append = is_append_of(if shard == A { "log/1/" } else { "log/2/" });
