@@ -13,6 +13,9 @@ use super::lab::{PATIENCE, shell, wait_for};
 use crate::history::{Call, History, Line, Reply, Seat, Stamp, now};
 use crate::judge::may_lack_writes;
 
+/// What `umount` runs where the package is installed.
+const UMOUNT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/umount.baton");
+
 /// Who is in a seat now.
 #[derive(Clone)]
 pub struct Occupant {
@@ -163,7 +166,7 @@ impl Cluster<'_> {
         let (stamp, name) = (Stamp::new(client, Stamp::UNMOUNT), self.client_process(seat));
         self.notes.write(&Line::Begin(stamp, 0, now(), Call::SyncAll));
         shell(&format!(
-            "timeout {} umount -ci '{}'",
+            "timeout {} sh '{UMOUNT}' '{}'",
             PATIENCE.as_secs(),
             self.mountpoint(seat).display()
         ))?;
