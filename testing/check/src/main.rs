@@ -68,6 +68,9 @@ enum Command {
         #[arg(long)]
         exclusive: bool,
     },
+    /// Store into a mapping of standard input. A load starts this
+    #[command(hide = true)]
+    HoldMapping,
     /// Count in a shared mapping of a file. A load starts this
     #[command(hide = true)]
     Count { file: PathBuf, lane: usize },
@@ -78,6 +81,7 @@ fn main() -> Result<ExitCode> {
         Command::Run(options) => run(&options)?,
         Command::Record(options) => load::record(&options).map(|()| true)?,
         Command::HoldLock { exclusive } => load::hold_lock(exclusive).map(|()| true)?,
+        Command::HoldMapping => load::hold_mapping().map(|()| true)?,
         Command::Count { file, lane } => load::count(&file, lane).map(|()| true)?,
         Command::Note { label, history, effect, at, .. } => {
             let at = at.map_or_else(history::now, |at| history::nanos(Duration::from_secs_f64(at)));

@@ -9,6 +9,9 @@ use super::roles::any;
 use super::tree::{JOBS, PUBLICATIONS};
 use crate::history::{Call, File, Job, Key, Publication, Reply, SECOND, Seat, job_lock, now};
 
+/// Which of the roles keeps a mapping dirty. On a mount it starts a process for that.
+pub const MAPS: usize = 4;
+
 pub const ROLES: [fn(&mut Actor); 13] = [
     hold_lock,
     |actor| work(actor, Job::Idle),

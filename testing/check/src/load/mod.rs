@@ -6,6 +6,7 @@ mod counter;
 mod extremes;
 mod jobs;
 mod library;
+mod mapper;
 mod means;
 mod mounted;
 mod names;
@@ -27,6 +28,7 @@ use crate::history::{Client, Line, Means, Reply, Seat, Through, Writer, now};
 use actor::Actor;
 pub use counter::count;
 pub use extremes::Extreme;
+pub use mapper::hold_mapping;
 pub use process_lock::hold_lock;
 pub use programs::PROGRAM_NAMES;
 pub use tree::CROWD;
@@ -259,10 +261,13 @@ pub fn record(options: &Options) -> Result<()> {
     }
     let deadline = Instant::now() + Duration::from_secs(options.seconds);
     std::thread::scope(|threads| {
+        let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &[extremes::obey]].concat();
+        let mut roles = Vec::from_iter((0..).zip(roles));
+        let maps = options.mount.is_some().then(|| roles.remove(roles::ROLES.len() + jobs::MAPS));
         // The threads that start processes come first, while no file of the load is open.
         let (ready, is_ready) = std::sync::mpsc::channel();
         let parents = [&[process_lock::lock_and_die as fn(&mut Actor)][..], &programs::ROLES];
-        for (number, role) in (0..=u8::MAX).rev().zip(parents.concat()) {
+        for (number, role) in (0..=u8::MAX).rev().zip(parents.concat()).chain(maps) {
             let ready = ready.clone();
             threads.spawn(move || {
                 process_lock::keep_files_apart();
@@ -271,8 +276,7 @@ pub fn record(options: &Options) -> Result<()> {
             });
             is_ready.recv().expect("a thread can have files of its own");
         }
-        let roles = [&roles::ROLES[..], &jobs::ROLES, &varied::ROLES, &[extremes::obey]].concat();
-        for (number, role) in (0..).zip(roles) {
+        for (number, role) in roles {
             threads.spawn(move || Actor::new(recorder, number).play(role));
         }
         while Instant::now() < deadline && !options.history.join("stop").exists() {

@@ -14,6 +14,7 @@ use nix::fcntl::FcntlArg::{F_OFD_SETLK, F_OFD_SETLKW};
 use nix::fcntl::fcntl;
 use rustix::fs::{CWD, FallocateFlags, RawDir, RenameFlags, SeekFrom, XattrFlags};
 
+use super::mapper::{Mapper, copy};
 use super::tree::SCRATCH_PATH;
 use super::{Access, Attributes, FileSystem, Handle, LockKind, Options, Rename, XATTR, means};
 use crate::history::Means;
@@ -168,18 +169,9 @@ struct Opened {
     is_unseen: bool,
     appends: bool,
     mapping: OnceCell<Mmap>,
-    dirty: RefCell<Option<MmapMut>>,
+    dirty: RefCell<Option<Mapper>>,
     means: Cell<Means>,
     scratch: means::Scratch,
-}
-
-/// Copies through a pipe, so that a page which cannot be had is an error and not a signal.
-pub fn copy(from: &[u8], to: &mut [u8]) -> io::Result<()> {
-    let (mut out, mut into) = io::pipe()?;
-    into.write_all(from).and_then(|()| out.read_exact(to)).map_err(|error| {
-        let faulted = error.raw_os_error() == Some(libc::EFAULT);
-        if faulted { io::Error::from_raw_os_error(libc::EIO) } else { error }
-    })
 }
 
 fn range(kind: i32) -> libc::flock {
@@ -223,15 +215,11 @@ impl Handle for Opened {
         mapping.flush()
     }
 
-    #[allow(unsafe_code)]
     fn dirty(&self, bytes: &[u8]) -> io::Result<()> {
-        let mut slot = self.dirty.borrow_mut();
-        let mapping = match &mut *slot {
-            Some(mapping) => mapping,
-            // SAFETY: as in `peek`.
-            None => slot.insert(unsafe { MmapMut::map_mut(&self.file) }?),
-        };
-        copy(bytes, &mut mapping[..bytes.len()])
+        match &mut *self.dirty.borrow_mut() {
+            Some(mapper) => mapper.store(bytes),
+            slot => slot.insert(Mapper::start(&self.file)?).store(bytes),
+        }
     }
 
     fn choose(&self, means: Means) {

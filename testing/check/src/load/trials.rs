@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::actor::read_to_end;
 use super::tree::{self, stamped};
-use super::{Access, FileSystem, Handle, mounted};
+use super::{Access, FileSystem, Handle, mapper};
 use crate::history::{Means, Reply, Stamp, Trial};
 
 /// Called after each system call, since each has a bound of its own.
@@ -92,7 +92,7 @@ fn write_under_mapping(path: &Path, step: Step) -> Finding {
     std::thread::scope(|threads| {
         let storer = threads.spawn(|| {
             loop {
-                mounted::copy(b"m", &mut page[PAGE as usize - 1..])?;
+                mapper::copy(b"m", &mut page[PAGE as usize - 1..])?;
                 if finished.load(Ordering::Relaxed) {
                     return io::Result::Ok(());
                 }
