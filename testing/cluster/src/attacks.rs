@@ -231,6 +231,9 @@ impl Attacker {
             (0..2000).for_each(|_| session.queue(Op::GetAttr { id, whole: false }));
             while session.receiver.drained().await.is_ok() {
                 sleep(Duration::from_millis(200)).await;
+                // A shard may drop all but a window of the first requests, and the kernel alone can
+                // hold that many replies.
+                (0..16).for_each(|_| session.queue(Op::GetAttr { id, whole: false }));
                 session.sender.queue(&ToShard::Renew { nonce: 0 });
             }
             session.count_progress();
