@@ -387,6 +387,7 @@ pub struct Counters {
 pub struct ClientStatus {
     pub session: SessionId,
     pub name: String,
+    pub credential: u64,
     pub lease_left: Duration,
     pub requests: u64,
     /// Revocations that had to wait out its lease.

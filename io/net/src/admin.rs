@@ -244,6 +244,8 @@ pub struct MoveReport {
 pub struct ClientReport {
     pub session: SessionId,
     pub name: String,
+    /// Its credential's serial, or zero if it has none.
+    pub credential: u64,
     pub server: String,
     pub lease_left_ms: f64,
     pub requests: u64,

@@ -7,7 +7,7 @@ use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
-use baton_net::{Cluster, Connection, Error};
+use baton_net::{AdminClient, Cluster, Connection, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{SessionId, ShardId, Timestamp};
 use futures::future::join_all;
@@ -97,7 +97,7 @@ async fn serve(
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
         }
         Purpose::Link { shard, session, name } => {
-            let seat = node.seats.take(rights.credential)?;
+            let (seat, name) = (node.seats.take(rights.credential)?, shown_name(&name, &rights));
             let link = |connection| Command::Link { connection, seat, session, name, rights };
             hand_over(node, shard, connection, link).await
         }
@@ -129,6 +129,15 @@ async fn serve(
             let reply = answer(node, request).await;
             timeout(GREETING, connection.send(&reply)).await?
         }
+    }
+}
+
+/// A client's name must neither steer an operator's terminal, nor pass for the operator's own commands,
+/// which `baton clients` and `baton caps` leave out.
+fn shown_name(name: &str, rights: &Rights) -> String {
+    match name {
+        AdminClient::NAME if !rights.admin => format!("{name} (not an admin)"),
+        _ => name.replace(char::is_control, " "),
     }
 }
 
@@ -208,6 +217,7 @@ async fn clients_of(node: &Node, hosted: &Hosted) -> impl Iterator<Item = Client
     clients.await.unwrap_or_default().into_iter().map(|client| ClientReport {
         session: client.session,
         name: client.name,
+        credential: client.credential,
         server: node.me.name.clone(),
         lease_left_ms: client.lease_left.as_secs_f64() * 1e3,
         requests: client.requests,

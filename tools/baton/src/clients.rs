@@ -40,6 +40,8 @@ pub struct Client {
     pub name: String,
     /// In hexadecimal, since a JSON number would lose digits.
     pub session: String,
+    /// The serial by which `baton credential` knows its credential. A client chooses its name, but not this.
+    pub credential: Option<u64>,
     pub servers: Vec<String>,
     /// The longest of its read leases.
     pub lease_left_ms: f64,
@@ -54,6 +56,7 @@ pub async fn list(dialer: &Dialer) -> Result<Vec<Client>> {
     for report in dialer.clients().await? {
         let client = by_session.entry(report.session).or_default();
         (client.name, client.session) = (report.name, report.session.to_string());
+        client.credential = Some(report.credential).filter(|serial| *serial > 0);
         if !client.servers.contains(&report.server) {
             client.servers.push(report.server);
         }
@@ -75,13 +78,15 @@ pub async fn run(Args { target, output }: Args) -> Result<()> {
         [
             client.name,
             client.session,
+            client.credential.map_or_else(|| "-".into(), |serial| format!("@{serial}")),
             client.servers.len().to_string(),
             millis(lease),
             requests,
             slow,
         ]
     });
-    let heading = ["CLIENT", "SESSION", "SERVERS", "READ LEASE", "REQUESTS", "WAITED FOR"];
+    let heading =
+        ["CLIENT", "SESSION", "CREDENTIAL", "SERVERS", "READ LEASE", "REQUESTS", "WAITED FOR"];
     output.print(&json!({ "clients": clients }), || table(heading, rows));
     Ok(())
 }

@@ -262,6 +262,7 @@ impl ClientSession {
         ClientStatus {
             session: self.session,
             name: self.name.clone(),
+            credential: self.rights.credential,
             lease_left: self.lease_until - now,
             requests: self.requests,
             slow_revocations: self.slow_revocations,

@@ -268,6 +268,24 @@ fn holds_that_a_reader_leaves_to_expire_do_not_flood_the_servers_log() {
 }
 
 #[test]
+fn whatever_a_thief_calls_itself_an_operator_sees_it_and_can_revoke_its_credential() {
+    let cluster = guarded().start();
+    let thief = Thief::with(&cluster, "read-only");
+    let (dialer, shard) = (&thief.dialer, ShardId(0));
+    let _links = [baton_net::AdminClient::NAME, "\x1b[2K\r"].map(|name| {
+        let link = Purpose::Link { shard, session: dialer.new_session(), name: name.into() };
+        thief.runtime.block_on(dialer.call(dialer.cluster().host_of(shard).unwrap(), link)).unwrap()
+    });
+    let listed = || cluster.json(&["clients"])["clients"].as_array().unwrap().clone();
+    eventually("both are listed", || listed().len() == 2);
+    assert!(!cluster.baton(&["clients"]).contains(['\x1b', '\r']));
+
+    let serial = format!("@{}", listed()[0]["credential"]);
+    cluster.baton(&["credential", "revoke", cluster.dir().to_str().unwrap(), &serial]);
+    eventually("it is shut out", || thief.ask(Request::Probe, &[]) == [None]);
+}
+
+#[test]
 fn a_request_that_would_swell_when_it_is_decoded_ends_its_link() {
     let cluster = guarded().start();
     let thief = Thief::with(&cluster, "read-only");
