@@ -83,6 +83,8 @@ It also passed SQLite's own sync of a database that an unsynced `cp` had left wi
 - We accepted write-backs without the right to buffer, since nobody is promised a mapping's stores before a sync. But `munmap` promises them too. A random test of two real mounts against a model
   failed within 20 s in three of three runs with mappings and a full store: the other mount read old bytes. Its synced write could also be undone when there was room. To make such write-backs wait would hang `munmap`, so their writer now takes that right first, at the price of one request.
 - We let a refusal stand until a try had succeeded. The simulator found reads that failed 10 s after the store had recovered, behind a try that was only slow. A refusal now lapses after a try of one and a half read leases.
+- We believed a refusal when it arrived. The independent check froze a mount on a full store, and on waking it failed three other mounts' reads, 18 s after there was room.
+  A client that finds itself a read lease overdue now forgets its refusals, and for a quarter of a lease takes any more as a reason to try again.
 - The first run with the core's invariants found a file that was dropped during an expiry while it was still listed as kept. The mount would never have buffered again.
 - We discarded the times of the writes that a truncate had cut off, and mtime went backward under a slow clock. What is left of them is now committed as an empty flush.
 - Once the checker of progress no longer excused a full store, it found lookups that waited for as long as it lasted. They needed the head of a directory that had never been stored, and a shard explains a missing head only while it serves.

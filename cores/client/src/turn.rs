@@ -1,5 +1,7 @@
 //! One step of the core: its time, and what the driver must do afterwards.
 
+use std::time::Duration;
+
 use baton_protocol::message::ToShard;
 use baton_protocol::{BlockId, Id, ShardId, Tick};
 use bytes::Bytes;
@@ -69,13 +71,30 @@ pub(crate) struct Turn {
     pub effects: Vec<Effect>,
     pub stats: Stats,
     pub write_lease: WriteLease,
+    /// Until then, what arrives may have been waiting for us while we were frozen.
+    waking_until: Tick,
 }
 
 impl Turn {
     pub fn new(config: &Config) -> Turn {
         let (effects, stats) = Default::default();
         let write_lease = WriteLease::new(config.leases.write);
-        Turn { now: Tick(0), wake: NEVER, effects, stats, write_lease }
+        Turn { now: Tick(0), wake: NEVER, effects, stats, write_lease, waking_until: Tick(0) }
+    }
+
+    /// Begins a step. Returns whether it is so overdue that the client must have been frozen.
+    pub fn begin(&mut self, now: Tick, read_lease: Duration) -> bool {
+        let was_frozen = now > self.now + read_lease && now - self.wake.min(now) > read_lease;
+        if was_frozen {
+            self.waking_until = now + read_lease / 4;
+        }
+        self.now = now;
+        was_frozen
+    }
+
+    /// A refusal by the store that arrives now may be of any age, so it only causes another try.
+    pub fn is_waking(&self) -> bool {
+        self.now < self.waking_until
     }
 
     pub fn send(&mut self, link: LinkId, message: ToShard) {

@@ -58,6 +58,8 @@ impl Core {
                 }
             }
             ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
+            // The shard repeats this for as long as it is true.
+            ToClient::CannotSettle { .. } if turn.is_waking() => {}
             ToClient::CannotSettle { is_full } => {
                 unsettled.fail_syncs(turn, link.shard, &StoreRefusal { is_full }.error());
             }

@@ -42,7 +42,10 @@ impl Core {
 
     /// Sets the time of the calls that follow. Read the clock after their input has arrived.
     pub fn at(&mut self, now: Tick) -> &mut Core {
-        self.session.turn.now = now;
+        if self.session.turn.begin(now, self.session.config.leases.read) {
+            self.stranded.clear();
+            self.files.forget_refusals(&mut self.session);
+        }
         self
     }
 

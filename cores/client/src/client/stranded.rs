@@ -23,6 +23,9 @@ impl Core {
         let session = &mut self.session;
         let (turn, links) = (&mut session.turn, &mut session.links);
         let Some(pending) = session.requests.rest(turn, links, (link, seq)) else { return };
+        if turn.is_waking() {
+            return;
+        }
         let (id, purpose) = (pending.op.target(), pending.purpose);
         let is_hurried = std::mem::take(&mut pending.is_hurried);
         if purpose.caller().is_none() {

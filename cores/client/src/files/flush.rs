@@ -310,7 +310,7 @@ impl File {
             }
             _ => {}
         }
-        if is_kept {
+        if is_kept && !session.turn.is_waking() {
             self.refused(session, step, error);
         }
     }

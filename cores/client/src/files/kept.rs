@@ -74,6 +74,15 @@ impl Files {
         }
     }
 
+    /// The client has been frozen, and no longer knows whether the store would refuse.
+    pub fn forget_refusals(&mut self, session: &mut Session) {
+        for id in Vec::from_iter(session.retries.files()) {
+            self.update(session, id, |File { kept, .. }, _| {
+                (kept.upload, kept.commit) = (None, None)
+            });
+        }
+    }
+
     pub fn keep_answered(&mut self, session: &mut Session, id: Id) {
         self.update(session, id, |File { kept, .. }, _| {
             (kept.is_keep_in_flight, kept.is_keep_answered) = (false, kept.keep_sent.is_some());

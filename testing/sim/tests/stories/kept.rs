@@ -512,3 +512,28 @@ fn a_shutdown_names_what_it_cannot_store_and_fails() {
         });
     }
 }
+
+#[test]
+fn a_writer_that_wakes_fails_no_call_for_a_refusal_that_ended_while_it_was_frozen() {
+    for (room, cells) in [(Room::OnlyForMetadata, 40), (Room::OnlyToDelete, 8), (Room::None, 8)] {
+        // It is frozen before the refusal has reached it, or after.
+        for frozen_after in (0..20).map(|it| ms(it) / 10).chain([ms(500), ms(1500), secs(3)]) {
+            tell(async move |stage| {
+                let (writer, file) = stage.writer();
+                file.write(0..1).await.and(file.sync().await).unwrap();
+                let stamp = file.write(0..cells).await.unwrap();
+                let full = stage.cluster.fill_store(room);
+                let outage = async {
+                    sleep(frozen_after).await;
+                    let frozen = stage.cluster.pause_client(&writer);
+                    full.lasting(READ_LEASE).await;
+                    frozen.lasting(2 * READ_LEASE).await;
+                    sleep(ms(1)).await;
+                    futures::join!(read_elsewhere(&stage), file.sync())
+                };
+                let (_, (read, synced)) = futures::join!(file.sync(), outage);
+                assert_eq!((read, synced), (Ok(vec![stamp; cells as usize]), Ok(())));
+            });
+        }
+    }
+}
