@@ -54,6 +54,9 @@ A fetch of a page that can be stored into, and a `stat` of an open file, now rai
 | Have each write to a file that is open elsewhere wait for that mount | Exact for the further pages too, but no such write could be buffered |
 | *Chosen:* send it, and look at the inode until the size has risen | Exact where the mount can look. Elsewhere it [waits 50 ms](../docs/limits.md#reads-writes-and-mappings) |
 
+With a marking process on both mounts, 7 marks of 31,000 were still lost. Some were in [a page that outlasts a write because both mounts are storing](stores-in-order.md#what-is-left). The others were on the appender's own mount,
+where a write that had not yet returned took out the stores of a write-back, although their page had been fetched with its bytes in it. It now spares those.
+
 ## Zeros during a truncate, which stay
 A `read` that races with another mount's `truncate` can get a page that we answered short, and the kernel padded, while it still
 believes the old size. We tried holding each short answer until the kernel's size had been seen to fall (`c7dbb56`, with a test;

@@ -60,7 +60,8 @@ struct File {
     has_lost_originals: bool,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
-    last_overwritten: (Serial, Range<u64>),
+    /// When the last write began and ended, and its bytes.
+    last_overwritten: (Range<Serial>, Range<u64>),
 }
 
 /// Pages that the kernel got together.
@@ -263,7 +264,7 @@ impl Originals {
                 original.void(bytes.start.saturating_sub(start)..(bytes.end - start).min(PAGE));
             }
         }
-        file.last_overwritten = (now, bytes);
+        file.last_overwritten = (began..now, bytes);
     }
 
     /// The write is returning although its pages have not been dropped, so all stores count again.
@@ -297,16 +298,25 @@ impl Originals {
         stores
     }
 
-    /// Takes out the stores that a write has replaced while they waited for their turn.
+    /// Takes out the stores that a write has replaced while they waited for their turn. Those in a
+    /// page that was fetched after it began stay, since whoever made them may have seen its bytes.
     pub fn revise(&self, node: NodeId, stores: &mut Stores) {
-        let Some(File { last_overwritten: (at, bytes), .. }) = self.files.get(&node) else {
+        let Some(file) = self.files.get(&node) else { return };
+        let (during, bytes) = &file.last_overwritten;
+        if during.end <= stores.found {
             return;
-        };
-        if *at > stores.found {
-            let around = |run: &Range<u64>| {
-                [run.start..run.end.min(bytes.start), run.start.max(bytes.end)..run.end]
-            };
-            stores.runs = stores.runs.iter().flat_map(around).filter(|it| !it.is_empty()).collect();
+        }
+        for run in std::mem::take(&mut stores.runs) {
+            for index in indices(&run) {
+                let (start, end) = (run.start.max(index * PAGE), run.end.min((index + 1) * PAGE));
+                let left = match file.originals.get(&index) {
+                    Some(original) if original.fetched() > during.start => [start..end, end..end],
+                    _ => [start..end.min(bytes.start), start.max(bytes.end)..end],
+                };
+                left.into_iter()
+                    .filter(|it| !it.is_empty())
+                    .for_each(|it| extend(&mut stores.runs, it));
+            }
         }
     }
 

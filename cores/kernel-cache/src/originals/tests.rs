@@ -50,6 +50,18 @@ fn a_write_replaces_older_stores_into_its_bytes_and_not_newer_ones() {
 }
 
 #[test]
+fn a_store_over_bytes_that_were_fetched_while_their_write_was_under_way_is_kept() {
+    let mut originals = opened(16);
+    fetch(&mut originals, NODE, 0, b"");
+    let began = originals.now();
+    fetch(&mut originals, NODE, 1, b"ww");
+    let mut waiting = originals.written_back(NODE, PAGE - 2, b"AABw");
+    originals.overwritten(NODE, PAGE - 1..PAGE + 2, began);
+    originals.revise(NODE, &mut waiting);
+    assert_eq!(waiting.runs, [PAGE - 2..PAGE - 1, PAGE..PAGE + 1]);
+}
+
+#[test]
 fn a_fetch_whose_caller_has_died_does_not_replace_a_later_one() {
     let mut originals = opened(16);
     let abandoned = originals.begin_fetch(NODE, page(0), THREAD);
