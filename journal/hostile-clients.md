@@ -77,7 +77,7 @@ Our first test of a client that never reads passed on the old build too. Its own
 
 ## What a second look found
 We thought that the work was finished, and then asked of every wait in the shard what ends it. With a root-squashed credential, four attacks on a real server each had a polite call still waiting after 30 s, with a write lease of 8 s.
-The others were shown on the core alone. `cores/shard/tests/stories/stalls.rs` and `hostile.rs` have them.
+Their tests and most of the others' are in `cores/shard/tests/stories/stalls.rs` and `hostile.rs`.
 
 | Attack | What we had missed | Now |
 |---|---|---|
@@ -91,6 +91,8 @@ The others were shown on the core alone. `cores/shard/tests/stories/stalls.rs` a
 | Overlap renames that hold a directory still | Such intents are shared, so there was always one | New ones give way to a waiting change |
 | Begin transactions and hang up | Only requests were counted, and they go with the link | Credentials share them |
 | Keep one directory colder than the one that it hoards names in | Only the coldest was recalled | Grants stop above the limit |
+| Keep asking for a listing that has no room for all the files that were born in its directory | The listing covered the rest too, so a change revoked it again and again | It leaves out those that a change is waiting for |
+| Call itself `baton` | `baton clients` hid that name, and showed no credentials | It shows both |
 | Say that it watches 262,144 files | The table was one for all | Credentials share it |
 
 We did not evict keepers, since a thief would take turns with many sessions, and a reader of kept stores is refused anyway. Nor did we have a transaction give up at its first wait, which would shorten

@@ -238,6 +238,10 @@ impl<'a> Facts<'a> {
         }
         let inodes = self.view.inodes_born_in(dir, LISTING_NAMES)?;
         let (mut files, mut left_out, mut budget) = (Vec::new(), Vec::new(), Listing::DATA_MAX);
+        // The capability covers the files that did not fit too, unless they are named here.
+        if inodes.len() == LISTING_NAMES || self.view.budget.is_spent() {
+            left_out.extend(self.caps.wanted_files(dir, self.now).map(|file| file.serial()));
+        }
         for inode in inodes {
             let (id, own) = (dir.file(inode.ino), self.view.own);
             let xattrs = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());

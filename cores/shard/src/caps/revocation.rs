@@ -162,6 +162,17 @@ impl Caps {
             || self.contended.get(&cap).is_some_and(|it| it.is_wanted(now))
     }
 
+    /// The files of this home for whose capabilities a change is waiting.
+    pub fn wanted_files(&self, home: Id, now: Tick) -> impl Iterator<Item = Id> {
+        let below =
+            self.contended.range(Cap::Inode(home)..).map_while(move |(cap, it)| match cap {
+                Cap::Inode(id) if id.is_under(&home) => Some((*id, it)),
+                _ => None,
+            });
+        let wanted = below.filter(move |(_, it)| it.is_wanted(now)).map(|(id, _)| id);
+        wanted.filter(move |id| !id.is_directory() && id.home() == home)
+    }
+
     /// Whether somebody from whom it has been revoked may still be using it.
     pub fn is_revoking(&self, cap: Cap) -> bool {
         self.revocations.get(&cap).is_some_and(Revocation::has_readers)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::message::{Cap, Fact, Request, Rights, ToClient, ToShard};
 use baton_protocol::permission::Identities;
 use baton_protocol::*;
 use baton_shard::Limits;
@@ -203,6 +203,39 @@ fn capabilities_are_bounded_when_a_thief_keeps_its_own_from_being_the_coldest() 
         stage.pass(Duration::from_millis(10));
         assert!(stage.status(A).capabilities < 5000);
     }
+}
+
+/// A listing's capability covers every file that was born in its directory, also those that it omits.
+#[test]
+fn a_reader_that_keeps_asking_for_a_listing_delays_a_change_of_a_file_beyond_it_once() {
+    let mut stage = stage();
+    let [drafts, shot] = ["a", "b"].map(|it| stage.make(A, Id::ROOT, it, Kind::Directory).id);
+    let mut publish = |number: u32| {
+        let writer = Client(10 + u64::from(number) / 1000);
+        let handled =
+            vec![Cap::Name(drafts, name("draft").hashed()), Cap::Times(drafts), Cap::Times(shot)];
+        let request = stage.ask_handling(
+            writer,
+            A,
+            create(drafts, "draft", Kind::File, false),
+            handled.clone(),
+        );
+        let entry = created(stage.await_reply(writer, A, &request).0);
+        let publish = rename((drafts, "draft"), entry, (shot, &number.to_string()), None);
+        let handled = [handled, vec![Cap::Inode(entry.id)]].concat();
+        let request = stage.ask_handling(writer, A, Op::Rename(publish.into()), handled);
+        stage.await_reply(writer, A, &request).0.outcome.unwrap();
+        entry.id
+    };
+    let last = (0..4100).fold(drafts, |_, number| publish(number));
+    stage.pass(LEASES.read * 2);
+    let list = |stage: &mut Stage, _| {
+        let reply = stage.call(THIEF, A, Op::GetAttr { id: drafts, whole: true });
+        assert!(reply.facts.iter().any(|it| matches!(it, Fact::Listing { .. })));
+    };
+    list(&mut stage, 0);
+    let change = stage.ask(POLITE, A, chmod(last, 0o600));
+    assert_eq!(outcome_within(2 * LEASES.read, &mut stage, &change, list), Some(Ok(Outcome::Done)));
 }
 
 fn is_asked_to_catch_up(stage: &mut Stage, client: Client) -> Option<u64> {
