@@ -63,8 +63,21 @@ fn calls_that_wait_for_a_dead_mount_keep_no_other_call_out() {
     baton_net::raise_open_file_limit();
     let files =
         in_parallel(size(400), |it| farm.both(&it.to_string()).map(|path| read_write(&path)));
-    in_parallel(files.len(), |number| files[number][0].write_all_at(b"dead", 0).unwrap());
-    farm.cluster.kill("mount-0");
+    // A mount gives a file back soon after its last write, so each is written until the mount dies.
+    let written = AtomicUsize::new(0);
+    in_parallel(files.len() + 1, |number| match files.get(number) {
+        Some([ours, _]) => {
+            ours.write_all_at(b"dead", 0).unwrap();
+            written.fetch_add(1, SeqCst);
+            while ours.write_all_at(b"dead", 0).is_ok() {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+        None => {
+            eventually("every file is written", || written.load(SeqCst) == files.len());
+            farm.cluster.kill("mount-0");
+        }
+    });
 
     let (begun, ended) = (AtomicUsize::new(0), AtomicUsize::new(0));
     std::thread::scope(|scope| {
