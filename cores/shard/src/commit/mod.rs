@@ -164,7 +164,15 @@ impl Clients {
         if is_off(Defence::KeepersAreAsked) {
             return Ok(());
         }
-        self.callbacks.see_kept_stores(cx, &mut self.sessions, id, request)
+        let seen = self.callbacks.see_kept_stores(cx, &mut self.sessions, id, request);
+        // A keeper that no longer answers at once is waiting for the right to write. A silent writer
+        // can have that for a write lease, and no read waits so long.
+        let is_hopeless = matches!(seen, Err(Halt::Wait(_)))
+            && !request.request.op.is_change()
+            && cx.served().since(request.heard) >= cx.timing().refusal_patience()
+            && (cx.state.own.buffering(id))
+                .is_some_and(|(writer, _)| self.liveness.is_silent(cx, &self.sessions, id, writer));
+        if is_hopeless { Ok(()) } else { seen }
     }
 
     /// `Ok` once nobody can read or write past the stores that the request's client keeps.

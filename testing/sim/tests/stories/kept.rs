@@ -537,3 +537,31 @@ fn a_writer_that_wakes_fails_no_call_for_a_refusal_that_ended_while_it_was_froze
         }
     }
 }
+
+#[test]
+fn a_reader_does_not_wait_for_a_kept_write_back_that_waits_for_a_dead_writer() {
+    for read_after in (0..16).map(|it| ms(400) * it) {
+        tell(async move |stage| {
+            let [mapper, reader, dead] = [(); 3].map(|()| stage.cluster.client());
+            let id = dead.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
+            let buffered = dead.client.open(id, Access::Write);
+            buffered.write(0, "lost".into()).await.unwrap();
+            stage.cluster.kill_client(&dead);
+            let mapped = mapper.client.open(id, Access::Write);
+            let full = stage.cluster.fill_store(Room::None);
+            sleep(2 * READ_LEASE).await;
+            let stores = "stores".into();
+            in_time(mapped.write_back_runs(0, &stores, &[const { 0..6 }])).await.unwrap();
+            let theirs = reader.client.open(id, Access::Read);
+            assert!(is_refused(theirs.read(0, 8)).await);
+            full.heal();
+            sleep(read_after).await;
+            drop(within(READ_LEASE, theirs.read(0, 8)).await.expect("the read is still waiting"));
+            sleep(WRITE_LEASE).await;
+            mapped.sync().await.unwrap();
+            assert_eq!(theirs.read(0, 8).await.unwrap(), stores);
+            // The history knows nothing of these bytes.
+            reader.truncate(id, 0).await.unwrap();
+        });
+    }
+}
