@@ -52,10 +52,14 @@ pub const FOR_EACH_PROCESS: &str = r#"for_each_process() {
 }"#;
 
 /// Once its input has closed, it ends what is left. A mount that is killed together with its watchdog
-/// can hang its callers, so those under `$1` are unmounted by force.
+/// can hang its callers, so those under `$1` are unmounted by force. libfaketime leaves two files
+/// behind for each process that is killed.
 const SWEEP: &str = r#"read _
 for _ in 1 2 3; do for_each_process 'kill -KILL $pid'; sleep 0.3; done
-awk -v dir="$1/" '$3 ~ /^fuse/ && index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -rn1 umount -cifl"#;
+awk -v dir="$1/" '$3 ~ /^fuse/ && index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -rn1 umount -cifl
+for file in /dev/shm/faketime_shm_* /dev/shm/sem.faketime_sem_*; do
+    [ -e /proc/${file##*_} ] || echo $file
+done | xargs rm -f"#;
 
 /// Moves this process, which must have one thread, into new namespaces. However it ends, every process,
 /// mount and network that it made then ends too, and nothing else on the machine sees the last two.
