@@ -345,7 +345,7 @@ impl<'a> Actor<'a> {
                 fs.symlink("-", &tree::in_crowd("passing", name.0)).map(done)
             }
             Call::Jostle(name, false) => fs.unlink(&tree::in_crowd("passing", name.0)).map(done),
-            Call::Roll => names::roll(fs, self.roundabout),
+            Call::Roll => names::roll(fs, self.roundabout, &step),
             Call::Inode(shot) => Ok(Reply::Value(Stamp(fs.stat(&in_shot(shot, "asset"))?.inode))),
             Call::Lock(shot) | Call::AwaitLock(shot) | Call::Share(shot) => {
                 let handle = fs.open(&tree::lock_path(shot), Access::Write)?;

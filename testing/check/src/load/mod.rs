@@ -92,7 +92,7 @@ pub trait FileSystem: Sync {
     fn stat(&self, path: &str) -> io::Result<Attributes>;
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
     /// The same, but now and then it opens the directory anew and goes to where it had been.
-    fn list_in_parts(&self, path: &str) -> io::Result<Vec<String>> {
+    fn list_in_parts(&self, path: &str, _reopens: &dyn Fn()) -> io::Result<Vec<String>> {
         self.list(path)
     }
     fn mkdir(&self, path: &str) -> io::Result<()>;

@@ -80,7 +80,7 @@ impl FileSystem for Mounted {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn list_in_parts(&self, path: &str) -> io::Result<Vec<String>> {
+    fn list_in_parts(&self, path: &str, reopens: &dyn Fn()) -> io::Result<Vec<String>> {
         let (mut names, mut position) = (Vec::new(), 0);
         let mut buffer = vec![MaybeUninit::uninit(); 32 << 10];
         'part: loop {
@@ -91,6 +91,7 @@ impl FileSystem for Mounted {
                 names.push(entry.file_name().to_string_lossy().into_owned());
                 position = entry.next_entry_cookie();
                 if fastrand::u32(..300) == 0 {
+                    reopens();
                     continue 'part;
                 }
             }

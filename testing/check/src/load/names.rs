@@ -171,8 +171,8 @@ pub fn raze(fs: &dyn FileSystem, nest: u64) -> io::Result<Reply> {
     }
 }
 
-pub fn roll(fs: &dyn FileSystem, in_parts: bool) -> io::Result<Reply> {
-    let names = if in_parts { fs.list_in_parts(CROWD_PATH) } else { fs.list(CROWD_PATH) }?;
+pub fn roll(fs: &dyn FileSystem, in_parts: bool, step: &dyn Fn()) -> io::Result<Reply> {
+    let names = if in_parts { fs.list_in_parts(CROWD_PATH, step) } else { fs.list(CROWD_PATH) }?;
     let twice = names.iter().collect::<HashSet<_>>().len() < names.len();
     let always = names.iter().filter(|name| name.starts_with("always")).count();
     Ok(Reply::Count(if twice { 0 } else { always as u32 }))
