@@ -342,3 +342,48 @@ The fourth rule is weaker than it looks. We wanted to demand an unsynced *open*,
 
 Two rules were wrong. A lock whose release had failed was held to be free a write lease later, although its client had been revoked and all servers then stood still for 29 s, in which no lease runs. And the trial of a long append took a short read for
 a short file, although a read of several megabytes that meets an expiry halfway returns what it has, and leaves the error to the next one.
+
+## Two full runs with long names
+Both took about 19 minutes, and **both failed**. Builds, emulated kernels and other tests shared the 32 cores, at a mean load of about 400. The second came after the corrections to the check
+below, and had its stores in memory and a higher priority, which did not make the machine quiet. In neither was a read stale or a synced write lost, and no real program found fault.
+
+| | e023622 | 722e871 |
+|---|---:|---:|
+| Calls, moves and faults | 8,842,894, 3,454 and 233 | 8,235,675, 3,807 and 245 |
+| Rounds that failed, of 23 | 18 | 16 |
+| Late: bounded, no hang, prompt names | 88, 332, 123 | 30, 139, 49 |
+| Errors without a cause | 5 | 1 |
+| Rounds abandoned | 1 | 0 |
+
+| What happened | Whose fault | Since |
+|---|---|---|
+| A mount that was frozen on a full store woke 18 s after there was room, believed the refusals that had waited for it, and failed other mounts' reads with `ENOSPC` | Ours | Fixed in 046d62a |
+| In both runs, reads of a file took up to 4.8 s once the store stopped refusing. They waited for a kept store, which waited for a dead writer | Ours | Fixed in 9ed3268 |
+| `umount` of an idle mount gave `EBUSY`, because the mount was making a call on itself | Ours | `umount` tries for 3 s (722e871), and the check now unmounts by the same script |
+| `ftruncate` gave `EAGAIN` in a pid namespace, with no fault | Ours. [The limits](../docs/limits.md#reads-writes-and-mappings) admit it, and the judge does not | Open when this was written |
+| In three rounds, reads stood still after a mount was replaced, for up to a minute | The check's | See below |
+| A listing in parts took up to 11 s | The check's, at least in part: it timed about ten openings and dozens of `getdents` as one call | Each part is timed by itself |
+| Two bursts of late calls in the first run, of up to 19 s | The machine's: each struck two or three separate clusters in the same seconds | |
+| All the other late calls. Most of those shown were renames between directories onto a name that all six clients replace | Not traced. The machine is the likely cause, and only a quiet run can show that | |
+
+**A load can block itself.** A store into a page that is being written back waits, and that write-back may rightly wait out a dead mount's lease. The calls that stood still beside it had nothing in common
+but that they needed memory. Their stacks showed them in `mmap` and `mprotect`, behind one thread in `fuse_page_mkwrite`: Linux holds the address space's lock through that wait. They had not reached the file system, so the
+dirty mapping now has a process of its own, which shares the descriptor. Our first probe saw nothing, because it looked for the load by its command line, and reading that takes the same lock.
+
+### A review of changed tests
+Every change to a test or to a rule of the judge from 0870241 to 9ed3268 was reviewed by somebody who had not written it. Most were stricter than before, or followed a promise that had changed. These were not, and were put right:
+
+| Had become weaker | Now |
+|---|---|
+| The size at which the large tests must pass in other kernels had fallen from 20,000 to 2,000, with no reason given | 20,000 |
+| All tests of losses were skipped in a user namespace | The two that need no root run |
+| One late write-back excused every later mixture of a simulated run | Only until the next that is in time. Of 4,683 reads in 1,400 seeds it excuses 62 instead of 715, and all pass |
+| Kept writes excused a failed look at a symbolic link, and three excuses of a `stat` had no planted history | They do not, and each has one |
+| The story of a rename that stops halfway had been turned round, and a test of mappings no longer timed its last syncs | Both directions run, and the syncs are timed |
+
+The two concessions to Linux stand. That for a call held back through an expiry needs a lock on the path of a job's file, which this load never takes, so only planted histories use it.
+That for `umount` reads only what the mount says as it ends, and holds it to every file that it does not name. The rules for a lock whose release failed, for a short read of a long append, and for a queue that a kill ends
+replaced rules that were wrong, and excuse no more than they must.
+
+Three things remain wider than we would like. A mount that cannot see its callers may fail a truncate of kept writes, which is a third concession. Once a server is lost while the log is refused, any call may fail, since the history does
+not say which shard a call needs. And `scripts/test-kernels` accepts a known failure by its name, so a wrong answer in one of those tests would pass for it.
