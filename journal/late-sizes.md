@@ -40,7 +40,7 @@ After a failed asynchronous write the kernel truncates the file to the size that
 | is none that the kernel can believe | truncate, and read nothing in `/proc`. This is nearly every truncate |
 | is that of the caller's `ftruncate`, by its system call | truncate |
 | is the file's size | do nothing |
-| is any other | set the kernel's size right and answer `EINTR`, or `EAGAIN` if the next try could meet the same |
+| is any other | set the kernel's size right and answer `EINTR`, or `EAGAIN` the eighth time in a row that this has not worked. We first gave up at once, and the check met that in two of three full runs on a starved machine |
 
 Our first version lost a synced append in the independent check. We had asked what the kernel believes *now*. But the rollback reads the size and then sends its request, and a catch-up can raise the size in between. So a size is
 ruled out only by an answer whose thread had the lock before, or by our passing the lock since. We found that by reading, and the model now shows it; 1,500 tries on a real kernel did not.

@@ -12,6 +12,9 @@
 
 use baton_protocol::{Inode, Timestamp};
 
+/// A race with other calls on the file can defeat a correction or two, but hardly so many.
+const CORRECTIONS_MAX: u8 = 8;
+
 pub struct Size {
     at_least: u64,
     at_most: u64,
@@ -34,6 +37,8 @@ pub struct Size {
     /// We are waiting for the inode's lock. This is the last answer before that, and the widest
     /// that the bounds have been since.
     pass: Option<(Late, Span)>,
+    /// How many truncates in a row have been refused without their size being ruled out.
+    vain_corrections: u8,
 }
 
 /// The least and the greatest of some sizes.
@@ -83,6 +88,7 @@ impl Size {
             late_answers: 0,
             last_mark: 0,
             pass: None,
+            vain_corrections: 0,
         }
     }
 
@@ -113,6 +119,16 @@ impl Size {
     /// The lock's holder is waiting for us, so whoever gets it next will find the size as it is now.
     pub fn forget_doubts(&mut self) {
         self.lately = (self.at_least, self.at_most);
+    }
+
+    /// A truncate to this size is being refused as a possible rollback, and we have tried to correct
+    /// the kernel. Returns whether it is worth making again, which ends any loop of tries.
+    pub fn refuse_truncate(&mut self, size: u64) -> bool {
+        self.forget_doubts();
+        let in_vain = self.may_be_believed(size);
+        self.vain_corrections =
+            if in_vain { self.vain_corrections % CORRECTIONS_MAX + 1 } else { 0 };
+        self.vain_corrections < CORRECTIONS_MAX
     }
 
     /// The spans that record all that is told from some moment on.

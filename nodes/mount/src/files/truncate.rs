@@ -86,11 +86,8 @@ impl Files {
         if !shortens {
             let _ = timeout(CORRECTION_PATIENCE, correcting).await;
         }
-        let may_recur = self.caches.size(node, |believed| {
-            believed.forget_doubts();
-            believed.may_be_believed(size)
-        });
         // Most languages make a call again by themselves after `EINTR`.
-        Err(if may_recur { Errno::AGAIN } else { Errno::INTR }.into())
+        let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(size));
+        Err(if may_succeed { Errno::INTR } else { Errno::AGAIN }.into())
     }
 }
