@@ -96,8 +96,16 @@ Their tests and most of the others' are in `cores/shard/tests/stories/stalls.rs`
 | Say that it watches 262,144 files | The table was one for all | Credentials share it |
 
 We did not evict keepers, since a thief would take turns with many sessions, and a reader of kept stores is refused anyway. Nor did we have a transaction give up at its first wait, which would shorten
-the hiding of a file: revocations are common, and each would cost an honest rename a second round. Floods of `CatchUp` and of lock waiters delayed a `mkdir` by at most 369 and 232 ms on a debug build,
-but their cost grew with the product of two things that a thief chooses. Both are now charged to the turn's budget.
+the hiding of a file: revocations are common, and each would cost an honest rename a second round.
+
+Floods of `CatchUp` and of lock waiters cost the product of two things that a thief chooses, and are now charged to the turn's budget. That first made `CatchUp` worse. The work that a turn left over was done
+in the next step, and charged to whichever credential that step was for, which then had to wait until the flood had used as much. The driver now does that work before it visits any link.
+This is the longest `mkdir` in 15 s, in three runs of a debug build beside the old one, with a load of 160 to 350 on 32 cores.
+
+| Flood | Before | With the budget | With the driver's change too |
+|---|---|---|---|
+| `CatchUp`, from 300 sessions | 236 to 377 ms | 984 to 1,258 ms | 63 to 152 ms |
+| 5,000 lock waiters | 98 to 125 ms | 13 to 19 ms | Not measured |
 
 ## The attacks, on `cb817b4`
 The wire has changed since, so we ported each attack to that commit's own test harness, and ran it once on a debug build, with a directory as the store. All of them succeeded.

@@ -190,6 +190,15 @@ impl Shard {
         out.append(&mut self.cx.io.effects);
     }
 
+    /// Goes on with the work that is left from earlier turns. Otherwise the next step does that first.
+    pub fn resume(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if self.has_work() {
+            self.set_clocks(now);
+            self.run();
+            out.append(&mut self.cx.io.effects);
+        }
+    }
+
     /// Returns when to call it again, if no input comes first.
     pub fn poll(&mut self, now: Now, out: &mut Vec<Effect>) -> Tick {
         let interval = self.cx.timing().tick();

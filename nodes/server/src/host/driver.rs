@@ -150,6 +150,8 @@ impl Driver {
         self.shard.set_room(self.node.room.load(Relaxed));
         self.take_store_results(cx);
         let more = self.take_commands(cx, commands);
+        // Whichever credential is visited first must not be charged for what a flood has left over.
+        self.shard.resume(clock::now(), &mut self.effects);
         let slice = if self.links.is_contested() { SLICE } else { TURN };
         let turn_ends = *self.turn_began.get_or_insert(began) + TURN;
         let is_cut_short = self.visit_links(cx, turn_ends.min(clock::tick() + slice));
