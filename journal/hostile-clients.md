@@ -56,16 +56,16 @@ The sweep used to give up altogether at a block under a live directory's name. A
 
 ## Shares
 A farm of 4,000 mounts has one credential, so a fixed rate would be too low for the farm or too high to matter. Time and room in the log are shared only when two credentials want them.
-Memory has fixed limits, which [security.md](../docs/security.md#what-a-client-can-take-of-a-server) lists.
+The limits on memory follow from `--memory`, and [security.md](../docs/security.md#what-a-client-can-take-of-a-server) lists them.
 
 The flood of locks needed no limit. Each lock logged its whole hold, with up to 4,096 locks, and now logs itself. Over the first 5,000 locks the server wrote 20,959 bytes for each,
 and a test now holds it below 1,000. The waiting requests of 160 sessions took a server to 1,052 MiB, and a test holds that below 600.
 
-A request is charged to its credential only once it has to wait. Completion records and the links' buffers are counted a few times a second, and not as they change.
+A request is charged to its credential only once it has to wait. Completion records are counted a few times a second, and not as they change.
 `cores/shard/examples/cost.rs` took 64 s of processor time before and 61 s after, once each, with a load of 150 to 370 on 32 cores. That would show only a large cost.
 
 Our first limit on the links' buffers was 256 MiB. But when a whole farm asks for one large listing at once, a shard honestly holds gigabytes for some seconds, and would have closed
-most of its links. So that limit is now only for links that stay full.
+most of its links. So a credential that has no room now waits, and only links that stay full are closed.
 
 We did not punish a client that ignores revocations. It would take a new session, and to punish its credential would take the caches of the whole farm.
 
@@ -121,21 +121,78 @@ The wire has changed since, so we ported each attack to that commit's own test h
 | Ask the web page under a foreign host name | It answered 200 | `operating`: `the_web_page_answers_only_to_its_own_names…` |
 
 ## What an attack costs others
-`cargo run --release -p baton-testing --example attacks` gives the p99 in milliseconds of a polite client with another credential, on the same shard. Quiet spells and attacks alternate, three times 1.5 s each.
+We aimed for a polite client's p99 to at most double under each attack, and for a server to stay within a configured bound. We built two designs. **The second keeps the bound, and still misses the p99 under some attacks.**
 
-The builds from before and after this work ran side by side, once, with a load of 61 to 66 on 32 cores.
+| | The first, last on `87d89b3` | The second, from `a478d64` to `7cee44d` |
+|---|---|---|
+| Time | Credentials share each turn, and answers leave at its end | While two credentials have links, a turn is cut into slices of 25 µs. Between them, the one that has had least is read and answered first |
+| The log | Under load, an append waits for those in flight | One that a light credential waits for starts at once |
+| Parked requests | All are tried again in one turn | That is spread over many |
+| A link that does not drain | Its replies pile up until it is closed, after 10 s | None is made while 128 KiB are unsent |
+| Memory | Separate limits, with no total | All follow from `--memory` |
 
-| Attack | Reads, quiet | Attacked | Attacked, before | Syncs, quiet | Attacked | Attacked, before | Server's peak, MiB |
-|---|---|---|---|---|---|---|---|
-| Does not flush another file | 1.1 | 1.6 | 2.1 | 8.7 | 9.7 | 9.7 | 58 |
-| Parks requests, 40 sessions | 2.2 | 5.5 | 8.3 | 12.4 | 13.8 | 22.9 | 311 |
-| Shared locks, 4 sessions | 2.2 | 6.3 | 29.4 | 10.5 | 24.5 | 157.1 | 63 |
-| Reads, 200 sessions | 3.1 | 7.4 | 13.4 | 13.8 | 23.8 | 29.7 | 82 |
-| Changes, 200 sessions | 2.0 | 8.7 | 23.6 | 10.6 | 27.7 | 41.5 | 117 |
-| Never listens, 100 sessions | 2.2 | 76.3 | 15.7 | 13.8 | 80.0 | 49.1 | 1272 |
-| The fuzzer's requests, 8 sessions | 2.3 | 5.8 | 6.5 | 13.4 | 17.0 | 18.2 | 60 |
+`cargo run --release -p baton-testing --example attacks 2` times an uncached read of metadata and a small write with its sync, by a client with another credential on the same shard. Quiet spells and attacks alternate.
+The server has four cores, and the polite client and the thief two each. We ran `87d89b3` and `b1c31cf` in turn, three times, on an otherwise idle virtual machine with 32 cores, whose processors waited at most 0.2 s in a run for the host's.
+Each number is one run's p99 under attack, divided by its quiet p99. Three attacks were written after the first design.
 
-**We aimed for at most twice the quiet p99, and floods miss that.** Reads take two to four and a half times as long, and syncs up to 2.6 times. An earlier run, with a load of 65 to 144, gave up to three times.
-We guess that it is the wait for the end of the turn in which a polite request arrives. To keep the shard idle instead would slow a farm whenever a workstation is connected.
+### With the store in memory
+This is with `TMPDIR=/dev/shm`, and shows the shard itself. The quiet p99 was 0.3 to 0.6 ms for reads, and 0.5 to 0.8 ms for syncs. Each p99 under attack is of 375 to 1,150 samples.
 
-The client that never listens costs far more, and in this run more than before. We have not found out why. A spell ends before its links are closed, which takes 10 s.
+| Attack | Reads, first | Second | Syncs, first | Second | Peak MiB, first | Second |
+|---|---|---|---|---|---|---|
+| Does not flush another file | 1.1, 1.1, 1.0 | 1.4, 1.2, 1.3 | 1.2, 1.4, 1.4 | 1.3, 1.2, 1.5 | 65 | 63 |
+| Parks requests, 40 sessions | 8.8, 8.1, 7.1 | 1.1, 1.2, 1.4 | 1.5, 1.5, 1.6 | 1.3, 1.5, 1.4 | 329 | 84 |
+| Shared locks, 4 sessions | 7.4, 7.8, 7.2 | 1.2, 1.2, 1.2 | 9.5, 8.3, 9.5 | 1.6, 2.0, 2.0 | 68 | 62 |
+| Reads, 200 sessions | 5.1, 6.0, 5.8 | 0.7, 0.9, 0.9 | 4.7, 5.1, 5.4 | 1.0, 1.3, 1.3 | 85 | 88 |
+| Changes, 200 sessions | 5.6, 6.4, 6.4 | 1.1, 1.0, 1.9 | 6.1, 6.8, 7.7 | 1.0, 1.0, 1.2 | 122 | 122 |
+| Never listens, 100 sessions | 39, 9.4, 11 | 1.7, **2.3**, 1.7 | 57, 15, 17 | **5.5, 3.8, 7.7** | 1,306 | 160 |
+| Never finishes a long message, 200 links | | 1.0, 1.3, 1.1 | | 1.3, 1.5, 1.5 | | 235 |
+| Leaves the longest watermarks | | 1.7, **2.1, 2.2** | | **2.6, 3.1, 3.3** | | 324 |
+| Asks for blocks and never listens, 100 links | | 1.2, 1.7, 1.8 | | 1.7, **2.4**, 1.4 | | 605 |
+| The fuzzer's requests, 8 sessions | 2.0, 1.9, 1.8 | 1.0, 1.2, 1.3 | 2.1, 1.7, 1.9 | 1.3, 1.4, 1.3 | 72 | 64 |
+
+- **Watermarks** take a sync's p99 to 1.8 ms. One message lists 65,536 numbers, and a slice cannot end inside a message. In a profile on a busy machine, the shard's thread spent 58% of its time copying memory and 23% decoding those lists.
+- **The client that never listens** takes it to between 2.4 and 3.8 ms, while the median stays below 0.4 ms. We have not found out why: its profile is flat.
+
+### With the store on a disk
+The store was a directory on ext4 without a journal. The quiet p99 itself then varies, from 0.3 to 1.6 ms for reads and from 1.8 to 7.7 ms for syncs, so one ratio says little.
+The second design's last three runs are of `e023622`, on another such machine, whose processors waited up to 0.8 s.
+
+| Attack | Reads, first | Second | Syncs, first | Second |
+|---|---|---|---|---|
+| Does not flush | 1.1, 0.9, 0.8 | 1.1, 0.8, 0.9, 0.7, 1.0, 1.2 | 1.2, 1.0, 1.2 | 1.2, 0.9, 1.2, 0.9, 1.2, 0.9 |
+| Parks requests | 4.5, 6.1, 3.0 | 0.9, 0.8, 1.0, 1.0, 1.0, 1.9 | 1.3, 1.3, 1.5 | 1.1, 0.8, 1.4, 1.1, 1.1, 1.2 |
+| Shared locks | 7.5, 7.9, 8.2 | **5.1, 2.3**, 1.8, **2.9, 3.1**, 1.9 | 4.1, 3.9, 3.1 | **2.5, 2.1**, 1.9, **2.1**, 1.8, **2.3** |
+| Reads | 4.7, 1.8, 5.5 | 0.4, 0.3, 0.7, 0.3, 0.7, 0.7 | 2.1, 1.3, 1.9 | 0.6, 0.5, 0.5, 0.4, 1.5, 1.4 |
+| Changes | 2.9, 9.4, 2.0 | **4.8, 3.8, 3.2, 3.9, 2.4**, 1.9 | 2.1, 3.9, 2.1 | **2.4**, 2.0, **2.2**, 1.8, 1.4, **2.1** |
+| Never listens | 9.5, 12, 3.5 | 0.8, 0.6, 0.8, 0.5, 1.0, 1.1 | 3.4, 4.3, 2.6 | 1.7, 1.2, 1.6, 1.3, 1.5, 1.2 |
+| Never finishes | | 0.5, 0.4, 1.8, **5.0**, 1.5, 0.9 | | 1.0, 1.3, 1.3, 1.5, **2.5**, 1.1 |
+| Watermarks | | **2.1, 2.2**, 1.7, 1.9, 1.6, 1.9 | | 1.7, 0.8, 1.5, 1.7, 1.5, 1.2 |
+| Blocks | | 1.1, 1.2, 0.9, 0.9, 1.7, 0.7 | | 1.3, 1.6, 1.6, 1.1, 1.2, 1.1 |
+| The fuzzer's requests | 2.3, 3.0, 4.7 | 1.4, **3.5, 2.6, 3.7, 2.5, 3.4** | 1.8, 1.6, 2.6 | 1.4, 2.0, 1.6, 2.0, **2.9, 2.1** |
+
+Under any attack, the second design's worst p99 was 4.9 ms for reads and 12.1 ms for syncs. The attacks that keep missing are those that keep the log busy.
+We suspected long turns, and timed their parts. But in three spells of the fuzzer only three parts took over 0.4 ms, while the shard's thread waited that long for a core 857 times, for 1 ms on average.
+With the store in memory it never did. So the bottleneck comes with the directory's threads, which do the file system's work inside the server. We have not measured attacks on RADOS or S3.
+
+Two more guesses were wrong. With sixteen cores the thread still waited 776 times, and we do not know why the kernel did not move it. Without huge pages it waited 804 times, and those runs were the worst of all:
+7.3 times the p99 of reads under shared locks, and 5.6 under the fuzzer. Huge pages may explain the rare turns of 4 to 5 ms under long messages, which were shorter without them.
+A checkpoint is made in one turn too, but the turns of about 8 ms that we saw under a flood of changes were too few to reach the p99.
+
+Our first measurement, of the first design on a disk, had a load of over 60 on 32 cores. It put the floods at two to four and a half times, and parked requests at 2.5. That flattered it, since the quiet p99 of reads was already 2 ms.
+
+### Memory
+The peaks above are with the default bound of 16 GiB, and the highest in any run of the second design was 704 MiB, for blocks. The `floods` tests set it to 384 MiB. In one run of a release build, a server took at most 141 MiB under
+each attack by three credentials, and 156 MiB under all ten at once. A gateway took 99 MiB. Each of those attacks lasts only about 3 s.
+
+### What it costs
+Slices take more system calls for the same work. These are the thief's own requests a second, in thousands, with the store in memory and the polite client at work.
+
+| Flood | First | Second | By medians |
+|---|---|---|---|
+| Reads | 343, 328, 344 | 185, 193, 240 | 44% fewer |
+| Changes | 150, 190, 175 | 93, 115, 106 | 39% fewer |
+| Shared locks | 25, 25, 25 | 15, 14, 16 | 41% fewer |
+
+A shard cannot tell a flood from a busy farm, so a farm that saturates one should expect the same while any other credential has a link there, even an idle one. With one credential no turn is cut.
+The two commits differ in more than the slices, and we have not measured their cost alone, nor on a render night. We kept the second design because under the first, a polite client's *median* read took five to nine times as long in a flood.

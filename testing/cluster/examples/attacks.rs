@@ -4,7 +4,8 @@
 //!     cargo run --release -p baton-testing --example attacks [ROUNDS [ATTACK...]]
 //!
 //! The server, the polite client and the attacker each get cores of their own, from the first eight
-//! that this process may use. `BATON_BINARY` names another build to measure.
+//! that this process may use. `BATON_BINARY` names another build to measure, and `TMPDIR` says where
+//! the store is kept.
 
 use std::time::{Duration, Instant};
 
