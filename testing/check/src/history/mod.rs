@@ -41,6 +41,8 @@ pub enum Line {
     Step(Stamp, Time),
     /// A slow read or `stat` was of a file that was open already.
     Pathless(Stamp),
+    /// Linux showed a slow read to be waiting for its inode's lock.
+    LockedOut(Stamp, Time),
     /// The call was made by other means than `read` or `write`.
     By(Stamp, Means),
     End(Stamp, Time, Reply),
@@ -166,6 +168,8 @@ pub struct History {
     pub durable: HashMap<Stamp, Stamp>,
     pub steps: HashMap<Stamp, Vec<Time>>,
     pub pathless: HashSet<Stamp>,
+    /// When each of these reads was seen to wait for its inode's lock.
+    pub locked_out: HashMap<Stamp, Vec<Time>>,
     pub means: HashMap<Stamp, Means>,
     /// By unmount.
     pub lacking: HashMap<Stamp, Vec<String>>,
@@ -219,6 +223,7 @@ impl History {
                 }
                 Line::Step(stamp, at) => history.steps.entry(stamp).or_default().push(at),
                 Line::Pathless(stamp) => _ = history.pathless.insert(stamp),
+                Line::LockedOut(stamp, at) => history.locked_out.entry(stamp).or_default().push(at),
                 Line::By(stamp, means) => _ = history.means.insert(stamp, means),
                 Line::Lacking(stamp, paths) => _ = history.lacking.insert(stamp, paths),
                 Line::End(stamp, at, reply) => {

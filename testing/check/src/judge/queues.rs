@@ -2,7 +2,8 @@
 //!
 //! A change of names locks the directory of each name that it changes, and a path cannot be looked
 //! up through a locked directory. A rename between directories also takes one lock for the whole mount.
-//! A write locks its inode, and `copy_file_range` takes that lock to read the file.
+//! A write locks its inode, and `copy_file_range` takes that lock to read the file. Any other read
+//! counts as having waited for that lock only for as long as Linux showed it waiting there.
 
 use std::collections::HashMap;
 
@@ -27,7 +28,10 @@ impl<'h> Queues<'h> {
                 continue;
             } else if op.call.changes_names() {
                 held_up.entry(op.client()).or_default().push((op, Footprint::of(op, history)));
-            } else if let Call::Write(file, _) | Call::Append(file) | Call::Misfire(file) = op.call
+            } else if let Call::Write(file, _)
+            | Call::Append(file)
+            | Call::Misfire(file)
+            | Call::Truncate(file) = op.call
             {
                 writing.entry((op.client(), file)).or_default().push(op);
             }
@@ -54,6 +58,22 @@ impl<'h> Queues<'h> {
             let overtakes = op.call.only_reads() && op.begin + SECOND / 2 < other.begin;
             other.begin < op.end && (!overtakes || other.end - other.begin > 2 * SECOND)
         };
-        ahead.filter(move |other| is_ahead(other)).map(|other| (other.begin, other.end))
+        let ahead = ahead.filter(move |other| is_ahead(other));
+        ahead.map(|other| (other.begin, other.end)).chain(self.seen_behind_writes(op))
+    }
+
+    /// For each slow write of the file, from when to when this read was seen to wait for its lock.
+    /// A synchronous write lets go of that before it ends, so the read may be the first to return.
+    fn seen_behind_writes(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
+        let writes = match op.call {
+            Call::Read(file, _) | Call::Tail(file, _) => self.writing.get(&(op.client(), file)),
+            _ => None,
+        };
+        let sightings = self.history.locked_out.get(&op.stamp);
+        writes.into_iter().flatten().filter_map(move |write| {
+            let mut seen = sightings?.iter().filter(|at| (write.begin..write.end).contains(at));
+            let first = seen.next()?;
+            Some((*first, *seen.next_back().unwrap_or(first)))
+        })
     }
 }

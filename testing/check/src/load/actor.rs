@@ -402,7 +402,7 @@ impl<'a> Actor<'a> {
             None => self.recorder.fs.open(&file.path(), access)?,
         };
         handle.choose(self.means);
-        let answer = read(&*handle)?;
+        let answer = self.recorder.lock_watch.during(stamp, || read(&*handle))?;
         if was_open && now() > begin + SECOND {
             self.recorder.writer.write(&Line::Pathless(stamp));
         }

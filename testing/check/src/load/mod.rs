@@ -6,6 +6,7 @@ mod counter;
 mod extremes;
 mod jobs;
 mod library;
+mod lock_watch;
 mod mapper;
 mod means;
 mod mounted;
@@ -222,6 +223,7 @@ struct Recorder<'a> {
     stopping: AtomicBool,
     /// How often the thread that holds the job's lock has found that it may have lost it.
     alarms: AtomicU32,
+    lock_watch: lock_watch::LockWatch,
 }
 
 pub fn record(options: &Options) -> Result<()> {
@@ -252,6 +254,7 @@ pub fn record(options: &Options) -> Result<()> {
         serial: 1.into(),
         stopping: false.into(),
         alarms: 0.into(),
+        lock_watch: Default::default(),
     };
     if options.part == Part::Audit {
         for audit in [roles::audit, jobs::audit, varied::audit, extremes::audit, programs::audit] {
@@ -279,10 +282,15 @@ pub fn record(options: &Options) -> Result<()> {
         for (number, role) in roles {
             threads.spawn(move || Actor::new(recorder, number).play(role));
         }
-        while Instant::now() < deadline && !options.history.join("stop").exists() {
+        while !recorder.stopping.load(Ordering::Relaxed) || recorder.lock_watch.has_reads() {
             std::thread::sleep(Duration::from_millis(50));
+            for (read, at) in recorder.lock_watch.locked_out() {
+                recorder.writer.write(&Line::LockedOut(read, at));
+            }
+            if deadline <= Instant::now() || options.history.join("stop").exists() {
+                recorder.stopping.store(true, Ordering::Relaxed);
+            }
         }
-        recorder.stopping.store(true, Ordering::Relaxed);
     });
     roles::finish(&mut Actor::new(recorder, 0));
     Ok(())

@@ -616,7 +616,7 @@ fn a_mapping_never_lags_behind_a_synced_write() {
 }
 
 #[test]
-fn of_all_reads_only_a_copy_may_wait_behind_a_write_of_its_own_mount() {
+fn of_all_reads_only_a_copy_is_taken_on_trust_to_wait_behind_a_write_of_its_own_mount() {
     let reads = |file, means| {
         let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
         story.long(ANN, 100, 20_000, Write(CELLS, 1..2), Done);
@@ -627,6 +627,25 @@ fn of_all_reads_only_a_copy_may_wait_behind_a_write_of_its_own_mount() {
     reads(CELLS, Means::CopyFileRange).is_lawful();
     reads(CELLS, Means::IoUring).breaks(Promise::NoHang);
     reads(File::Cut(0), Means::CopyFileRange).breaks(Promise::NoHang);
+}
+
+#[test]
+fn a_read_is_excused_only_while_it_is_seen_at_the_lock_that_a_write_of_its_own_mount_has() {
+    let reads = |(writer, write_ends), file, seen: &[u64]| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+        story.long(writer, 100, write_ends, Write(CELLS, 1..2), Done);
+        let read = story.long(ANN, 200, 20_100, Read(file, 0), Absent);
+        story.lines.extend(seen.iter().map(|&when| Line::LockedOut(read, at(when))));
+        story.under(Effect::Killed(BOB), 50, 50)
+    };
+    reads((ANN, 20_000), CELLS, &[800, 19_900]).is_lawful();
+    reads((ANN, 20_200), CELLS, &[800, 19_900]).is_lawful();
+    reads((ANN, 20_000), CELLS, &[]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), CELLS, &[800, 9000]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), CELLS, &[9000, 19_900]).breaks(Promise::NoHang);
+    reads((ANN, 9000), CELLS, &[800, 8900, 19_900]).breaks(Promise::NoHang);
+    reads((CAT, 20_000), CELLS, &[800, 19_900]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), File::Cut(0), &[800, 19_900]).breaks(Promise::NoHang);
 }
 
 #[test]
