@@ -169,7 +169,7 @@ impl Clients {
         // can have that for a write lease, and no read waits so long.
         let is_hopeless = matches!(seen, Err(Halt::Wait(_)))
             && !request.request.op.is_change()
-            && cx.served().since(request.heard) >= cx.timing().refusal_patience()
+            && self.callbacks.are_keepers_stuck(cx, id, request)
             && (cx.state.own.buffering(id))
                 .is_some_and(|(writer, _)| self.liveness.is_silent(cx, &self.sessions, id, writer));
         if is_hopeless { Ok(()) } else { seen }

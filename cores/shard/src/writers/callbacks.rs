@@ -30,6 +30,9 @@ struct FlushRequest {
     keeping: Option<(u64, bool)>,
     /// Where it then said that they end.
     kept_end: u64,
+    /// When requests first and last waited for it, since it last answered in either way. A read lease
+    /// in which none waits begins the count again.
+    awaited: Option<(ServiceTime, ServiceTime)>,
 }
 
 /// A session that keeps a mapping's stores without the right to buffer. See [`Op::Keep`](baton_protocol::Op::Keep).
@@ -112,6 +115,7 @@ impl Callbacks {
         id: Id,
         request: &Admitted,
     ) -> Result<(), Halt> {
+        let mut outcome = Ok(());
         for keeper in Vec::from_iter(self.keepers(cx, id, request.session)) {
             self.check_flushable(id, keeper, request)?;
             if self.has_flushed_for(id, keeper, request) {
@@ -119,9 +123,9 @@ impl Callbacks {
             } else if cx.served().since(request.heard) >= cx.timing().write_lease() {
                 return Err(Error::Kept { is_full: false }.into());
             }
-            self.ask_to_flush(cx, sessions, id, keeper)?;
+            outcome = self.ask_to_flush(cx, sessions, id, keeper);
         }
-        Ok(())
+        Ok(outcome?)
     }
 
     /// Counts the session among the file's keepers for a read lease.
@@ -142,6 +146,17 @@ impl Callbacks {
         live.filter(move |it| *it != but)
     }
 
+    /// Whether each keeper that the request is waiting for has left requests without an answer for
+    /// longer than it takes to say that the store refuses. They need not each find that out anew.
+    pub fn are_keepers_stuck(&self, cx: &Context, id: Id, request: &Admitted) -> bool {
+        let is_stuck = |keeper| {
+            let awaited = self.flush_requests.get(&(id, keeper)).and_then(|it| it.awaited);
+            awaited.is_some_and(|(first, last)| last.since(first) >= cx.timing().refusal_patience())
+        };
+        self.keepers(cx, id, request.session)
+            .all(|keeper| self.has_flushed_for(id, keeper, request) || is_stuck(keeper))
+    }
+
     fn has_flushed_for(&self, id: Id, writer: SessionId, read: &Admitted) -> bool {
         self.flush_requests.get(&(id, writer)).is_some_and(|it| it.answered >= read.arrived)
     }
@@ -154,6 +169,10 @@ impl Callbacks {
         writer: SessionId,
     ) -> Result<(), Wait> {
         let request = self.flush_requests.entry((id, writer)).or_default();
+        let served = cx.served();
+        let lately =
+            request.awaited.filter(|(_, last)| served.since(*last) < cx.timing().read_lease());
+        request.awaited = Some((lately.map_or(served, |(first, _)| first), served));
         let is_overdue = |(_, sent)| cx.now() - sent >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
@@ -173,6 +192,7 @@ impl Callbacks {
         if let Some(request) = self.flush_requests.get_mut(&(id, writer)) {
             request.answered = request.answered.max(nonce.min(self.arrivals));
             request.asked.take_if(|(asked, _)| *asked <= nonce);
+            request.awaited = None;
             cx.waiting.wake(Wait::File(id));
         }
     }
@@ -311,7 +331,7 @@ impl Callbacks {
         if may_keep && hold.is_none_or(|hold| hold.truncated_to.is_none()) {
             let request = self.flush_requests.entry((id, writer)).or_default();
             (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
-            request.kept_end = end;
+            (request.kept_end, request.awaited) = (end, None);
             self.hold_changed(cx, id);
         }
     }

@@ -556,7 +556,13 @@ fn a_reader_does_not_wait_for_a_kept_write_back_that_waits_for_a_dead_writer() {
             assert!(is_refused(theirs.read(0, 8)).await);
             full.heal();
             sleep(read_after).await;
-            drop(within(READ_LEASE, theirs.read(0, 8)).await.expect("the read is still waiting"));
+            // One read on a mount is several: its opening, its size and its bytes.
+            let reads = async {
+                for _ in 0..4 {
+                    drop(theirs.read(0, 8).await);
+                }
+            };
+            within(READ_LEASE, reads).await.expect("the reads are still waiting");
             sleep(WRITE_LEASE).await;
             mapped.sync().await.unwrap();
             assert_eq!(theirs.read(0, 8).await.unwrap(), stores);
