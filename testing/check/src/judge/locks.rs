@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::latest::Latest;
 use super::timing::Wait;
 use super::{Case, Verdict};
-use crate::history::{Call, NEVER, Op, Reply, Time};
+use crate::history::{Call, NEVER, Op, PROCESS_LOCK, Reply, Time};
 use crate::promise::Promise;
 
 /// A call that took the lock or may have, and the call that let it go.
@@ -71,6 +71,12 @@ fn released_by(case: &Case, (lock, unlock): Hold) -> Time {
         // A dead client cannot try again, and its lease does not run during an outage.
         last if matches!(last.reply, Some(Reply::Failed(_))) => {
             trouble.void_by(last).max(last.end + trouble.write_lease)
+        }
+        // This unlock is the death of a process, which Linux lets go without an answer once its mount is dead.
+        last if last.call == Call::Unlock(PROCESS_LOCK)
+            && trouble.killed_at(client) <= last.end =>
+        {
+            NEVER
         }
         _ => unlock.map_or(NEVER, |unlock| unlock.end),
     };

@@ -425,6 +425,19 @@ fn a_lock_is_free_once_its_holder_lets_go_or_its_lease_ends() {
 }
 
 #[test]
+fn a_process_that_dies_with_its_mount_leaves_its_lock_to_the_lease() {
+    let refused = |lock, killed, when| {
+        let mut story = Story::new().and(ANN, 0, Lock(lock), Done);
+        story.long(ANN, 100, 200, Unlock(lock), Done);
+        story.under(Effect::Killed(ANN), killed, killed).and(BOB, when, Lock(lock), Taken)
+    };
+    refused(PROCESS_LOCK, 199, 300).is_lawful();
+    refused(PROCESS_LOCK, 199, 24_300).breaks(Promise::Locks);
+    refused(PROCESS_LOCK, 201, 300).breaks(Promise::Locks);
+    refused(0, 199, 300).breaks(Promise::Locks);
+}
+
+#[test]
 fn nobody_waits_long_for_a_free_lock() {
     let story = Story::new().and(ANN, 0, Lock(0), Done).and(ANN, 60_000, Unlock(0), Done);
     let served_at = |when| {
