@@ -90,6 +90,7 @@ impl Ledger {
     pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall, now: Tick) {
         let (doubt, is_directory) = (self.next_doubt(), self.places.occupant(place).is_some());
         self.each(&[place.0], |node, dir| {
+            dir.unrest.name_changed(&place.1, now);
             let Some(gate) = &mut dir.gate else { return };
             gate.doubt(&place.1, doubt);
             let loose_until = gate.loose_until(&place.1);
@@ -185,9 +186,15 @@ impl Ledger {
     }
 
     pub fn end_change(&mut self, change: Change, now: Tick) {
+        let is_rename = change.places.len() > 1;
         for (dir, name) in change.places {
             self.with_gate(dir, Gate::end_change);
-            self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
+            self.each(&[dir], |_, dir| {
+                dir.unrest.changed_by_us(now);
+                if is_rename {
+                    dir.unrest.name_changed(&name, now);
+                }
+            });
             self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
         }
         for real in change.unlocked {

@@ -253,18 +253,26 @@ impl Ledger {
         until: Tick,
         now: Tick,
     ) -> (Duration, Option<Chore>) {
-        let caches_files = self.caches_files(dir, now);
+        let (caches_files, is_unsettled) =
+            (self.caches_files(dir, now), self.is_unsettled(dir, now));
         let known = self.nodes.get_mut(&dir).expect("the name has a lease");
         let renewal = known.renewal.get_or_insert_default();
         let is_directory = found.entry.value.kind == Kind::Directory;
         let hot = if is_directory || caches_files { HOT } else { HOT_AMID_CHANGES };
-        let is_hot = renewal.asked_for_name(&found.name, now) >= hot;
+        let asked = renewal.asked_for_name(&found.name, now);
+        let is_hot = asked >= hot;
         self.live.insert(dir);
         if self.naming == Naming::Long {
             let is_due = is_hot || caches_files && renewal.has_many_names();
             return (Duration::ZERO, (is_due && renewal.start()).then_some(Chore::RenewNames(dir)));
         }
-        let is_wanted = is_directory || is_hot && !known.unrest.is_others_to_change(now);
+        // A loose name saves a few requests, and costs its next change most of a second. A rename
+        // between shards waits even for the one that its own lookup was given.
+        let is_wanted = match is_directory {
+            _ if asked < HOT_AMID_CHANGES && known.unrest.is_restless(&found.name, now) => false,
+            true => is_hot || !is_unsettled,
+            false => is_hot && !known.unrest.is_others_to_change(now),
+        };
         let gate = known.gate.as_ref();
         // A rename that the kernel has yet to take in would carry the timeout to another name.
         if !is_wanted || gate.is_some_and(|gate| gate.is_shut()) {

@@ -96,6 +96,43 @@ fn a_revalidation_gets_no_timeout_that_a_notice_would_have_to_end() {
     assert_eq!(revoke(&mut short, "d").loose_until, NOW + NAME_LEASE);
 }
 
+/// How many revalidations at that time it takes for the name to be loose.
+fn revalidations_until_loose(ledger: &mut Ledger, text: &str, entry: Entry, now: Tick) -> usize {
+    let found = Found { name: name(text), entry: leased(entry), attr: leased(Arc::default()) };
+    let is_loose = |_: &usize| {
+        let context = ledger.begin(ROOT, 7, now).unwrap();
+        !ledger.tell_entry(&context, Occasion::Lookup, &found, now).name_timeout.is_zero()
+    };
+    (1..100).find(is_loose).expect("a busy name is cached")
+}
+
+#[test]
+fn a_directory_that_is_made_and_then_renamed_does_not_wait_for_its_own_name() {
+    let mut ledger = ledger(Naming::Short);
+    for (text, ino) in [("draft", 2), ("busy", 3)] {
+        let (change, _) = ledger.begin_change(vec![(ROOT, name(text))], NOW);
+        ledger.end_change(change, NOW);
+        tell(&mut ledger, Occasion::Change, text, directory(ino));
+    }
+    assert_eq!(revalidations_until_loose(&mut ledger, "busy", directory(3), NOW), 3);
+    look_up(&mut ledger, "draft", directory(2));
+    assert_eq!(revoke(&mut ledger, "draft").loose_until, Tick(0));
+}
+
+#[test]
+fn a_name_that_has_changed_lately_is_loose_only_while_it_is_very_busy() {
+    let (mut ledger, later) = (ledger(Naming::Short), |seconds| NOW + Duration::from_secs(seconds));
+    revoke(&mut ledger, "theirs");
+    let (change, _) = ledger.begin_change(vec![(ROOT, name("new")), (ROOT, name("ours"))], NOW);
+    ledger.end_change(change, NOW);
+    let names = [("theirs", file(2)), ("ours", directory(3)), ("calm", directory(4))];
+    names.iter().for_each(|(text, entry)| _ = look_up(&mut ledger, text, *entry));
+    let mut needed =
+        |now| names.map(|(it, to)| revalidations_until_loose(&mut ledger, it, to, now));
+    assert_eq!(needed(later(30)), [16, 16, 1]);
+    assert_eq!(needed(later(61)), [3, 1, 1]);
+}
+
 #[test]
 fn attributes_get_no_timeout_where_the_kernel_would_believe_them_after_a_notice() {
     let mut ledger = ledger(Naming::Long);
