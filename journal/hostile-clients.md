@@ -98,6 +98,18 @@ Their tests and most of the others' are in `cores/shard/tests/stories/stalls.rs`
 We did not evict keepers, since a thief would take turns with many sessions, and a reader of kept stores is refused anyway. Nor did we have a transaction give up at its first wait, which would shorten
 the hiding of a file: revocations are common, and each would cost an honest rename a second round.
 
+That still let a thief hide any file or empty directory for a write lease at a time, by naming it in a link or as what a rename replaces, and being slow about a later part.
+Preparing other people's parts last would break the order of ids that rules out deadlock, so we closed each way in instead.
+
+- A link needs what `fs.protected_hardlinks` asks for, and the file's own part checks that before it hides anything.
+- If what a rename replaces comes before its directory in that order, the transaction begins with a trial of the new name and of the right to change it. A trial holds nothing, so it cannot deadlock.
+  It costs one round trip, and clients that may act as root are spared it.
+- No check helps a directory that is held still, since the thief's own really lies below others'. Such an intent takes back its vote once it is an eighth to a quarter of a read lease old and a change is waiting.
+  An honest move of a directory then tries again.
+
+We left `Op::Map` outside the ceiling on capabilities. A mapping that is refused its capability is not told of others' writes, which is a wrong answer. One that had to wait for room could be kept waiting by any reader
+that keeps the table full, which is a new stall. It needs a share for each credential, and the table does not count by credential. We have not tried to exhaust a server's memory this way.
+
 Floods of `CatchUp` and of lock waiters cost the product of two things that a thief chooses, and are now charged to the turn's budget. That first made `CatchUp` worse. The work that a turn left over was done
 in the next step, and charged to whichever credential that step was for, which then had to wait until the flood had used as much. The driver now does that work before it visits any link.
 This is the longest `mkdir` in 15 s, in three runs of a debug build beside the old one, with a load of 160 to 350 on 32 cores.

@@ -60,7 +60,7 @@ A second reading, by somebody who had not written the rules, found these holes. 
 | Who | Could | Because |
 |---|---|---|
 | Any client that may write one directory | Give *any* directory a new parent, and so corrupt the tree | It exchanged a name with itself. The first step made the name lead to the forged entry, and the second then found what it expected |
-| The same | Link root's setuid program out of a locked directory | A link asked nothing of the file. We do not apply all of `fs.protected_hardlinks`, since that is each machine's choice |
+| The same | Link root's setuid program out of a locked directory | A link asked nothing of the file. At first we left the rest of `fs.protected_hardlinks` to each machine, until links proved to be [a way to stall readers](hostile-clients.md#what-a-second-look-found) |
 | A directory's writer | Take its setgid bit | The exception for writes did not ask whether it was a file |
 | A file's writer | Truncate it and leave its capabilities | Only a flush dropped them |
 | Any client | Have a removed file freed before its readers had taken holds | That needed a hold, and not a grant |

@@ -475,7 +475,7 @@ impl Shard {
             self.importer.lapse(&mut self.cx, &mut self.routing);
             self.transactions.repeat_commands(&mut self.cx, &self.routing);
             if is_eighth {
-                self.transactions.repeat_votes(&self.cx);
+                self.transactions.repeat_votes(&self.cx, &self.clients);
             }
             self.write_back_some();
             self.collector.delete_some(&mut self.cx);

@@ -76,9 +76,16 @@ impl Identities {
             // The client did not expect a sticky bit, and must look again.
             Need::WriteAnyName if self.find_sticky(inode) => Err(Error::Raced),
             Need::Own if !self.owns(inode) => Err(Error::Denied),
-            Need::Link if !self.owns(inode) && has_powers(inode) => Err(Error::Denied),
+            Need::Link if !self.may_link(inode) => Err(Error::Denied),
             _ => Ok(()),
         }
+    }
+
+    /// The rule of Linux's `fs.protected_hardlinks`. A link lets more users reach a file, and
+    /// keeps its readers waiting while it is being made.
+    fn may_link(&self, inode: &Inode) -> bool {
+        self.owns(inode)
+            || inode.kind == Kind::File && !has_powers(inode) && self.are_granted(0o6, inode)
     }
 
     /// Whether the mode and the ACL give one of the users all of these permission bits.
@@ -239,7 +246,6 @@ fn only_clears_setid(old: u16, new: u16) -> bool {
 fn has_powers(inode: &Inode) -> bool {
     inode.mode & SETUID != 0
         || inode.mode & RUNS_AS_GROUP == RUNS_AS_GROUP
-        || matches!(inode.kind, Kind::CharDevice | Kind::BlockDevice)
         || acl::xattr(inode, FILE_CAPABILITIES).is_some()
 }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::data::layout_weight;
 pub use self::draft::{Change, Draft};
-pub use self::steps::{Plan, plan};
+pub use self::steps::{Plan, plan, trial};
 pub use self::window::{Wear, Written, window_range};
 use crate::format::{Key, are_counts};
 use crate::state::{Edit, NUMBERS_AT_RISK, Step};

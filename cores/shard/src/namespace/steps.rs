@@ -50,6 +50,16 @@ pub fn plan(op: &Op) -> Result<Plan, Error> {
     Ok(plan)
 }
 
+/// The part that a transaction must begin with, if it would otherwise hide what a rename replaces
+/// before anybody has seen that the new name leads there, and that the client may change that name.
+pub fn trial(op: &Op, plan: &Plan) -> Option<(Id, Vec<Step>)> {
+    let Op::Rename(rename) = op else { return None };
+    let steps =
+        rename.replaced.filter(|it| it.id < rename.to_dir).map(|_| &plan[&rename.to_dir])?;
+    let claims = steps.iter().filter(|it| matches!(it, Step::Needs(..) | Step::Name { .. }));
+    Some((rename.to_dir, claims.cloned().chain([Step::Trial]).collect()))
+}
+
 fn renamed(entry: Entry, into: Id) -> (Id, Step) {
     let is_directory = entry.id.is_directory();
     (entry.id, if is_directory { Step::Reparent(into) } else { Step::Relink { entry, by: 0 } })
@@ -134,7 +144,7 @@ impl Draft<'_> {
             Step::Needs(need, who) if self.heeds_intents => {
                 return Ok(who.meet(*need, &open_to_its_owner(inode))?);
             }
-            Step::Needs(..) => return Ok(()),
+            Step::Needs(..) | Step::Trial => return Ok(()),
             Step::Relink { entry, .. } if (entry.ino, entry.kind) != (inode.ino, inode.kind) => {
                 return Err(Error::Raced.into());
             }

@@ -38,6 +38,8 @@ pub enum Step {
     Verify(Id),
     /// One of these users has this permission here.
     Needs(Need, Arc<Identities>),
+    /// The other steps of this part are only tried, and leave no intent. A later part takes them.
+    Trial,
 }
 
 impl Step {
@@ -46,7 +48,7 @@ impl Step {
         match self {
             Step::Name { name, .. } => Some(Cap::Name(id, name.hashed())),
             Step::Relink { .. } | Step::Reparent(_) | Step::Retire => Some(Cap::Inode(id)),
-            Step::Verify(_) | Step::Needs(..) => None,
+            Step::Verify(_) | Step::Needs(..) | Step::Trial => None,
         }
     }
 }

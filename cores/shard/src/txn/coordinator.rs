@@ -13,7 +13,7 @@ use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::routing::Routing;
 use crate::shared_map::SharedMap;
-use crate::state::{Call, Completion, Edit, ServiceTime, Transaction};
+use crate::state::{Call, Completion, Edit, ServiceTime, Step, Transaction};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
@@ -57,9 +57,9 @@ impl Coordinator {
         cx: &mut Context,
         mailbox: &mut Mailbox,
         (id, call): (Id, Call),
-        plan: Plan,
+        parts: Vec<(Id, Vec<Step>)>,
     ) {
-        let transaction = Transaction { parts: plan.into_iter().collect(), verdict: None };
+        let transaction = Transaction { parts, verdict: None };
         cx.log(Edit::Transaction { id, call, transaction: Some(transaction) });
         self.send_commands(cx, mailbox, (id, call));
     }
@@ -153,7 +153,8 @@ impl Coordinator {
             return;
         };
         let round = self.rounds.entry(key).or_insert_with(|| Round::new(cx));
-        if transaction.verdict.is_some() || !round.acknowledged.insert(part) {
+        // Until the verdict, a part may take back its consent.
+        if transaction.verdict.is_some() || !round.acknowledged.insert(part) && vote.is_ok() {
             return;
         }
         if vote.is_err() || round.acknowledged.len() == transaction.parts.len() {

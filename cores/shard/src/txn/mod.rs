@@ -5,6 +5,10 @@
 //! in order of id, so transactions cannot deadlock. A prepared part is an **intent**, which hides
 //! what it will change from every reader until the verdict, so no observer sees half of it.
 //!
+//! A client can be slow about its own parts, so it must not get far with other people's. Nothing is
+//! hidden before the client's right to change it has been checked, if need be by a **trial** that
+//! holds nothing. An intent that only holds a directory still gives way to a change that waits.
+//!
 //! Nothing waits for a shard whose log the store refuses. A transaction that needs one is aborted
 //! unless it has its verdict, and whatever meets an intent that only such a shard can end fails.
 
@@ -22,7 +26,7 @@ use self::participant::Participant;
 pub use self::participant::refusal_of_verdicts;
 use crate::commit::Clients;
 use crate::context::Context;
-use crate::namespace::Plan;
+use crate::namespace::{Plan, trial};
 use crate::peer::TxnMessage;
 use crate::routing::Routing;
 use crate::sessions::Sessions;
@@ -47,7 +51,10 @@ impl Transactions {
         let (call, request) = (admitted.call(), &admitted.request);
         self.coordinator.charge((request.op.target(), call), admitted.rights.credential, &plan)?;
         cx.advance_watermark(call.session, &Watermark::at(request.answered_below.min(call.seq)));
-        self.coordinator.begin(cx, &mut self.mailbox, (request.op.target(), call), plan);
+        // A client that may act as root could as well remove whatever it hides.
+        let trial = admitted.rights.confined_to.as_ref().and_then(|_| trial(&request.op, &plan));
+        let parts = trial.into_iter().chain(plan).collect();
+        self.coordinator.begin(cx, &mut self.mailbox, (request.op.target(), call), parts);
         Ok(())
     }
 
@@ -119,8 +126,8 @@ impl Transactions {
         self.coordinator.repeat_commands(cx, &mut self.mailbox);
     }
 
-    pub fn repeat_votes(&mut self, cx: &Context) {
-        self.participant.repeat_votes(cx, &mut self.mailbox);
+    pub fn repeat_votes(&mut self, cx: &Context, clients: &Clients) {
+        self.participant.repeat_votes(cx, clients, &mut self.mailbox);
     }
 
     /// Drops the messages for subtrees that did not come. Those that mattered have been sent again.

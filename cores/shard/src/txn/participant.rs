@@ -61,8 +61,8 @@ impl Participant {
             // A client can raise its watermark too soon. That must neither strand an intent, nor
             // leave the coordinator without a vote.
             let progress = cx.state.own.progress(call, Some(part), call.seq);
-            let is_over = !matches!(progress, Progress::New)
-                && !cx.state.own.intents.contains_key(&(id, call));
+            let is_over =
+                !matches!(progress, Progress::New) && intent_of(cx, id, &command).is_none();
             let vote = |vote, goes_on| TxnMessage::Prepared { call, part, by: id, vote, goes_on };
             let txn_message = match &command.phase {
                 Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
@@ -119,14 +119,14 @@ impl Participant {
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
         draft.heeds_intents = false;
+        let intent = intent_of(cx, id, command);
         if command.phase == Phase::Commit {
-            let intent = cx.state.own.intents.get(&(id, call));
             intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
         // A record is made even for a part that was never prepared: a stray command to prepare it may yet arrive.
         let record = Completion { id, outcome: Ok(Outcome::Done) };
         let mut change = draft.change;
-        change.edits.push(Edit::Intent { id, call, intent: None });
+        change.edits.extend(intent.map(|_| Edit::Intent { id, call, intent: None }));
         change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
         clients.revoke_and_log(cx, change, call.session, |_| None)?;
         self.lingering.remove(&(id, call));
@@ -138,10 +138,15 @@ impl Participant {
     }
 
     /// An intent that a stray command made has no coordinator to end it, unless it keeps asking.
-    pub fn repeat_votes(&mut self, cx: &Context, mailbox: &mut Mailbox) {
-        for (&(by, call), &Intent { coordinator, part, .. }) in &cx.state.own.intents {
+    ///
+    /// Any client can have any directory held still, by saying that it lies above its own. So such an
+    /// intent takes back its consent if it has lingered, and a change is waiting for the directory.
+    pub fn repeat_votes(&mut self, cx: &Context, clients: &Clients, mailbox: &mut Mailbox) {
+        for (&(by, call), &Intent { coordinator, part, ref steps }) in &cx.state.own.intents {
             if !self.lingering.insert((by, call)) {
-                let vote = TxnMessage::Prepared { call, part, by, vote: Ok(()), goes_on: false };
+                let gives_way = is_in_the_way(cx, clients, by, steps);
+                let vote = if gives_way { Err(Error::Raced) } else { Ok(()) };
+                let vote = TxnMessage::Prepared { call, part, by, vote, goes_on: false };
                 mailbox.post(cx, cx.txn_barrier(), coordinator, vote);
             }
         }
@@ -163,6 +168,17 @@ pub fn refusal_of_verdicts(cx: &Context, routing: &Routing, id: Id) -> Option<St
     cx.state.own.intents_filed_under(id).find_map(|it| routing.refusal_of(cx, it.coordinator))
 }
 
+/// A trial has the id of a later part, whose intent it must leave alone.
+fn intent_of<'a>(cx: &'a Context, id: Id, command: &TxnCommand) -> Option<&'a Intent> {
+    cx.state.own.intents.get(&(id, command.call)).filter(|it| it.part == command.part)
+}
+
+/// Whether the steps hold still a directory for which a change is waiting.
+fn is_in_the_way(cx: &Context, clients: &Clients, id: Id, steps: &[Step]) -> bool {
+    steps.iter().any(|step| matches!(step, Step::Verify(_)))
+        && clients.caps.has_waiting_change(Cap::Inode(id), cx.now())
+}
+
 /// Checks the part's steps, revokes what they will change, and logs them as an intent.
 fn prepare(
     cx: &mut Context,
@@ -179,8 +195,7 @@ fn prepare(
     }
     cx.may_change()?;
     // Any number may hold a directory still at once, so they could keep a change of it waiting for ever.
-    let holds_still = steps.iter().any(|step| matches!(step, Step::Verify(_)));
-    if holds_still && clients.caps.has_waiting_change(Cap::Inode(id), cx.now()) {
+    if is_in_the_way(cx, clients, id, steps) {
         return Err(Error::Raced.into());
     }
     clients.renames.await_turn((cx, cache), id, steps, call.session, part > 0)?;
@@ -188,6 +203,7 @@ fn prepare(
     match (steps.iter().try_for_each(|step| draft.step(id, step)), steps) {
         // If the file is gone, so is its name. Let that part refuse, as it also queues the loser.
         (Err(Halt::Refuse(Error::Raced)), [.., Step::Relink { by: -1, .. }]) => return Ok(()),
+        (tried, [.., Step::Trial]) => return tried,
         (tried, _) => tried?,
     }
     draft.check_writable()?;

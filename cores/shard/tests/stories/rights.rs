@@ -278,11 +278,13 @@ fn what_has_another_users_powers_cannot_be_linked_out_of_its_directory() {
         let locked = owned_by(&mut stage, 0, (Id::ROOT, "locked"), Kind::Directory, 0o700).id;
         let own = owned_by(&mut stage, 1000, (Id::ROOT, "own"), Kind::Directory, 0o755).id;
         let files = [
-            ("setuid", 0, Kind::File, 0o4755, Err(Error::Denied)),
-            ("setgid", 0, Kind::File, 0o2755, Err(Error::Denied)),
-            ("capable", 0, Kind::File, 0o755, Err(Error::Denied)),
+            ("setuid", 0, Kind::File, 0o4777, Err(Error::Denied)),
+            ("setgid", 0, Kind::File, 0o2777, Err(Error::Denied)),
+            ("capable", 0, Kind::File, 0o777, Err(Error::Denied)),
             ("disk", 0, Kind::BlockDevice, 0o666, Err(Error::Denied)),
-            ("plain", 0, Kind::File, 0o755, Ok(Outcome::Done)),
+            ("plain", 0, Kind::File, 0o755, Err(Error::Denied)),
+            ("unreadable", 0, Kind::File, 0o622, Err(Error::Denied)),
+            ("shared", 0, Kind::File, 0o666, Ok(Outcome::Done)),
             ("ours", 1000, Kind::File, 0o4755, Ok(Outcome::Done)),
         ]
         .map(|(it, uid, kind, mode, outcome)| {

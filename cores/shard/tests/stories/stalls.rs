@@ -132,7 +132,7 @@ fn a_rename_that_is_made_up_hides_no_directory() {
 fn a_row_of_slow_links_hides_a_file_for_one_write_lease() {
     let mut stage = stage();
     let plates = stage.make(A, Id::ROOT, "plates", Kind::Directory).id;
-    let entry = stage.make(A, plates, "plate", Kind::File);
+    let entry = open(&mut stage, plates, "plate", Kind::File);
     let dir = open(&mut stage, Id::ROOT, "scratch", Kind::Directory).id;
     stage.hand_over(dir, A, B);
     for called in (0..40).map(|it| it.to_string()) {
@@ -143,6 +143,86 @@ fn a_row_of_slow_links_hides_a_file_for_one_write_lease() {
     let renew = |stage: &mut Stage, nonce| stage.send(ACCOMPLICE, B, ToShard::Renew { nonce });
     let outcome = outcome_within(LEASES.write + 2 * LEASES.read, &mut stage, &read, renew);
     assert_eq!(outcome, Some(Ok(Outcome::Done)));
+}
+
+#[test]
+fn a_thief_hides_no_file_that_it_may_not_write_by_linking_to_it() {
+    for kind in [Kind::File, Kind::Symlink] {
+        let mut stage = stage();
+        let software = stage.make(A, Id::ROOT, "software", Kind::Directory).id;
+        let entry = stage.make(A, software, "renderer", kind);
+        stage.call_once(A, chmod(entry.id, if kind == Kind::File { 0o755 } else { 0o777 }));
+        let dir = open(&mut stage, Id::ROOT, "scratch", Kind::Directory).id;
+        stage.hand_over(dir, A, B);
+        stage.call(ACCOMPLICE, B, lookup(dir, "link"));
+        let link = stage.ask(THIEF, B, Op::Link { dir, name: name("link"), entry });
+        assert!(is_answered_at_once(&mut stage, stat(entry.id)));
+        assert_eq!(stage.await_reply(THIEF, B, &link).0.outcome, Err(Error::Denied));
+    }
+}
+
+/// The victim comes first in the order of ids, then the name that is slow, and then the new name.
+#[test]
+fn a_thief_hides_nothing_by_saying_that_its_rename_replaces_it() {
+    for kind in [Kind::File, Kind::Directory] {
+        for (is_named_there, mode) in [(false, 0o777), (true, 0o755), (true, 0o1777)] {
+            let mut stage = stage();
+            let software = stage.make(A, Id::ROOT, "software", Kind::Directory).id;
+            let victim = stage.make(A, software, "victim", kind);
+            let [from, to] =
+                ["from", "to"].map(|it| open(&mut stage, Id::ROOT, it, Kind::Directory).id);
+            assert!(victim.id < from && from < to);
+            let own = open(&mut stage, from, "own", kind);
+            let ancestry = [software, from, to].map(|it| (it, Id::ROOT)).to_vec();
+            if is_named_there {
+                let plain = rename((software, "victim"), victim, (to, "name"), None);
+                let put = Rename { ancestry: ancestry.clone(), ..plain };
+                stage.call_once(A, Op::Rename(put.into()));
+            }
+            stage.call_once(A, chmod(to, mode));
+            stage.hand_over(to, A, B);
+            stage.pass(LEASES.read * 2);
+            stage.call(ACCOMPLICE, A, lookup(from, "own"));
+
+            let plain = rename((from, "own"), own, (to, "name"), Some(victim));
+            let steal = stage.ask(THIEF, A, Op::Rename(Rename { ancestry, ..plain }.into()));
+            assert!(is_answered_at_once(&mut stage, stat(victim.id)), "{kind:?} {mode:o}");
+            assert!(stage.await_reply(THIEF, A, &steal).0.outcome.is_err());
+        }
+    }
+}
+
+#[test]
+fn a_rename_that_passes_its_trial_is_carried_out_once() {
+    let mut stage = stage();
+    let [from, to] = ["from", "to"].map(|it| open(&mut stage, Id::ROOT, it, Kind::Directory).id);
+    stage.hand_over(to, A, B);
+    let mut replaced = None;
+    for _ in 0..3 {
+        let entry = stage.make(A, from, "draft", Kind::File);
+        let publish = rename((from, "draft"), entry, (to, "latest"), replaced);
+        let request = stage.ask(THIEF, A, Op::Rename(publish.into()));
+        assert_eq!(stage.await_reply(THIEF, A, &request).0.outcome, Ok(Outcome::Done));
+        let facts = stage.call(POLITE, B, lookup(to, "latest")).facts;
+        assert!(
+            facts.iter().any(|it| matches!(it, Fact::Name { entry: Some(it), .. } if *it == entry))
+        );
+        replaced = Some(entry);
+    }
+    [A, B].into_iter().for_each(|shard| stage.check_invariants(shard));
+}
+
+#[test]
+fn a_slow_rename_lets_go_of_a_directory_that_somebody_wants_to_change() {
+    let mut stage = stage();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let (dirs, own) = two_scratches(&mut stage, 1);
+    stage.paused = vec![B];
+    stage.ask(THIEF, A, move_over(dirs, (&own, 0), &[(shot, Id::ROOT)]));
+    let change = stage.ask(POLITE, A, chmod(shot, 0o700));
+    assert_eq!(stage.reply(POLITE, A, &change), None);
+    stage.pass(LEASES.read);
+    assert_eq!(stage.reply(POLITE, A, &change).map(|it| it.outcome), Some(Ok(Outcome::Done)));
 }
 
 /// Two directories that a thief may write, of which the second is B's, and so many in the first.
