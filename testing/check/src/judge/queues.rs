@@ -10,10 +10,23 @@ use std::collections::HashMap;
 use super::footprint::Footprint;
 use crate::history::{Call, File, History, Means, Op, SECOND, Through, Time};
 
+/// A beginning and an end.
+pub type Span = (Time, Time);
+
+/// The steps of a call from `begin` to `end`. Each takes the kernel's locks anew, and has a bound of its own.
+pub fn steps_of(op: &Op, (begin, end): Span, history: &History) -> Vec<Span> {
+    let steps = history.steps.get(&op.stamp).into_iter().flatten().copied();
+    let moments = [begin].into_iter().chain(steps.filter(|at| (begin..end).contains(at)));
+    moments.clone().zip(moments.skip(1).chain([end])).collect()
+}
+
+/// A call, and those of its steps that were slow.
+type HeldUp<'h> = (&'h Op, Footprint, Vec<Span>);
+
 pub struct Queues<'h> {
     history: &'h History,
     /// For each mount, those of its changes of names that were held up.
-    held_up: HashMap<u32, Vec<(&'h Op, Footprint)>>,
+    held_up: HashMap<u32, Vec<HeldUp<'h>>>,
     /// For each mount and file, the changes of that file that were held up with its inode locked.
     writing: HashMap<(u32, File), Vec<&'h Op>>,
 }
@@ -22,12 +35,15 @@ impl<'h> Queues<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut held_up = HashMap::<u32, Vec<_>>::new();
         let mut writing = HashMap::<_, Vec<_>>::new();
-        let slow = |op: &&Op| op.end - op.begin > SECOND / 2 + 2 * history.clock_error;
-        for op in history.ops.iter().filter(slow) {
+        let is_slow = |&(begin, end): &Span| end - begin > SECOND / 2 + 2 * history.clock_error;
+        for op in history.ops.iter().filter(|op| is_slow(&(op.begin, op.end))) {
             if history.clients[&op.client()].through != Through::Mount {
                 continue;
             } else if op.call.changes_names() {
-                held_up.entry(op.client()).or_default().push((op, Footprint::of(op, history)));
+                let mut steps = steps_of(op, (op.begin, op.end), history);
+                steps.retain(is_slow);
+                let change = (op, Footprint::of(op, history), steps);
+                held_up.entry(op.client()).or_default().push(change);
             } else if let Call::Write(file, _)
             | Call::Append(file)
             | Call::Misfire(file)
@@ -40,10 +56,14 @@ impl<'h> Queues<'h> {
     }
 
     /// When each began and ended that this call would have had to wait for.
-    pub fn ahead_of(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
+    pub fn ahead_of(&self, op: &Op) -> impl Iterator<Item = Span> {
         let footprint = Footprint::of(op, self.history);
         let changes = self.held_up.get(&op.client()).into_iter().flatten();
-        let changes = changes.filter(move |(_, theirs)| footprint.waits_for(theirs));
+        let changes = changes
+            .filter(move |(other, theirs, _)| {
+                other.stamp != op.stamp && footprint.waits_for(theirs)
+            })
+            .flat_map(|(.., steps)| steps.iter().copied());
         let copies = self.history.means.get(&op.stamp) == Some(&Means::CopyFileRange);
         let writes = match op.call {
             Call::Read(file, _) | Call::Tail(file, _) if copies => {
@@ -51,20 +71,19 @@ impl<'h> Queues<'h> {
             }
             _ => None,
         };
-        let ahead = changes.map(|(other, _)| other).chain(writes.into_iter().flatten());
+        let ahead = changes.chain(writes.into_iter().flatten().map(|it| (it.begin, it.end)));
         // A later change can get ahead of a read that is held up further up its path. It must be very
         // slow to count, or a stream of busy changes would excuse a read that is simply stuck.
-        let is_ahead = |other: &Op| {
-            let overtakes = op.call.only_reads() && op.begin + SECOND / 2 < other.begin;
-            other.begin < op.end && (!overtakes || other.end - other.begin > 2 * SECOND)
+        let is_ahead = |&(begin, end): &Span| {
+            let overtakes = op.call.only_reads() && op.begin + SECOND / 2 < begin;
+            begin < op.end && (!overtakes || end - begin > 2 * SECOND)
         };
-        let ahead = ahead.filter(move |other| is_ahead(other));
-        ahead.map(|other| (other.begin, other.end)).chain(self.seen_behind_writes(op))
+        ahead.filter(is_ahead).chain(self.seen_behind_writes(op))
     }
 
     /// For each slow write of the file, from when to when this read was seen to wait for its lock.
     /// A synchronous write lets go of that before it ends, so the read may be the first to return.
-    fn seen_behind_writes(&self, op: &Op) -> impl Iterator<Item = (Time, Time)> {
+    fn seen_behind_writes(&self, op: &Op) -> impl Iterator<Item = Span> {
         let writes = match op.call {
             Call::Read(file, _) | Call::Tail(file, _) => self.writing.get(&(op.client(), file)),
             _ => None,

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::footprint::Footprint;
-use super::queues::Queues;
+use super::queues::{Queues, steps_of};
 use super::{Case, Verdict};
 use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
@@ -70,13 +70,11 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             rivals.any(|&rival| hold_outs(case, rival, begin, end).next().is_some())
                 || meets_silent_buffer(case, op, begin, end)
         };
-        let steps = case.history.steps.get(&op.stamp).into_iter().flatten().filter(|&&at| at < end);
+        let steps = steps_of(op, (begin, end), case.history);
         // A wait for a silent writer is that writer's cost, which is known: its write lease.
         if op.end != NEVER && !silent {
-            let moments = || [&begin].into_iter().chain(steps.clone()).chain([&end]);
-            let longest =
-                moments().zip(moments().skip(1)).map(|(&from, to)| to.saturating_sub(from));
-            charge(case, op, longest.fold(0, Time::max).min(took), verdict);
+            let longest = steps.iter().map(|(from, to)| to - from).fold(0, Time::max);
+            charge(case, op, longest.min(took), verdict);
         }
         // Half of it, so that the report can say which calls came close.
         if took <= trouble.allowance / 2 {
@@ -84,17 +82,20 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         }
         // Those ahead are judged themselves, so only the time between and after them is this call's.
         // A kill ends a whole queue at once, and then only its first call has nobody ahead.
-        let ahead = queues.ahead_of(op).filter_map(|(from, to)| {
-            let died_together = end < op.end && end <= to && from < op.begin;
-            (begin < to && to < end || died_together).then_some((from, to.min(end)))
-        });
-        let mut breaks: Vec<_> = ahead.chain(steps.chain([&end]).map(|&at| (at, at))).collect();
-        breaks.sort();
-        let mut from = begin;
-        let waits = breaks.iter().map(|&(to, next)| {
-            let since = from;
-            from = from.max(next);
-            Wait::new(case, op, since, to, silent)
+        let ahead = Vec::from_iter(queues.ahead_of(op));
+        let waits = steps.iter().flat_map(|&(began, ended)| {
+            let ahead = ahead.iter().filter_map(|&(from, to)| {
+                let died_together = ended == end && end < op.end && end <= to && from < began;
+                (began < to && to < ended || died_together).then_some((from, to.min(ended)))
+            });
+            let mut breaks: Vec<_> = ahead.chain([(ended, ended)]).collect();
+            breaks.sort();
+            let mut from = began;
+            breaks.into_iter().map(move |(to, next)| {
+                let since = from;
+                from = from.max(next);
+                Wait::new(case, op, since, to, silent)
+            })
         });
         let worst = waits.max_by_key(|wait| wait.took as i64 - wait.bound as i64);
         let worst = worst.expect("the call's end is a break");

@@ -187,6 +187,23 @@ fn only_a_path_on_a_mount_waits_its_turn_behind_a_rename() {
 }
 
 #[test]
+fn it_is_the_steps_of_calls_that_wait_for_each_other() {
+    let two = |calls: [(&[u64], u64); 2]| {
+        let mut story = Story::new();
+        for (steps, end) in calls {
+            let call = story.long(ANN, 0, end, Tangle, Done);
+            story.lines.extend(steps.iter().map(|&when| Line::Step(call, at(when))));
+        }
+        story
+    };
+    two([(&[3900], 4400), (&[], 4300)]).is_lawful();
+    // Neither steps that were quick, nor one that ended later, nor the call's own excuse anything.
+    two([(&[400, 800], 1200), (&[], 4300)]).breaks(Promise::Prompt);
+    two([(&[4200], 4400), (&[], 4300)]).breaks(Promise::Prompt);
+    two([(&[4200], 4400), (&[], 100)]).breaks(Promise::Prompt);
+}
+
+#[test]
 fn a_path_waits_only_for_a_directory_that_it_passes_or_a_rename_for_a_rename() {
     let behind = |change: &Call, call| {
         let mut story = filled_frame();
