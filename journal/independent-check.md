@@ -387,3 +387,20 @@ replaced rules that were wrong, and excuse no more than they must.
 
 Three things remain wider than we would like. A mount that cannot see its callers may fail a truncate of kept writes, which is a third concession. Once a server is lost while the log is refused, any call may fail, since the history does
 not say which shard a call needs. And `scripts/test-kernels` accepts a known failure by its name, so a wrong answer in one of those tests would pass for it.
+
+## Reads that waited on their own mount
+Two quieter runs left a few late reads, listings and syncs. They had five causes.
+
+| Late | Cause | Since |
+|---|---|---|
+| Reads of a mapped file, 4.1 to 4.8 s, just after the store stopped refusing | Ours. 9ed3268 let each *request* give up on a stuck keeper after a second, and one read on a mount makes several | The second is counted for the keeper (c299d16) |
+| Two reads by `copy_file_range`, 5.5 and 8.5 s | The judge's. It counted the write ahead of a copy only if that returned first. These returned about 0.1 s later, as a synchronous write can, since it lets go of the inode before it syncs | See below |
+| A plain read, 8.5 s, behind its own mount's append | In all likelihood [the limit that we could not lift](time-bound.md#one-that-we-could-not-fix): another thread began to read the same page 2 ms later. The bound leaves it out, and the judge did not | See below |
+| Listings in parts, 4.5 s | The check's. A part takes about as long as a whole listing, 0.2 s on that machine, and there are about ten | None was late once each was timed by itself (6407e3d) |
+| `syncfs`, 4.6 s, while programs were starved | Probably Linux's. A `close` keeps the inode marked as being synced while it waits for its write-back, and `syncfs` waits for that mark. We reproduced a wait of 2.5 s, in which the closer had been woken and had not run | [A stated limit](../docs/limits.md#threads-that-run-late). The judge does not concede it |
+
+No history of calls can show that a read met a locked page. To excuse every read that another had overlapped would have excused most of those that run beside a waiting write. So the load
+looks at where a slow read's thread sleeps, and the judge leaves out only the time in which that was the inode's lock and a write of its mount was under way (1fb8d1e).
+
+We first took the plain read for one with `O_DIRECT`. It was not: the mount itself has a descriptor bypass the page cache if the file is contended when it is opened.
+And we first blamed `msync` for the `syncfs`, but starving that held up nobody.
