@@ -107,8 +107,8 @@ Preparing other people's parts last would break the order of ids that rules out 
 - No check helps a directory that is held still, since the thief's own really lies below others'. Such an intent takes back its vote once it is an eighth to a quarter of a read lease old and a change is waiting.
   An honest move of a directory then tries again.
 
-We left `Op::Map` outside the ceiling on capabilities. A mapping that is refused its capability is not told of others' writes, which is a wrong answer. One that had to wait for room could be kept waiting by any reader
-that keeps the table full, which is a new stall. It needs a share for each credential, and the table does not count by credential. We have not tried to exhaust a server's memory this way.
+The ceiling on capabilities cannot simply apply to `Op::Map`. A mapping that is refused its capability is not told of others' writes, which is a wrong answer. One that had to wait for room could be kept waiting by any reader
+that keeps the table full, which is a new stall. So above the ceiling a mapping's capability takes the place of the oldest of its credential's last 1,024, which is revoked.
 
 Floods of `CatchUp` and of lock waiters cost the product of two things that a thief chooses, and are now charged to the turn's budget. That first made `CatchUp` worse. The work that a turn left over was done
 in the next step, and charged to whichever credential that step was for, which then had to wait until the flood had used as much. The driver now does that work before it visits any link.

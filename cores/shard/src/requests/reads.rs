@@ -118,6 +118,8 @@ impl Handler<'_> {
                 self.judge(admitted)?;
                 self.draft().check_reconciled(id, session)?;
                 self.clients.make_way_for_mapping(self.cx, id, admitted)?;
+                let Clients { caps, sessions, .. } = &mut *self.clients;
+                caps.make_room_for_mapping(self.cx, sessions, admitted.owner().0, id);
             }
             // A buffering writer is asking for its capability back. A change that still waits for
             // other holders of that capability goes first, and the writer writes through meanwhile.

@@ -354,3 +354,18 @@ fn requests_that_walk_a_crowd_of_holders_are_not_all_tried_again_in_one_turn() {
     stage.pass(SECOND / 4);
     assert_eq!(at_once + answered(&mut stage), 20);
 }
+
+#[test]
+fn capabilities_for_mappings_are_bounded_and_never_refused_between_two_recalls() {
+    let mut stage = stage_with(Limits { capabilities: 100, ..Limits::default() });
+    let hoard = stage.make(A, Id::ROOT, "hoard", Kind::Directory).id;
+    let mut make = |number: u32| stage.make(A, hoard, &number.to_string(), Kind::File).id;
+    let files = Vec::from_iter((0..7000).map(&mut make));
+    stage.pass(LEASES.read * 2);
+    for id in files {
+        let request = stage.ask(POLITE, A, Op::Map { id });
+        let reply = stage.reply(POLITE, A, &request).expect("it does not wait");
+        assert!(matches!(reply.facts[..], [Fact::Inode { granted: true, .. }]));
+    }
+    assert!(stage.status(A).capabilities < 5500);
+}
