@@ -142,13 +142,15 @@ impl Client {
             return Ok(());
         }
         // A file does not know its names, so any that is dirty may have one below the directory.
-        // If that is slow, it is worth finding out which of them do.
-        let patience = self.driver().host.sleep(self.driver().host.leases().read / 4);
-        let kept = match select(pin!(self.flush(self.dirty_files())), patience).await {
+        // If that is slow, it is worth finding out meanwhile which of them do.
+        let only_below = async {
+            self.driver().host.sleep(self.driver().host.leases().read / 16).await;
+            let below = self.published_with(id, parent, self.dirty_files()).await?;
+            Ok::<_, Error>(self.flush(below).await)
+        };
+        let kept = match select(pin!(self.flush(self.dirty_files())), pin!(only_below)).await {
             Either::Left((kept, _)) => kept,
-            Either::Right(_) => {
-                self.flush(self.published_with(id, parent, self.dirty_files()).await?).await
-            }
+            Either::Right((kept, _)) => kept?,
         };
         let mut suspects: Vec<Id> =
             self.driver().with(|core| core.incomplete_files(None).collect());

@@ -11,6 +11,7 @@ use baton_client_core::{Answer, Handle};
 use baton_protocol::{
     ANCESTRY_MAX, Entry, Error as Refusal, Id, Inode, Kind, Name, NewInode, Op, Outcome, Rename,
 };
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::{Attr, Client, Error, File, Leased, Result, generation};
@@ -41,9 +42,21 @@ struct Turn<'a> {
     dir: Id,
     name: &'a Name,
     is_kept: AtomicBool,
+    /// The last directory that an attempt has prepared to publish, from each of the two names.
+    prepared: Mutex<[Option<Id>; 2]>,
 }
 
 impl Turn<'_> {
+    /// A rename covers the writes that came before it, so a directory need be prepared only once.
+    /// That can be slow, and an attempt that repeated it would be as likely to lose as the last.
+    async fn prepare(&self, side: usize, id: Id, parent: Id) -> Result<()> {
+        if self.prepared.lock()[side] != Some(id) {
+            self.client.prepare_to_publish(id, parent).await?;
+            self.prepared.lock()[side] = Some(id).filter(Id::is_directory);
+        }
+        Ok(())
+    }
+
     async fn ask(&self, rename: Rename) -> Result<()> {
         let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await.map(drop);
         match outcome {
@@ -193,7 +206,8 @@ impl Client {
         (to_dir, to): (Id, &Name),
         mode: RenameMode,
     ) -> Result<()> {
-        let turn = Turn { client: self, dir: to_dir, name: to, is_kept: AtomicBool::new(false) };
+        let (is_kept, prepared) = Default::default();
+        let turn = Turn { client: self, dir: to_dir, name: to, is_kept, prepared };
         if mode != RenameMode::Exchange
             && from_dir == to_dir
             && self.cached_name(to_dir, to).is_none()
@@ -203,7 +217,7 @@ impl Client {
             // nearly always is, so it is quicker to be refused now and then than to ask each time.
             let rename = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));
             let attempt = async {
-                self.prepare_to_publish(entry.id, from_dir).await?;
+                turn.prepare(0, entry.id, from_dir).await?;
                 turn.ask(rename).await
             };
             match attempt.await {
@@ -223,7 +237,7 @@ impl Client {
         let (to_dir, to) = (turn.dir, turn.name);
         let source = async {
             let entry = self.lookup(from_dir, from).await?.value.ok_or(Refusal::NotFound)?;
-            self.prepare_to_publish(entry.id, from_dir).await.map(|()| entry)
+            turn.prepare(0, entry.id, from_dir).await.map(|()| entry)
         };
         let (entry, replaced) = futures::future::join(source, self.lookup(to_dir, to)).await;
         let (entry, replaced) = (entry?, replaced?.value);
@@ -254,7 +268,7 @@ impl Client {
             return Ok(if unchanged { verdict } else { Err(Refusal::Raced) }?);
         }
         if let Some(other) = replaced.filter(|_| exchange) {
-            self.prepare_to_publish(other.id, to_dir).await?;
+            turn.prepare(1, other.id, to_dir).await?;
         }
         let into_sticky = replaced.is_some() && self.finds_sticky(to_dir).await?;
         let plain = Rename::plain((from_dir, from.clone()), entry, (to_dir, to.clone()));

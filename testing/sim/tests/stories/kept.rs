@@ -306,6 +306,27 @@ fn the_rename_of_a_directory_does_not_wait_for_a_slow_upload_elsewhere() {
 }
 
 #[test]
+fn nor_does_it_wait_again_after_it_has_lost_a_race() {
+    tell(async |stage| {
+        let ((writer, file), rival) = (stage.writer(), stage.cluster.client());
+        writer.create(stage.shot, &name("take"), Kind::Directory).await.unwrap();
+        rival.create(stage.shot, &name("other"), Kind::Directory).await.unwrap();
+        let ways = vec![(writer.machine(), Machine::Store)];
+        let cut = stage.cluster.cut("fault: cut from store", Victim::Client(writer.number), ways);
+        file.write(0..40).await.unwrap();
+        let (from, to) = ((stage.shot, name("take")), (stage.shot, name("last")));
+        let rename = async { writer.rename(from, to, RenameMode::Replace).await.unwrap() };
+        let race = async {
+            sleep(READ_LEASE / 64).await;
+            rival.create(stage.shot, &name("last"), Kind::Directory).await.unwrap();
+        };
+        let (took, ()) = futures::join!(timed(rename), race);
+        assert!(took < READ_LEASE / 8, "{took:?}");
+        cut.heal();
+    });
+}
+
+#[test]
 fn a_client_with_many_kept_files_tries_one_block_at_a_time_and_then_stores_them_all() {
     tell(async |stage| {
         let (writer, mut files) = (stage.cluster.client(), Vec::new());
