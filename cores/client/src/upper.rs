@@ -34,6 +34,15 @@ struct Acknowledgement {
     has_said_storing: bool,
 }
 
+/// Whether a revocation of `cap` must wait until `caps` have been forgotten.
+fn concerns(cap: Cap, caps: &BTreeSet<Cap>) -> bool {
+    match cap {
+        Cap::Home(home) => caps.iter().any(|cap| cap.home() == home),
+        Cap::Times(dir) => caps.contains(&Cap::Inode(dir)),
+        Cap::Name(..) | Cap::Inode(_) => caps.contains(&cap),
+    }
+}
+
 impl Acknowledgement {
     /// Says as much as is true by now. Returns whether that was all.
     fn send(&mut self, turn: &mut Turn, storing: &BTreeMap<Id, usize>) -> bool {
@@ -69,14 +78,22 @@ impl Upper {
         }
     }
 
+    /// Gives a part of what is being forgotten under `number` a number of its own.
+    pub fn set_apart(&mut self, number: u64, part: &[Stale]) -> u64 {
+        let part = BTreeSet::from_iter(part.iter().map(Stale::cap));
+        let rest = self.forgetting.get_mut(&number).expect("it is being forgotten");
+        rest.retain(|cap| !part.contains(cap));
+        self.last += 1;
+        for waiting in self.acknowledgements.iter_mut().filter(|it| it.after.contains(&number)) {
+            waiting.after.extend(concerns(waiting.cap, &part).then_some(self.last));
+        }
+        self.forgetting.insert(self.last, part);
+        self.last
+    }
+
     /// We may have dropped it earlier, for want of room, and the upper cache not yet.
     pub fn acknowledge(&mut self, turn: &mut Turn, link: LinkId, revocation: u64, cap: Cap) {
-        let concerns = |caps: &BTreeSet<Cap>| match cap {
-            Cap::Home(home) => caps.iter().any(|cap| cap.home() == home),
-            Cap::Times(dir) => caps.contains(&Cap::Inode(dir)),
-            Cap::Name(..) | Cap::Inode(_) => caps.contains(&cap),
-        };
-        let unfinished = self.forgetting.iter().filter(|(_, caps)| concerns(caps));
+        let unfinished = self.forgetting.iter().filter(|(_, caps)| concerns(cap, caps));
         let after = unfinished.map(|(number, _)| *number).collect();
         let mut due = Acknowledgement { link, revocation, cap, after, has_said_storing: false };
         if !due.send(turn, &self.storing) && self.acknowledgements.len() < ACKNOWLEDGEMENTS_MAX {

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
-use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Ticket};
+use baton_client_core::{Answer, Config, Core, Effect, LinkId, Moment, Stale, Ticket};
 use baton_net::problems::{self, Report};
 use baton_protocol::message::{Rights, ToShard};
 use baton_protocol::{Id, Op, Outcome, SessionId, Tick};
@@ -286,22 +286,14 @@ impl Driver {
                     asked.into_iter().for_each(|it| driver.with(|core| core.caught_up(id, it)));
                 }));
             }
-            Effect::Forget { number, stale } => {
-                let driver = self.clone();
-                let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
-                self.host.spawn(Box::pin(async move {
-                    let storing = OptionFuture::from(forgetting).await.unwrap_or_default();
-                    driver.with(|core| {
-                        storing.iter().for_each(|it| core.begin_storing(it.file));
-                        core.forgotten(number);
-                    });
-                    for Storing { file, dropped } in storing {
-                        let ender = driver.clone();
-                        let ended =
-                            dropped.map(move |()| ender.with(|core| core.end_storing(file)));
-                        driver.host.spawn(ended.boxed());
+            Effect::Forget { number, mut stale } => {
+                if let Some(upper) = self.options.upper_cache.as_ref().filter(|_| stale.len() > 1) {
+                    let slow = Vec::from_iter(stale.extract_if(.., |it| upper.lingers(it)));
+                    if !slow.is_empty() {
+                        self.forget(state.core.forget_apart(number, &slow), slow);
                     }
-                }));
+                }
+                self.forget(number, stale);
             }
             Effect::Expired => {
                 tracing::warn!(
@@ -343,6 +335,23 @@ impl Driver {
                 }
             }
         }
+    }
+
+    fn forget(self: &Arc<Self>, number: u64, stale: Vec<Stale>) {
+        let driver = self.clone();
+        let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
+        self.host.spawn(Box::pin(async move {
+            let storing = OptionFuture::from(forgetting).await.unwrap_or_default();
+            driver.with(|core| {
+                storing.iter().for_each(|it| core.begin_storing(it.file));
+                core.forgotten(number);
+            });
+            for Storing { file, dropped } in storing {
+                let ender = driver.clone();
+                let ended = dropped.map(move |()| ender.with(|core| core.end_storing(file)));
+                driver.host.spawn(ended.boxed());
+            }
+        }));
     }
 
     async fn keep_time(self: Arc<Self>) {

@@ -4,7 +4,7 @@
 //! bounded, and is revoked when it leaves that cache.
 
 use baton_client_core::Stale;
-use baton_protocol::{Entry, Kind, Name, Tick};
+use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
 use super::{Ledger, Naming, Node};
 use crate::gate::{Doubt, Gate, Life};
@@ -87,10 +87,14 @@ impl Ledger {
         self.each(&[dir], |_, dir| dir.unrest.jam(now));
     }
 
+    /// Whether a revocation of the name would have to wait for it to time out.
+    pub fn is_loose(&self, dir: Id, name: &Name, now: Tick) -> bool {
+        self.node(dir).and_then(|dir| self.gate(dir)).is_some_and(|it| it.loose_until(name) > now)
+    }
+
     pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall, now: Tick) {
         let (doubt, is_directory) = (self.next_doubt(), self.places.occupant(place).is_some());
         self.each(&[place.0], |node, dir| {
-            dir.unrest.name_changed(&place.1, now);
             let Some(gate) = &mut dir.gate else { return };
             gate.doubt(&place.1, doubt);
             let loose_until = gate.loose_until(&place.1);

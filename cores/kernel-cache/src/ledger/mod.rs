@@ -395,6 +395,8 @@ impl Ledger {
     /// revocation of the same thing cannot be acknowledged while the first is still at work.
     pub fn revoke(&mut self, stale: Vec<Stale>, now: Tick) -> Recall {
         let mut recall = Recall::default();
+        // Names that go together have not changed. The client has dropped whole directories.
+        let is_change = stale.iter().filter(|it| matches!(it, Stale::Name(..))).count() == 1;
         for subject in stale {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
@@ -402,6 +404,9 @@ impl Ledger {
                 known.unrest.changed_by_others(now);
                 match &subject {
                     Stale::Name(_, name) => {
+                        if is_change {
+                            known.unrest.name_changed(name, now);
+                        }
                         self.recall_name(&(node, name.clone()), &mut recall, now)
                     }
                     Stale::Inode(_) => {

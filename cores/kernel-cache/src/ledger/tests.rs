@@ -93,6 +93,7 @@ fn a_revalidation_gets_no_timeout_that_a_notice_would_have_to_end() {
     let mut short = ledger(Naming::Short);
     look_up(&mut short, "d", directory(2));
     assert_eq!(look_up(&mut short, "d", directory(2)).name_timeout, NAME_TIMEOUT);
+    assert_eq!(["d", "e"].map(|it| short.is_loose(Id::ROOT, &name(it), NOW)), [true, false]);
     assert_eq!(revoke(&mut short, "d").loose_until, NOW + NAME_LEASE);
 }
 
@@ -123,6 +124,7 @@ fn a_directory_that_is_made_and_then_renamed_does_not_wait_for_its_own_name() {
 fn a_name_that_has_changed_lately_is_loose_only_while_it_is_very_busy() {
     let (mut ledger, later) = (ledger(Naming::Short), |seconds| NOW + Duration::from_secs(seconds));
     revoke(&mut ledger, "theirs");
+    ledger.revoke(["calm", "other"].map(|it| Stale::Name(Id::ROOT, name(it))).into(), NOW);
     let (change, _) = ledger.begin_change(vec![(ROOT, name("new")), (ROOT, name("ours"))], NOW);
     ledger.end_change(change, NOW);
     let names = [("theirs", file(2)), ("ours", directory(3)), ("calm", directory(4))];

@@ -43,6 +43,10 @@ impl UpperCache for KernelCache {
         })
     }
 
+    fn lingers(&self, stale: &Stale) -> bool {
+        matches!(stale, Stale::Name(dir, name) if self.caches.ledger().is_loose(*dir, name, now()))
+    }
+
     fn expired(&self, generation: Generation) {
         self.arrivals.expired(generation);
     }
