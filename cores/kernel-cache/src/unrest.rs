@@ -47,6 +47,10 @@ impl Unrest {
         self.restless.iter().any(|(hash, until)| now < *until && *hash == wanted)
     }
 
+    pub fn has_restless_names(&self, now: Tick) -> bool {
+        self.restless.last().is_some_and(|(_, until)| now < *until)
+    }
+
     pub fn jam(&mut self, now: Tick) {
         self.jammed_until = now + JAMMED_FOR;
     }

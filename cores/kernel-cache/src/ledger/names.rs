@@ -268,10 +268,13 @@ impl Ledger {
         }
         // A loose name saves a few requests, and costs its next change most of a second. A rename
         // between shards waits even for the one that its own lookup was given.
-        let is_wanted = match is_directory {
-            _ if asked < HOT_AMID_CHANGES && known.unrest.is_restless(&found.name, now) => false,
-            true => is_hot || !is_unsettled,
-            false => is_hot && !known.unrest.is_others_to_change(now),
+        let (unrest, is_very_hot) = (&known.unrest, asked >= HOT_AMID_CHANGES);
+        let is_wanted = match (is_directory, unrest.has_restless_names(now)) {
+            (true, true) => is_very_hot || is_hot && !unrest.is_restless(&found.name, now),
+            (true, false) => is_hot || !is_unsettled,
+            (false, _) if unrest.is_others_to_change(now) => false,
+            (false, true) => is_very_hot,
+            (false, false) => is_hot,
         };
         let gate = known.gate.as_ref();
         // A rename that the kernel has yet to take in would carry the timeout to another name.

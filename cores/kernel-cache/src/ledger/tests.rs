@@ -121,18 +121,23 @@ fn a_directory_that_is_made_and_then_renamed_does_not_wait_for_its_own_name() {
 }
 
 #[test]
-fn a_name_that_has_changed_lately_is_loose_only_while_it_is_very_busy() {
+fn where_names_have_changed_lately_only_busy_ones_are_loose() {
     let (mut ledger, later) = (ledger(Naming::Short), |seconds| NOW + Duration::from_secs(seconds));
     revoke(&mut ledger, "theirs");
     ledger.revoke(["calm", "other"].map(|it| Stale::Name(Id::ROOT, name(it))).into(), NOW);
     let (change, _) = ledger.begin_change(vec![(ROOT, name("new")), (ROOT, name("ours"))], NOW);
     ledger.end_change(change, NOW);
-    let names = [("theirs", file(2)), ("ours", directory(3)), ("calm", directory(4))];
+    let names = [
+        ("theirs", directory(2)),
+        ("ours", directory(3)),
+        ("calm", directory(4)),
+        ("frame", file(5)),
+    ];
     names.iter().for_each(|(text, entry)| _ = look_up(&mut ledger, text, *entry));
     let mut needed =
         |now| names.map(|(it, to)| revalidations_until_loose(&mut ledger, it, to, now));
-    assert_eq!(needed(later(30)), [16, 16, 1]);
-    assert_eq!(needed(later(61)), [3, 1, 1]);
+    assert_eq!(needed(later(30)), [16, 16, 3, 16]);
+    assert_eq!(needed(later(61)), [1, 1, 1, 3]);
 }
 
 #[test]
