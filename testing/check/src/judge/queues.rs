@@ -78,21 +78,17 @@ impl<'h> Queues<'h> {
             let overtakes = op.call.only_reads() && op.begin + SECOND / 2 < begin;
             begin < op.end && (!overtakes || end - begin > 2 * SECOND)
         };
-        ahead.filter(is_ahead).chain(self.seen_behind_writes(op))
+        ahead.filter(is_ahead)
     }
 
-    /// For each slow write of the file, from when to when this read was seen to wait for its lock.
+    /// The spans in which this read was seen, again and again, to wait for the lock of a slow write.
     /// A synchronous write lets go of that before it ends, so the read may be the first to return.
-    fn seen_behind_writes(&self, op: &Op) -> impl Iterator<Item = Span> {
-        let writes = match op.call {
-            Call::Read(file, _) | Call::Tail(file, _) => self.writing.get(&(op.client(), file)),
-            _ => None,
-        };
-        let sightings = self.history.locked_out.get(&op.stamp);
-        writes.into_iter().flatten().filter_map(move |write| {
-            let mut seen = sightings?.iter().filter(|at| (write.begin..write.end).contains(at));
-            let first = seen.next()?;
-            Some((*first, *seen.next_back().unwrap_or(first)))
-        })
+    pub fn seen_behind_writes(&self, op: &Op) -> Vec<Span> {
+        let (Call::Read(file, _) | Call::Tail(file, _)) = op.call else { return Vec::new() };
+        let writes = || self.writing.get(&(op.client(), file)).into_iter().flatten();
+        let sightings = self.history.locked_out.get(&op.stamp).into_iter().flatten().copied();
+        let seen = sightings.filter(|at| writes().any(|it| (it.begin..it.end).contains(at)));
+        // The load looks every 50 ms, but the machine can stand still for half a second unnoticed.
+        seen.clone().zip(seen.skip(1)).filter(|(from, to)| to - from <= SECOND).collect()
     }
 }

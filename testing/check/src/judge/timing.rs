@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::footprint::Footprint;
-use super::queues::{Queues, steps_of};
+use super::queues::{Queues, Span, steps_of};
 use super::{Case, Verdict};
 use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
@@ -83,6 +83,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         // Those ahead are judged themselves, so only the time between and after them is this call's.
         // A kill ends a whole queue at once, and then only its first call has nobody ahead.
         let ahead = Vec::from_iter(queues.ahead_of(op));
+        let locked_out = &queues.seen_behind_writes(op);
         let waits = steps.iter().flat_map(|&(began, ended)| {
             let ahead = ahead.iter().filter_map(|&(from, to)| {
                 let died_together = ended == end && end < op.end && end <= to && from < began;
@@ -94,7 +95,8 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             breaks.into_iter().map(move |(to, next)| {
                 let since = from;
                 from = from.max(next);
-                Wait::new(case, op, since, to, silent)
+                let within = locked_out.iter().filter(|span| since <= span.0 && span.1 <= to);
+                Wait::new(case, op, since, to, silent).without(case, op, within)
             })
         });
         let worst = waits.max_by_key(|wait| wait.took as i64 - wait.bound as i64);
@@ -129,6 +131,13 @@ impl Wait {
         let (k, w) = (trouble.during(from, to).count().max(1) as Time, Time::from(silent_rival));
         let bound = unreachable + k * trouble.allowance + w * k * trouble.write_lease;
         Wait { took, bound, unreachable, k, w }
+    }
+
+    /// Leaves out spans of this wait that were not the file system's, unless U has them already.
+    fn without<'s>(self, case: &Case, op: &Op, spans: impl Iterator<Item = &'s Span>) -> Wait {
+        let beyond_u =
+            |&(from, to): &Span| to - from - Wait::new(case, op, from, to, false).unreachable;
+        Wait { took: self.took.saturating_sub(spans.map(beyond_u).sum()), ..self }
     }
 
     pub fn is_overdue(&self) -> bool {

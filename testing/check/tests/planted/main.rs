@@ -661,21 +661,30 @@ fn of_all_reads_only_a_copy_is_taken_on_trust_to_wait_behind_a_write_of_its_own_
 
 #[test]
 fn a_read_is_excused_only_while_it_is_seen_at_the_lock_that_a_write_of_its_own_mount_has() {
-    let reads = |(writer, write_ends), file, seen: &[u64]| {
+    let reads = |(writer, write_ends), file, seen: &[(u64, u64)]| {
         let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
         story.long(writer, 100, write_ends, Write(CELLS, 1..2), Done);
         let read = story.long(ANN, 200, 20_100, Read(file, 0), Absent);
-        story.lines.extend(seen.iter().map(|&when| Line::LockedOut(read, at(when))));
+        let seen = seen.iter().flat_map(|&(from, to)| (from..=to).step_by(100));
+        story.lines.extend(seen.map(|when| Line::LockedOut(read, at(when))));
         story.under(Effect::Killed(BOB), 50, 50)
     };
-    reads((ANN, 20_000), CELLS, &[800, 19_900]).is_lawful();
-    reads((ANN, 20_200), CELLS, &[800, 19_900]).is_lawful();
+    reads((ANN, 20_000), CELLS, &[(800, 19_900)]).is_lawful();
+    reads((ANN, 20_200), CELLS, &[(800, 19_900)]).is_lawful();
     reads((ANN, 20_000), CELLS, &[]).breaks(Promise::NoHang);
-    reads((ANN, 20_000), CELLS, &[800, 9000]).breaks(Promise::NoHang);
-    reads((ANN, 20_000), CELLS, &[9000, 19_900]).breaks(Promise::NoHang);
-    reads((ANN, 9000), CELLS, &[800, 8900, 19_900]).breaks(Promise::NoHang);
-    reads((CAT, 20_000), CELLS, &[800, 19_900]).breaks(Promise::NoHang);
-    reads((ANN, 20_000), File::Cut(0), &[800, 19_900]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), CELLS, &[(800, 9000)]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), CELLS, &[(9000, 19_900)]).breaks(Promise::NoHang);
+    reads((ANN, 9000), CELLS, &[(800, 19_900)]).breaks(Promise::NoHang);
+    reads((CAT, 20_000), CELLS, &[(800, 19_900)]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), File::Cut(0), &[(800, 19_900)]).breaks(Promise::NoHang);
+    // The time before, between and after the sightings is the read's own, and has one bound in all.
+    reads((ANN, 20_000), CELLS, &[(2000, 18_100)]).is_lawful();
+    reads((ANN, 20_000), CELLS, &[(2400, 18_100)]).breaks(Promise::NoHang);
+    reads((ANN, 20_000), CELLS, &[(800, 9000), (15_000, 19_900)]).breaks(Promise::NoHang);
+    // Time in an outage is not excused twice.
+    let in_outage = |until| reads((ANN, 20_000), CELLS, &[(800, until)]);
+    in_outage(13_000).under(Effect::Outage, 1000, 9000).is_lawful();
+    in_outage(9000).under(Effect::Outage, 1000, 9000).breaks(Promise::NoHang);
 }
 
 #[test]
