@@ -164,4 +164,9 @@ pub trait UpperCache: Send + Sync + 'static {
     /// The client is about to give a size that includes another client's kept writes. Reads that need
     /// them fail with `why`. Nobody will say so if they are lost, or if their writer falls silent.
     fn kept_elsewhere(&self, _file: Id, _why: &crate::Error) {}
+
+    /// The names by which the file was last reached, to tell a person when the servers cannot.
+    fn last_path(&self, _file: Id) -> Option<Vec<baton_protocol::Name>> {
+        None
+    }
 }

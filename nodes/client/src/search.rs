@@ -60,34 +60,51 @@ impl Client {
         for file in files.iter().filter(|file| !file.is_directory()) {
             by_home.entry(file.home()).or_default().insert(*file);
         }
-        let (mut places, mut elsewhere) = (Places::new(), BTreeSet::new());
+        let (mut places, mut elsewhere, mut nameless) =
+            (Places::new(), BTreeSet::new(), BTreeSet::new());
         for (home, born_there) in by_home {
             places.extend(self.names_in(home, born_there.clone()).await.unwrap_or_default());
             for file in born_there.into_iter().filter(|file| !places.contains_key(file)) {
-                if self.getattr(file).await.is_ok_and(|attr| attr.value.nlink > 0) {
-                    elsewhere.insert(file);
-                }
+                match self.getattr(file).await.map(|attr| attr.value.nlink) {
+                    Ok(1..) => elsewhere.insert(file),
+                    Ok(0) | Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {
+                        nameless.insert(file)
+                    }
+                    Err(_) => continue,
+                };
             }
         }
         places.extend(self.search(Id::ROOT, true, &elsewhere).await.unwrap_or_default().0);
         let mut paths = BTreeMap::new();
         for file in files {
-            paths.extend(self.path_of(file, &mut places).await.map(|path| (file, path)));
+            let names = match self.path_of(file, &mut places).await {
+                None if !nameless.contains(&file) => self.last_path(file),
+                names => names,
+            };
+            let names = names
+                .map(|it| it.into_iter().map(|it| OsStr::from_bytes(it.as_bytes()).to_owned()));
+            paths
+                .extend(names.map(|names| (file, ["/".into()].into_iter().chain(names).collect())));
         }
         paths
     }
 
+    /// A store that refuses can keep a directory from being listed.
+    fn last_path(&self, file: Id) -> Option<Vec<Name>> {
+        self.driver().options.upper_cache.as_ref()?.last_path(file)
+    }
+
     /// Climbs to the root, and adds the directories on the way to `places`.
-    async fn path_of(&self, mut id: Id, places: &mut Places) -> Option<PathBuf> {
+    async fn path_of(&self, mut id: Id, places: &mut Places) -> Option<Vec<Name>> {
         let mut names = Vec::new();
         while id != Id::ROOT && names.len() < ANCESTRY_MAX {
             if id.is_directory() && !places.contains_key(&id) {
                 places.extend(self.names_in(self.parent(id).await.ok()??, [id].into()).await.ok()?);
             }
             let (dir, name) = places.get(&id)?;
-            names.push(OsStr::from_bytes(name.as_bytes()).to_owned());
+            names.push(name.clone());
             id = *dir;
         }
-        (id == Id::ROOT).then(|| ["/".into()].into_iter().chain(names.into_iter().rev()).collect())
+        (id == Id::ROOT).then(|| names.into_iter().rev().collect())
     }
 }

@@ -219,6 +219,12 @@ impl Ledger {
         self.places.renamed(from, to, exchange);
     }
 
+    /// The path by which the kernel last found the inode. It may have been renamed since.
+    pub fn last_path(&self, node: NodeId) -> Option<Vec<Name>> {
+        let (dir, name) = self.nodes.get(&node)?.found_by.clone()?;
+        Some(self.path(dir)?.into_iter().chain([name]).collect())
+    }
+
     /// The names by which the kernel reaches the directory from the root, if we know them.
     pub fn path(&self, dir: NodeId) -> Option<Vec<Name>> {
         let places = Vec::from_iter(self.places.ancestry(dir));

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client_core::{Attr, Generation, Leased, Stale};
-use baton_protocol::{Entry, Id, Ino, Inode, Kind, NameHash, Tick, acl};
+use baton_protocol::{Entry, Id, Ino, Inode, Kind, Tick, acl};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -26,7 +26,7 @@ use crate::errands::Errands;
 use crate::gate::{Doubt, Gate};
 use crate::node_id::NodeId;
 use crate::pages::Pages;
-use crate::places::Places;
+use crate::places::{Place, Places};
 use crate::recall::Recall;
 use crate::renewal::Renewal;
 use crate::timing::MARGIN;
@@ -52,7 +52,7 @@ struct Node {
     id: Id,
     kind: Kind,
     /// The name by which the kernel was last told of it.
-    found_by: Option<(NodeId, NameHash)>,
+    found_by: Option<Place>,
     /// The directory of that name, or the one into which the kernel has renamed it since.
     found_in: Option<NodeId>,
     /// Entries sent, less those forgotten.

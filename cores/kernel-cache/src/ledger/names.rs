@@ -109,8 +109,9 @@ impl Ledger {
         }
         let node = self.remember(entry.value, &attr.value);
         let known = self.nodes.get_mut(&node).expect("it has just been remembered");
-        let (is_new, by) = (known.lookups == 1, Some((dir, name.hashed())));
-        let is_found_as_before = std::mem::replace(&mut known.found_by, by) == by;
+        let is_new = known.lookups == 1;
+        let is_found_as_before =
+            known.found_by.replace(place.clone()).is_some_and(|it| it == place);
         known.found_in = Some(dir);
         if is_directory && occasion == Occasion::Change {
             known.unrest.changed_by_us(now);

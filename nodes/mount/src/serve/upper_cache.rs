@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use baton_client::{Error, Generation, Stale, Storing, UpperCache};
 use baton_net::clock::tick as now;
-use baton_protocol::Id;
+use baton_protocol::{Id, Name};
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::FileSystem;
@@ -45,6 +45,11 @@ impl UpperCache for KernelCache {
 
     fn lingers(&self, stale: &Stale) -> bool {
         matches!(stale, Stale::Name(dir, name) if self.caches.ledger().is_loose(*dir, name, now()))
+    }
+
+    fn last_path(&self, id: Id) -> Option<Vec<Name>> {
+        let ledger = self.caches.ledger();
+        ledger.last_path(ledger.node(id)?)
     }
 
     fn expired(&self, generation: Generation) {

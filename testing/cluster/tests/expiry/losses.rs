@@ -381,6 +381,30 @@ fn fsck_does_not_take_a_file_with_kept_writes_for_one_without_a_name() {
 }
 
 #[test]
+fn an_unmount_names_a_file_whose_directory_cannot_be_listed() {
+    let (_turn, disk) = (turn(), Disk::new(96));
+    let cluster =
+        Cluster::builder().mounts(1).option("--store", disk.path().to_str().unwrap()).start();
+    let shot = cluster.mount(0).join("shot");
+    fs::create_dir(&shot).unwrap();
+    cluster.move_to("/shot", "server-1");
+    let file = read_write(&shot.join("frame"));
+    file.write_all_at(b"stored", 0).and(file.sync_all()).unwrap();
+    let logs = [0, 1, 2].map(|shard| disk.path().join(format!("log/{shard}")));
+    let chattr =
+        |flag| assert!(Command::new("chattr").arg(flag).args(&logs).status().unwrap().success());
+    chattr("+i");
+    file.write_all_at(b"kept", 0).unwrap();
+    drop(file);
+    // No other server can take its shard over.
+    cluster.kill("server-1");
+    cluster.terminate("mount-0");
+    chattr("-i");
+    let log = cluster.log("mount-0");
+    assert!(log.contains("/shot/frame were not stored"), "{log}");
+}
+
+#[test]
 fn an_unmount_names_what_it_could_not_store() {
     let (_turn, disk) = (turn(), Disk::new(96));
     let (cluster, here, there) = on(&disk);
