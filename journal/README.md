@@ -21,6 +21,7 @@ An entry tells what was so when it was written, and older entries use older name
 | [Moving under load](moving-under-load.md) | Where a busy subtree's pause goes |
 | [Takeover](takeover.md) | Who takes a dead server's shard; resignation; overload |
 | [The time bound](time-bound.md) | The timers that made calls late, and that we had blamed on load |
+| [Where a rename's time goes](slow-renames.md) | The queue for Linux's rename lock, and the names that were not worth caching |
 | [A slow failover](slow-failover.md) | The search for one `fsync` of 5.2 s, and a frozen client in a shared dialer |
 | [Bounded work](bounded-work.md) | A budget for every turn, a limit for every record, and truncating ten million extents at once |
 | [Flow control](flow-control.md) | Windows in bytes, and requests that wait outside them |
