@@ -81,6 +81,12 @@ The holds cost less than we feared, because a hold lasts until the file is close
 and each later one 3. So each reader costs one change at the first revocation and one when it closes, and a renewal every quarter of a write lease.
 Each sync also asks each reader to catch up. `baton bench fanout` shows none of this with library clients, which have no kernel and take no such hold.
 
+### An outage
+The check once saw `sendfile` and `copy_file_range` miss appends that had been buffered at the start of a 75 s stall of the store. We had promised such readers two seconds, with no word of outages.
+A read at the size that the kernel believes sends no request, so only a greater size can make it wait, and during an outage nobody can tell us one.
+We could invent one whenever a lease lapses. But the kernel may ignore the short read that takes it back, and then shows zeros. For kept writes we fail that read instead, and the same here would give `SIGBUS`
+to mappings of unchanged files after every takeover. So the promise now leaves outages out. We made the judge agree, and took that back: it is a narrower promise and not a mended test, so a run can still fail for it.
+
 ## Requests that hide what they mean
 **The rollback.** When an asynchronous write beyond `i_size` fails, `fuse_do_truncate` sets the size to `i_size`. Our first idea was to
 know it by its missing mtime, but `ftruncate` sends none either. The second was to ignore a truncate that follows a failed write. But

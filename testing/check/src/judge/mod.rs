@@ -27,7 +27,7 @@ mod unstored;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::history::{Call, Effect, History, Op, Reply, SECOND, Time};
+use crate::history::{Call, History, Op, Reply, SECOND, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
@@ -93,18 +93,9 @@ struct Case<'h> {
 
 impl<'h> Case<'h> {
     /// A read must see what was due before this moment, and all that was synced before it began.
-    /// Only one that Linux answers without asking the mount may lag behind unsynced writes. The time of
-    /// an outage does not count towards that, since no write can then leave its mount.
+    /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
     fn horizon(&self, read: &Op) -> Time {
-        let mut horizon = read.begin;
-        while self.history.is_unasked(read) {
-            let outage =
-                self.trouble.time_under(horizon, read.begin, |it| it.effect == Effect::Outage);
-            if std::mem::replace(&mut horizon, read.begin - UNASKED_LAG - outage) == horizon {
-                break;
-            }
-        }
-        horizon
+        read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 }
     }
 
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.

@@ -630,8 +630,6 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
         };
         splices(&story, 2500).is_lawful();
         splices(&story, 2700).breaks(Promise::Coherent);
-        splices(&story, 8500).under(Effect::Outage, 200, 6200).is_lawful();
-        splices(&story, 8700).under(Effect::Outage, 200, 6200).breaks(Promise::Coherent);
         let synced = splices(&story.and(ANN, 110, SyncAll, Done), 120);
         synced.breaks(Promise::Fresh);
         synced.under(Effect::Takeover, 0, 900).breaks(Promise::Fresh);
