@@ -41,6 +41,8 @@ struct Turn<'a> {
     client: &'a Client,
     dir: Id,
     name: &'a Name,
+    /// An exchange replaces its first name too, and may lose the race for either.
+    exchanged: Option<(Id, &'a Name)>,
     is_kept: AtomicBool,
     /// The last directory that an attempt has prepared to publish, from each of the two names.
     prepared: Mutex<[Option<Id>; 2]>,
@@ -57,14 +59,19 @@ impl Turn<'_> {
         Ok(())
     }
 
+    fn names(&self) -> impl Iterator<Item = (Id, Name)> {
+        let names = [(self.dir, self.name)].into_iter().chain(self.exchanged);
+        names.map(|(dir, name)| (dir, name.clone()))
+    }
+
     async fn ask(&self, rename: Rename) -> Result<()> {
         let outcome = self.client.change_names(Op::Rename(Box::new(rename))).await.map(drop);
         match outcome {
             Ok(()) => self.is_kept.store(false, Relaxed),
             Err(Error::Refused(Refusal::Raced)) => {
                 self.is_kept.store(true, Relaxed);
-                let (dir, name) = (self.dir, self.name.clone());
-                self.client.driver().ask(Op::AwaitTurn { dir, name }).await?;
+                let wait = |(dir, name)| self.client.driver().ask(Op::AwaitTurn { dir, name });
+                futures::future::try_join_all(self.names().map(wait)).await?;
             }
             Err(_) => {}
         }
@@ -75,8 +82,10 @@ impl Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         if self.is_kept.load(Relaxed) {
-            let forgo = Op::Forgo { dir: self.dir, name: self.name.clone() };
-            drop(self.client.driver().begin(|core, ticket| core.call(ticket, forgo)));
+            for (dir, name) in self.names() {
+                let forgo = Op::Forgo { dir, name };
+                drop(self.client.driver().begin(|core, ticket| core.call(ticket, forgo)));
+            }
         }
     }
 }
@@ -207,7 +216,8 @@ impl Client {
         mode: RenameMode,
     ) -> Result<()> {
         let (is_kept, prepared) = Default::default();
-        let turn = Turn { client: self, dir: to_dir, name: to, is_kept, prepared };
+        let exchanged = (mode == RenameMode::Exchange).then_some((from_dir, from));
+        let turn = Turn { client: self, dir: to_dir, name: to, exchanged, is_kept, prepared };
         if mode != RenameMode::Exchange
             && from_dir == to_dir
             && self.cached_name(to_dir, to).is_none()

@@ -39,3 +39,23 @@ fn losers_do_not_crowd_out_the_rename_whose_turn_it_is() {
 fn a_turn_lasts_as_long_as_the_store_needs() {
     each_publishes_within(secs(15), 5, ms(80));
 }
+
+#[test]
+fn an_exchange_awaits_its_turn_for_its_first_name_too() {
+    tell(async move |stage| {
+        let (drafts, shot, until) = (stage.anchors[1], stage.anchors[2], now() + secs(8));
+        stage.cluster.client().create(shot, &name("latest"), Kind::File).await.unwrap();
+        let slow = stage.cluster.unsettle_store(Weather::calm(ms(6)));
+        let publishers = (0..12).map(|_| stage.cluster.client()).map(async |client| {
+            let draft = name(&format!("draft{}", client.number));
+            client.create(drafts, &draft, Kind::File).await.unwrap();
+            while now() < until {
+                let (from, to) = ((shot, name("latest")), (drafts, draft.clone()));
+                let exchanged = within(secs(2), client.rename(from, to, RenameMode::Exchange));
+                assert_eq!(exchanged.await, Some(Ok(())));
+            }
+        });
+        join_all(publishers).await;
+        slow.heal();
+    });
+}
