@@ -16,7 +16,7 @@ spent 117 s in renames in a run of 30 s. So the median is a queue for that lock,
 | Another mount's loose name, for what is replaced again and again | The shards' waits for a revocation ended after up to 0.9 s | For a minute, a name that has changed must be asked for 16 times, and so must the files beside it |
 | A loose name that it had nothing to do with. A client sometimes drops a whole subtree that moves, and acknowledged no revocation there before its kernel had forgotten all of it | Recalls of up to 118 inodes lasted exactly as long as one name | Loose names are forgotten apart from the rest |
 | Its client's writes elsewhere, for 0.5 s in every attempt, which was time enough to lose the next race too | One directory's rename took 5 s, and others of that client about 0.5 or 1 s | It waits once, and starts to look for the files below it after 0.125 s |
-| A turn that it never awaited. An exchange waits only for its second name, so if the first is contested it comes back with a stale view | One lost five races in a row, in 4 s | Open when this was written. The remedy is to await both names |
+| A turn that it never awaited. An exchange waits only for its second name, so if the first is contested it comes back with a stale view | One lost five races in a row, in 4 s | It now awaits both names |
 
 We weighed two other cures for the first row, and built neither. A transaction could spare its own client, as a change on one shard does. That would also save
 round trips, but the logged transaction would have to say what the client has given up, and it outlives the request. Or the mount could acknowledge at once, behind its shut gate.
