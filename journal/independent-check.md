@@ -404,3 +404,43 @@ looks at where a slow read's thread sleeps, and the judge leaves out only the ti
 
 We first took the plain read for one with `O_DIRECT`. It was not: the mount itself has a descriptor bypass the page cache if the file is contended when it is opened.
 And we first blamed `msync` for the `syncfs`, but starving that held up nobody.
+
+## Four runs on 22 cores
+These are all the full runs since those two. Each had the default seed, its stores in memory, and 22 cores for its five clusters, at a load of about 270 where we looked. Builds and other tests used the other ten cores.
+The first also shared its own with emulated kernels and builds, and the second for a minute with two more clusters. Fixes came between each run and the next.
+
+| | 9ed3268 | e9759d2 | 0d36ac0 | 2be49d7 |
+|---|---:|---:|---:|---:|
+| Calls | 11,897,916 | 15,084,911 | 15,132,353 | 12,815,308 |
+| Moves, under 245 faults | 4,696 | 5,690 | 5,704 | 5,096 |
+| **Rounds that failed, of 23** | **5** | **5** | **2** | **1** |
+| Late: bounded, no hang, prompt names | 2, 5, 2 | 0, 5, 1 | 0, 0, 0 | 0, 0, 0 |
+| Other answers condemned | 0 | 77 | 188 | 1 |
+| Longest wait with no fault, queues included | 5.32 s | 5.02 s | 2.62 s | 3.55 s |
+
+| Run | What happened | Whose fault | Since |
+|---|---|---|---|
+| 1, 2 | Late reads and listings, and a `syncfs` | [See above](#reads-that-waited-on-their-own-mount) | |
+| 1 | Two changes of names took 4.0 and 4.3 s, behind their mount's rename | The judge's | It compares steps with steps (0d36ac0) |
+| 1, 2 | On RADOS, a call and a sync took 4.7 s. A call took 4.0006 s after a power cut, in which RADOS stalled for 0.8 s | Not traced | |
+| 2 | A library client's rename of a directory took 5.0 s with no fault | [Ours](slow-renames.md) | Fixed in 9142bc0 |
+| 2 | A lock was refused 77 times after its holder had died, 3 ms after its mount | The judge's. It took that death for an answer of the file system's | The lock may last its lease (4786dd8) |
+| 3 | An unmount on a full store named two lost files only by their ids, so 186 reads lacked writes for which it had vouched | Ours. It looked for their paths by listing directories, which can fail just then | Fixed in 9f6d06c, unless the kernel has forgotten the name too |
+| 3 | Just after a stall of 75 s, `sendfile` and `copy_file_range` missed unsynced appends from its start | [Ours](old-sizes.md#an-outage) | **Not fixed.** The promise was narrowed and the judge was not, so any run can fail for it |
+| 4 | `copy_file_range` missed an unsynced append from just before four of the five servers were killed. It began 2.6 s later, inside that outage | The same | Not fixed |
+
+In none of the four was a synced write lost or missed, and no real program found fault. In the last, the call that came closest to its bound took 3.51 s of 4, and no `fsync` took over 2.6 s
+when one server was killed, paused or cut off. The longest change then took 4.37 s, which includes its wait behind others of the same mount.
+
+### A second review of changed tests
+Somebody who had written neither the product nor its tests read every change to the judge and the check's load from 722e871 to 2be49d7, and the changes to other tests that had been reported. Two did not stand.
+
+| Change | Verdict |
+|---|---|
+| A read is excused while it is seen at its inode's lock (1fb8d1e) | The old rule was wrong, but the new one was wider than its words. Two sightings excused all the time between them, and the time before and after had a bound each. Now sightings must be at most a second apart, and the rest has one bound (5c7dad0) |
+| Outages do not count towards the lag of `sendfile` and its like (7c14c65) | The judge had been right by the documents as they stood. Taken back in e3d42f0 |
+| Steps wait for steps (0d36ac0), each part of a listing is timed (6407e3d), and a death is no unlock once its mount is dead (4786dd8) | The old rules condemned what semantics.md allows. The new ones stand, though a step is still taken to hold any lock that its whole call might |
+| The dirty mapping has its own process (88ed9ed), and the check unmounts by the package's script (6367728) | Both stand, but each steps round something that a user can meet, and testing.md did not say so. It does now |
+| Two stories of hard links (bf1cdd0) | They follow a stricter rule, and each refusal still has one cause |
+
+The load also repeats an `ftruncate` after `EINTR` on one mount, and the judge lets a real program say anything while the store refuses. Neither was among [the listed concessions](../docs/testing.md#what-the-judge-concedes), and both are now.
