@@ -82,10 +82,16 @@ and each later one 3. So each reader costs one change at the first revocation an
 Each sync also asks each reader to catch up. `baton bench fanout` shows none of this with library clients, which have no kernel and take no such hold.
 
 ### An outage
-The check once saw `sendfile` and `copy_file_range` miss appends that had been buffered at the start of a 75 s stall of the store. We had promised such readers two seconds, with no word of outages.
-A read at the size that the kernel believes sends no request, so only a greater size can make it wait, and during an outage nobody can tell us one.
-We could invent one whenever a lease lapses. But the kernel may ignore the short read that takes it back, and then shows zeros. For kept writes we fail that read instead, and the same here would give `SIGBUS`
-to mappings of unchanged files after every takeover. So the promise now leaves outages out. We made the judge agree, and took that back: it is a narrower promise and not a mended test, so a run can still fail for it.
+The check saw `sendfile` and `copy_file_range` miss appends that had been buffered at the start of a 75 s stall of the store, and in the next run at the death of four servers of five. We had promised such readers
+two seconds, with no word of outages. We narrowed the promise and made the judge agree, and took the latter back: a narrower promise is not a mended test. None of these remedies is built yet.
+
+| Remedy | What it would leave |
+|---|---|
+| Raise the size before we answer a fetch or a copy, as a fetch for a mapping does already | It covers all three reads that were seen, since each waited for us. The old last page must go first, and another fetch may have it locked. A read at the very end sends no request, and stays short |
+| Also invent one more byte when the lease lapses, so that such a read asks and waits | The kernel may ignore the short read that takes the byte back, and would then show a zero, so we would have to see it shrink or fail the read. It is needed only for files that another mount is writing |
+| Only state the limit | It is that of a mount which is cut off, which the judge concedes |
+
+We first took all of it for forced by Linux. That is true at most of the read at the very end.
 
 ## Requests that hide what they mean
 **The rollback.** When an asynchronous write beyond `i_size` fails, `fuse_do_truncate` sets the size to `i_size`. Our first idea was to
