@@ -75,15 +75,23 @@ impl Trial {
     }
 }
 
+/// A success proves what the kernel can do. A failure may be a look at a bad moment, or another
+/// program's call that came in between.
+fn ever(succeeds: impl Fn() -> bool) -> bool {
+    (0..5).any(|_| succeeds())
+}
+
 impl Caches {
     /// Tries the kernel, and from then on gives it the longest names that both it and `allowed` permit.
     /// It blocks, and others must be serving requests.
     pub fn choose_naming(&self, allowed: Naming, sees_callers: bool) -> Naming {
-        let reads_stacks = sees_callers && self.stacks_show_who_has_the_lock();
+        let reads_stacks = sees_callers && ever(|| self.stacks_show_who_has_the_lock());
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         let naming = match allowed {
             _ if !self.notices_find_absent_names() => Naming::Loose,
-            Naming::Long if !(reads_stacks && self.stacks_show_who_waits()) => Naming::Short,
+            Naming::Long if !(reads_stacks && ever(|| self.stacks_show_who_waits())) => {
+                Naming::Short
+            }
             allowed => allowed,
         };
         self.ledger().set_naming(naming);
