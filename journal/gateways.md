@@ -95,6 +95,14 @@ We ran `scripts/bench --on dir --mounts 0 --tls on --gateways N night --clients 
 The store here is a directory in the page cache, which no hop over TLS can match. Gateways are meant to win where the store is the limit, and these runs do not show whether they do.
 We guessed that the textures were slow because the benchmark's clients shared one link to each gateway. Giving each its own links, as mounts have, changed nothing.
 
+We later ran `scripts/bench --on rados --tls on --gateways N night --tasks-per-second 15 --seconds 15` in turn, through four mounts, with a release build of 2be49d7 on a quiet machine.
+Each run had 375 tasks and no wrong answer. The ranges overlap, so a warm night on one machine shows no cost of gateways.
+
+| A task's wait, ms, in three runs | Direct | Two gateways |
+|---|---|---|
+| p50 | 55, 59, 56 | 60, 51, 53 |
+| p99 | 76, 82, 99 | 87, 67, 76 |
+
 ## Left open
 A request names its file, so a gateway can later check a credential against a part of the tree. Reads need no session, so a client could serve its neighbours by the same
 protocol, as one more tier of routes. Neither is built. [limits.md](../docs/limits.md#gateways) and [security.md](../docs/security.md#file-data) list what gateways do not prevent.
