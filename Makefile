@@ -32,6 +32,7 @@ lint:
 test: ## Install what is missing, and run every check
 	scripts/setup
 	$(MAKE) lint build
+	scripts/check-black-box --self-test
 	cargo test --locked --workspace --no-run
 	BATON_BINARY=$(abspath $(BATON)) \
 		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast
