@@ -36,4 +36,5 @@ test: ## Install what is missing, and run every check
 	cargo test --locked --workspace --no-run
 	BATON_BINARY=$(abspath $(BATON)) \
 		timeout --kill-after 30s 60m cargo test --locked --workspace --no-fail-fast
+	BATON=$(abspath $(BATON)) LIMIT=15m testing/cases/play
 	BATON_BINARY=$(abspath $(BATON)) LIMIT=15m scripts/test-kernels short

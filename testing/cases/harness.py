@@ -1,0 +1,288 @@
+"""Runs each case of a file against a cluster of its own, in a process of its own.
+
+A case returns None when all is well, and otherwise one line that says what went wrong.
+"""
+import contextlib, ctypes, errno, glob, mmap, os, random, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
+from concurrent.futures import ThreadPoolExecutor
+
+BATON = os.path.abspath(os.environ.get("BATON", "target/release/baton"))
+CASE_SECONDS = 420
+LOG_LINES_SHOWN = 15
+# Begins the verdict on a case that came to no answer of its own.
+BROKE = "it broke: "
+CLONE_NEWNS, MNT_DETACH, PR_SET_CHILD_SUBREAPER = 0x20000, 2, 36
+libc = ctypes.CDLL(None, use_errno=True)
+cases = {}
+
+
+def case(*up, small=None):
+    """`up` are flags of `baton up`. They may name {dir}, and {small}: a tmpfs of that size."""
+    def register(function):
+        cases[function.__name__] = (function, up, small)
+        return function
+    return register
+
+
+def fast():
+    """The flags that turn on every fast path which is not yet the default."""
+    up, mount = (subprocess.run([BATON, it, "--help"], capture_output=True, text=True).stdout for it in ("up", "mount"))
+    options = [it.replace("-", "_") for it in ("buffer-names", "long-names") if f"  --{it}" in mount]
+    return ["--tls", "--gateways", "2"] + ["--witnesses", "on"] * ("--witnesses" in up) + ["--mount-options", ",".join(options)] * bool(options)
+
+
+def run(*command, seconds=60):
+    try:
+        return subprocess.run(command, capture_output=True, timeout=seconds).returncode
+    except subprocess.TimeoutExpired:
+        return 124
+
+
+def error_of(function, *arguments):
+    """The name of the errno with which the call fails, or None."""
+    try:
+        function(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def put(path, data):
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+    try:
+        os.write(fd, data)
+        os.fsync(fd)
+    finally:
+        os.close(fd)
+
+
+def get(path):
+    with open(path, "rb") as file:
+        return file.read()
+
+
+def background(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def child(function, *arguments):
+    """A process that ends with this one."""
+    if not (pid := os.fork()):
+        libc.prctl(1, signal.SIGKILL)
+        try:
+            function(*arguments)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    return pid
+
+
+def timed(function, *arguments):
+    began = time.time()
+    function(*arguments)
+    return time.time() - began
+
+
+def sql(path, statements):
+    """What a new sqlite3 process prints, and whether it succeeded."""
+    ran = subprocess.run(["sqlite3", "-cmd", ".timeout 5000", path, statements], capture_output=True, text=True, timeout=90)
+    return (ran.stdout + ran.stderr).strip(), ran.returncode == 0
+
+
+def spin():
+    while True:
+        pass
+
+
+def busy_core(hogs):
+    core = random.choice(sorted(os.sched_getaffinity(0)))
+    for _ in range(hogs):
+        os.sched_setaffinity(child(spin), [core])
+    return core
+
+
+def demote(pid, core):
+    """As a scheduler does to a render that should use only spare time."""
+    os.sched_setaffinity(pid, [core])
+    os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+
+
+def uring(write, fd, address, length, offset):
+    """One read or write by io_uring. Returns its result."""
+    parameters = ctypes.create_string_buffer(120)
+    ring = libc.syscall(425, 1, parameters)
+    assert ring >= 0, "io_uring is off"
+    tail, cqes = struct.unpack_from("I", parameters, 44)[0], struct.unpack_from("I", parameters, 100)[0]
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
+        struct.pack_into("BBHiQQI", entry, 0, 23 if write else 22, 0, 0, fd, offset, address, length)
+        struct.pack_into("I", queues, tail, 1)
+        libc.syscall(426, ring, 1, 1, 1, None, ctypes.c_size_t(0))
+        result = struct.unpack_from("i", queues, cqes + 8)[0]
+    os.close(ring)
+    return result
+
+
+class Bystander:
+    """Appends to a file and syncs it, for ever."""
+
+    def __init__(self, path):
+        self.fd, self.worst, self.began = os.open(path, os.O_WRONLY | os.O_CREAT), 0, time.time()
+        background(self.work)
+
+    def work(self):
+        while True:
+            self.began = time.time()
+            os.write(self.fd, b"x")
+            os.fsync(self.fd)
+            self.worst = self.longest()
+            time.sleep(0.02)
+
+    def longest(self):
+        return max(self.worst, time.time() - self.began)
+
+
+class Cluster:
+    """Three servers, and mounts `a` and `b`."""
+
+    def __init__(self, folder):
+        self.dir, self.small = folder + "/cluster", folder + "/small"
+        self.a, self.b = self.dir + "/mnt/0", self.dir + "/mnt/1"
+
+    def baton(self, *arguments, seconds=60):
+        return run("env", "BATON_CLUSTER=" + self.dir, BATON, *arguments, seconds=seconds)
+
+    def pid(self, name):
+        return int(get(f"{self.dir}/run/{name}.pid"))
+
+    def is_running(self, name):
+        try:
+            return os.path.dirname(self.dir).encode() in get(f"/proc/{self.pid(name)}/cmdline")
+        except OSError:
+            return False
+
+    def signal(self, name, which):
+        os.kill(self.pid(name), which)
+
+    def expire(self, meanwhile=lambda: None):
+        """Freezes mount A past a write lease of 6 s, and wakes it."""
+        self.signal("mount-0", signal.SIGSTOP)
+        meanwhile()
+        time.sleep(9)
+        self.signal("mount-0", signal.SIGCONT)
+        time.sleep(2)
+
+    def fill(self):
+        """Something else takes all of the small store's room."""
+        run("dd", "if=/dev/zero", f"of={self.small}/filler", "bs=4k", "oflag=append", "conv=notrunc")
+
+    def free(self):
+        os.unlink(self.small + "/filler")
+        time.sleep(3)
+        put(self.a + "/there-is-room", b"x" * 5_000_000)
+
+    def crowd(self):
+        """Confines the cluster to four cores, and keeps those busy for as long as this process lives."""
+        cores, parent = sorted(os.sched_getaffinity(0))[-4:], os.getpid()
+        for path in glob.glob(self.dir + "/run/*.pid"):
+            run("taskset", "-a", "-p", "-c", ",".join(map(str, cores)), get(path).strip())
+        for _ in range(16):
+            if not os.fork():
+                os.sched_setaffinity(0, cores)
+                while os.getppid() == parent:
+                    pass
+                os._exit(0)
+        return cores
+
+    def destroy(self):
+        for path in glob.glob(self.dir + "/run/*.pid"):
+            if self.is_running(name := os.path.basename(path)[:-4]):
+                self.signal(name, signal.SIGKILL)
+        time.sleep(1)
+        for mount in glob.glob(self.dir + "/mnt/*") + [self.small]:
+            run("umount", "-l", mount)
+
+
+def play(name, folder):
+    """Runs the case in this process. What it returns goes into a file, so that no crash can pass for a symptom."""
+    function, up, small = cases[name]
+    cluster = Cluster(folder)
+    try:
+        if small:
+            os.mkdir(cluster.small)
+            subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + small, "none", cluster.small])
+        flags = [flag.format(dir=cluster.dir, small=cluster.small) for flag in up]
+        assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
+        verdict = function(cluster) or "ok"
+    except Exception as error:
+        traceback.print_exc()
+        verdict = f"{BROKE}{error!r}"
+    with open(folder + "/verdict", "w") as file:
+        print(verdict, file=file)
+    os._exit(0)
+
+
+def children():
+    return [int(pid) for path in glob.glob("/proc/self/task/*/children") for pid in get(path).split()]
+
+
+def reap():
+    """Collects the processes that have ended, and returns their pids."""
+    ended = []
+    with contextlib.suppress(ChildProcessError):
+        while pid := os.waitpid(-1, os.WNOHANG)[0]:
+            ended.append(pid)
+    return ended
+
+
+def end_descendants():
+    """Orphans become our children, so this reaches all that a case has started, and nothing else."""
+    deadline = time.time() + 30
+    while (left := children()) and time.time() < deadline:
+        for pid in left:
+            os.kill(pid, signal.SIGKILL)
+        time.sleep(0.05)
+        reap()
+
+
+def verdict_of(player, folder):
+    path, deadline = folder + "/verdict", time.time() + CASE_SECONDS
+    # A player that has answered may still be stuck in a call, until its mount is killed.
+    while time.time() < deadline:
+        has_ended = player in reap()
+        if os.path.exists(path) and (line := get(path).decode()).endswith("\n"):
+            return " ".join(line.split())
+        if has_ended:
+            return BROKE + "its process died"
+        time.sleep(0.05)
+    return f"{BROKE}no answer in {CASE_SECONDS} s"
+
+
+def judge(name):
+    """Plays the case in a mount namespace of its own, and leaves no process, mount or file behind."""
+    assert libc.unshare(CLONE_NEWNS) == 0 and run("mount", "--make-rprivate", "/") == 0, "the cases need root"
+    libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder = tempfile.mkdtemp(prefix="baton-")
+    try:
+        with open(folder + "/output", "w") as output:
+            player = subprocess.Popen([sys.executable, "-B", sys.argv[0], "--play", name, folder], stdout=output, stderr=output)
+        if (verdict := verdict_of(player.pid, folder)) != "ok":
+            for path in [folder + "/output", *sorted(glob.glob(folder + "/cluster/log/*.log"))]:
+                if os.path.isfile(path):
+                    lines = get(path).decode(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
+                    print(f"---- the end of {os.path.basename(path)}", *lines, sep="\n", file=sys.stderr, flush=True)
+    finally:
+        Cluster(folder).destroy()
+        end_descendants()
+        points = [line.split()[1] for line in get("/proc/self/mounts").decode().splitlines()]
+        for point in reversed([it for it in points if it.startswith(folder + "/")]):
+            libc.umount2(point.encode(), MNT_DETACH)
+        shutil.rmtree(folder, ignore_errors=True)
+    print(f"{name}: {verdict}", flush=True)
+    return verdict == "ok"
+
+
+def main():
+    if sys.argv[1:2] == ["--play"]:
+        play(*sys.argv[2:])
+    sys.exit(not all([judge(name) for name in sys.argv[1:] or cases]))
