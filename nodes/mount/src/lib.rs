@@ -18,6 +18,7 @@
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
 //! | `lacks` | what the operator is told about this kernel |
+//! | `threads` | the threads for calls that may wait for our own answers |
 //! | `handles`, `convert` | the kernel's numbers for open files, and its encodings |
 
 mod attrs;
@@ -34,6 +35,7 @@ mod names;
 mod options;
 mod serve;
 mod squash;
+mod threads;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -50,6 +52,7 @@ pub use crate::file_handles::HandleTable;
 use crate::files::Files;
 pub use crate::options::Options;
 use crate::serve::FileSystem;
+use crate::threads::Pool;
 
 /// Threads that read requests. None of them ever waits for the cluster.
 const READERS: usize = 4;
@@ -117,7 +120,7 @@ impl Mount {
     /// Takes the mount out of the namespace. Files that are open go on working.
     pub async fn unmount(&self) -> io::Result<()> {
         let mountpoint = self.mountpoint.clone();
-        tokio::task::spawn_blocking(move || baton_fuse::unmount(&mountpoint)).await?
+        Pool::Requests.run(move || baton_fuse::unmount(&mountpoint)).await?
     }
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.

@@ -20,6 +20,7 @@ use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
 pub use self::signals::{Listener, Signals, is_dying};
+use crate::threads::Pool;
 
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]
@@ -102,7 +103,7 @@ pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Result<Opti
     const PATIENCE: Duration = Duration::from_secs(10);
     let Some(call) = system_call(thread).await else { return Ok(None) };
     let lengths = piece.len() as u64 + 1..=at_most;
-    let read = tokio::task::spawn_blocking(move || bytes_of_write(thread, call, lengths));
+    let read = Pool::Callers.run(move || bytes_of_write(thread, call, lengths));
     let data = tokio::time::timeout(PATIENCE, read).await.map_err(|_| Errno::INTR)?;
     Ok(data.ok().flatten().filter(|data| data.starts_with(piece)).map(Bytes::from))
 }

@@ -7,10 +7,10 @@ use baton_kernel_cache::duties::{self, Driver, Position};
 use baton_kernel_cache::{Chore, Errand, Ledger};
 use baton_net::clock::tick as now;
 use baton_protocol::{Name, Tick};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Caches;
+use crate::threads::Pool;
 
 /// A notice for a name that nobody uses only waits for the lock.
 const NO_NAME: &[u8] = b".baton-no-name";
@@ -49,18 +49,21 @@ impl Driver for Caches {
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
         let kernel = self.kernel.clone();
-        let _ = spawn_blocking(move || {
-            for name in names.iter().map(Name::as_bytes).chain(names.is_empty().then_some(NO_NAME))
-            {
-                kernel.notify(Notice::Name(dir, name));
-            }
-        })
-        .await;
+        let _ = Pool::Locks
+            .run(move || {
+                for name in
+                    names.iter().map(Name::as_bytes).chain(names.is_empty().then_some(NO_NAME))
+                {
+                    kernel.notify(Notice::Name(dir, name));
+                }
+            })
+            .await;
     }
 
     async fn drop_name(&self, dir: NodeId, name: Name) {
         let kernel = self.kernel.clone();
-        let _ = spawn_blocking(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;
+        let _ =
+            Pool::Locks.run(move || kernel.notify(Notice::NameGone(dir, name.as_bytes()))).await;
     }
 
     async fn run(&self, errand: Errand) -> bool {

@@ -10,11 +10,11 @@ use baton_fuse::{Errno, NodeId, Visited};
 use baton_kernel_cache::Errand;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Caches;
 use crate::caller::stacks;
+use crate::threads::Pool;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
@@ -28,7 +28,7 @@ impl Caches {
     pub(super) async fn run_errand(self: &Arc<Self>, errand: Errand) -> bool {
         let (caches, running) = (self.clone(), Arc::new(Mutex::new(None)));
         let (is_expiry, thread) = (matches!(errand, Errand::Expire { .. }), running.clone());
-        let mut call = spawn_blocking(move || {
+        let mut call = Pool::Requests.run(move || {
             if !caches.ledger().errands().begin(this_thread()) {
                 return false;
             }

@@ -23,13 +23,13 @@ use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
 use crate::convert::Result;
+use crate::threads::Pool;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
@@ -138,7 +138,7 @@ impl Caches {
             let surplus = self.ledger().surplus(INODES_MAX, PRUNED_AT_ONCE);
             if !surplus.is_empty() {
                 let kernel = self.kernel.clone();
-                let _ = spawn_blocking(move || kernel.notify(Notice::Prune(&surplus))).await;
+                let _ = Pool::Locks.run(move || kernel.notify(Notice::Prune(&surplus))).await;
             }
         }
     }

@@ -10,11 +10,11 @@ use baton_kernel_cache::{MARGIN, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Caches;
 use crate::convert::Result;
+use crate::threads::Pool;
 
 /// How long a request waits for other mounts while it may be keeping this one from serving them.
 const MUTUAL_PATIENCE: Duration = Duration::from_millis(250);
@@ -81,12 +81,13 @@ impl Caches {
         send: impl FnOnce(&Caches) + Send + 'static,
     ) {
         let caches = self.clone();
-        let _ = spawn_blocking(move || {
-            caches.pages(node, Pages::start_notice);
-            send(&caches);
-            caches.pages(node, Pages::end_notice);
-        })
-        .await;
+        let _ = Pool::Pages
+            .run(move || {
+                caches.pages(node, Pages::start_notice);
+                send(&caches);
+                caches.pages(node, Pages::end_notice);
+            })
+            .await;
     }
 
     /// `version`, if given, is a data version that was current before this call.
@@ -110,7 +111,7 @@ impl Caches {
     /// does not. It misses those that the holder of the file's lock is holding back.
     pub async fn until_written_back(&self, node: NodeId) {
         if let Some(write_backs) = self.write_backs.clone() {
-            let _ = spawn_blocking(move || write_backs.wait_for(&[node].into())).await;
+            let _ = Pool::Pages.run(move || write_backs.wait_for(&[node].into())).await;
         }
     }
 
@@ -120,7 +121,7 @@ impl Caches {
         self.drop_pages(node, None).await;
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
-            let releasing = spawn_blocking(move || write_backs.wait_for_release(node));
+            let releasing = Pool::Pages.run(move || write_backs.wait_for_release(node));
             released = releasing.await.unwrap_or(Err(Errno::IO));
         }
         self.until_written_back(node).await;

@@ -8,11 +8,11 @@ use baton_fuse::{Errno, NodeId, Notice};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use futures::future::select;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Caches, LOCK_PATIENCE};
 use crate::convert;
+use crate::threads::Pool;
 
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
@@ -61,7 +61,7 @@ impl Caches {
             self.settled.notify_waiters();
         } else if self.size(node, Size::start_pass) {
             let caches = self.clone();
-            spawn_blocking(move || {
+            Pool::Locks.run(move || {
                 let probe = caches.inode_probe.as_ref();
                 let passed =
                     probe.is_some_and(|it| it.visit(node).and_then(|it| it.pass_lock()).is_ok());
@@ -111,7 +111,7 @@ impl Caches {
             Some(())
         };
         let was_found =
-            self.inode_probe.is_some() && matches!(spawn_blocking(look).await, Ok(Some(())));
+            self.inode_probe.is_some() && matches!(Pool::Looks.run(look).await, Ok(Some(())));
         self.hear_of_size(node, |size| size.looked_for(answer, was_found));
     }
 
@@ -209,7 +209,7 @@ impl Caches {
     async fn believes_at_least(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
         let caches = self.clone();
         let look = move || caches.inode_probe.as_ref()?.visit(node).ok()?.believed_size().ok();
-        matches!(spawn_blocking(look).await, Ok(Some(believed)) if believed >= size)
+        matches!(Pool::Looks.run(look).await, Ok(Some(believed)) if believed >= size)
     }
 
     fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {

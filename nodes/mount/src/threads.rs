@@ -1,0 +1,76 @@
+//! Threads for calls into the kernel that may wait for this mount's own answers.
+//!
+//! Such a call must never take a thread from the work that produces its answer. So none of them uses
+//! the runtime's blocking pool, which the block cache, a directory store and the resolver need. And each
+//! kind has a pool of its own, since the answer to one kind can take a call of another.
+
+use std::sync::OnceLock;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+
+#[derive(Clone, Copy)]
+pub enum Pool {
+    /// Waits for a locked or dirty page, and so for the answer to a read or a write.
+    Pages,
+    /// Waits for the lock of a directory or a file, and so for the answer to whoever has it.
+    Locks,
+    /// Makes requests of the mount, whose answers may have to drop pages or names first.
+    Requests,
+    /// Looks at what the kernel believes, on behalf of an answer that the others may wait for.
+    Looks,
+    /// Reads a caller's memory, which may be a mapping of one of our files.
+    Callers,
+}
+
+impl Pool {
+    /// Threads are started as they are needed. Further calls wait for their turn.
+    fn threads_max(self) -> usize {
+        match self {
+            Pool::Pages => 2048,
+            Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => 512,
+        }
+    }
+
+    /// The call goes on if the handle is dropped.
+    #[allow(clippy::disallowed_methods, reason = "this is what stands in for them")]
+    pub fn run<T: Send + 'static>(
+        self,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        static POOLS: [OnceLock<Runtime>; 5] = [const { OnceLock::new() }; 5];
+        let pool = POOLS[self as usize].get_or_init(|| {
+            let mut pool = Builder::new_current_thread();
+            pool.max_blocking_threads(self.threads_max()).thread_name("kernel-call");
+            pool.build().expect("it has no drivers, which could fail to start")
+        });
+        let runtime = Handle::current();
+        pool.spawn_blocking(move || {
+            let _context = runtime.enter();
+            call()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, RwLock};
+
+    use super::*;
+
+    #[tokio::test]
+    #[allow(clippy::disallowed_methods, clippy::await_holding_lock)]
+    async fn calls_that_wait_for_a_fetch_leave_it_a_thread_and_all_other_kinds_of_call_too() {
+        let page = Arc::new(RwLock::new(()));
+        let locked = page.write().unwrap();
+        let drop_page = |page: Arc<RwLock<()>>| Pool::Pages.run(move || drop(page.read()));
+        let drops: Vec<_> = (0..600).map(|_| drop_page(page.clone())).collect();
+
+        tokio::task::spawn_blocking(|| ()).await.unwrap();
+        for pool in [Pool::Locks, Pool::Requests, Pool::Looks, Pool::Callers] {
+            pool.run(|| ()).await.unwrap();
+        }
+        drop(locked);
+        futures::future::try_join_all(drops).await.unwrap();
+    }
+}
