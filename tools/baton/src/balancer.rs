@@ -27,6 +27,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         dialer.order(Order::BusyAbove(rate)).await?;
     }
     dialer.order(Order::Balancer(on)).await?;
-    println!("The balancer is {}.", if on { "on" } else { "off" });
+    say!("The balancer is {}.", if on { "on" } else { "off" });
     Ok(())
 }

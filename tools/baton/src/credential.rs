@@ -91,12 +91,12 @@ pub async fn run(Args { verb }: Args) -> anyhow::Result<()> {
             let role = (role, Identities { users, groups });
             let file = output.unwrap_or_else(|| format!("{name}.pem").into());
             issue(&*store.open().await?, &name, role, valid_for, &file).await?;
-            println!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
+            say!("Wrote {0}. Keep it secret, and use it with --credential {0}", file.display());
         }
         Verb::Revoke { store, name } => {
             let store = store.open().await?;
             let count = credentials::update(&*store, |authority| authority.revoke(&name)).await?;
-            println!("Revoked: {count}. If a holder has keys to the store, change those too.");
+            say!("Revoked: {count}. If a holder has keys to the store, change those too.");
         }
         Verb::List { store, output } => {
             let authority = credentials::read(&*store.open().await?).await?;

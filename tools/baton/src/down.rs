@@ -24,9 +24,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let gateways = local.gateways();
     servers.iter().chain(&gateways).chain(&mounts).for_each(|process| process.signal(Signal::CONT));
     if mounts.iter().any(Process::is_running) && !servers.iter().any(Process::is_running) {
-        eprintln!("Starting the servers, so that the mounts can sync.");
+        complain!("Starting the servers, so that the mounts can sync.");
         if let Err(error) = crate::up::start_servers(&local).await {
-            eprintln!("baton: {error:#}");
+            complain!("baton: {error:#}");
         }
     }
 
@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let (dir, unsynced) = (args.dir.display(), unsynced.join(" and "));
     ensure!(unsynced.is_empty(), "{unsynced} could not sync, and had to be killed; see {dir}/log");
-    println!("Stopped. `baton up {dir}` starts it again.");
+    say!("Stopped. `baton up {dir}` starts it again.");
     Ok(())
 }
 

@@ -26,7 +26,7 @@ pub async fn run(Args { server: name, undo, target }: Args) -> anyhow::Result<()
     let server = target::server_named(&dialer, &name)?.shard;
     dialer.order(Order::Drain { server, drain: !undo }).await?;
     if undo {
-        println!("{name} may have directories again.");
+        say!("{name} may have directories again.");
         return Ok(());
     }
     let (mut fewest, mut deadline) = (u64::MAX, Instant::now() + PATIENCE);
@@ -44,6 +44,6 @@ pub async fn run(Args { server: name, undo, target }: Args) -> anyhow::Result<()
         }
     }
     progress("");
-    println!("{name} is empty, and stays so until `baton drain {name} --undo`.");
+    say!("{name} is empty, and stays so until `baton drain {name} --undo`.");
     Ok(())
 }

@@ -56,10 +56,10 @@ impl LeaseArgs {
 
 pub async fn run(Args { url, leases, witnesses }: Args) -> anyhow::Result<()> {
     baton_server::format(&url, leases.or(Leases::default()), witnesses.or(false)).await?;
-    println!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
-    println!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
+    say!("Formatted. Next: baton server {url} --name NAME --listen HOST:PORT");
+    say!("Clients off loopback need: baton credential issue {url} NAME --role read-write");
     if baton_store::data_url(&url)? == baton_store::absolute_url(&url)? {
-        println!("Clients will hold keys to the metadata too; METADATA,data=DATA keeps it apart.");
+        say!("Clients will hold keys to the metadata too; METADATA,data=DATA keeps it apart.");
     }
     Ok(())
 }

@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         };
         Roster::update(&*store, forget).await?;
-        println!("Forgotten. Mounts will know within a minute.");
+        say!("Forgotten. Mounts will know within a minute.");
         return Ok(());
     };
     let endpoint = Endpoint::bind(&watching).await?;

@@ -1,5 +1,10 @@
 //! The `baton` command. Each subcommand is a module with an `Args` and a `run`.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use(say, complain)]
+extern crate baton_bench;
+
 mod adopt;
 mod balancer;
 mod bench;
@@ -15,6 +20,7 @@ mod gateway;
 mod gc;
 mod local;
 mod locate;
+mod log_queue;
 mod logging;
 mod losses;
 mod metrics;
@@ -118,21 +124,28 @@ impl Command {
 
 fn main() -> ! {
     let command = Command::parse_from(mount::arguments());
-    logging::start(match &command {
+    let format = match &command {
         Command::Server(args) => args.watching.log_format,
         Command::Gateway(args) => args.watching.log_format,
         Command::Mount(args) => args.watching.log_format,
         _ => logging::Format::Text,
-    });
+    };
+    if let Err(error) = logging::start(format) {
+        complain!("baton: cannot start the log: {error}");
+        baton_store::exit(1)
+    }
     baton_net::raise_open_file_limit();
     // Huge pages speed up a shard's scattered tables, and would only fatten every other process.
     let is_server = matches!(command, Command::Server(_));
     let _ = rustix::thread::disable_transparent_huge_pages(!is_server);
 
     match run_to_the_end(command) {
-        Ok(()) => baton_store::exit(0),
+        Ok(()) => {
+            logging::flush();
+            baton_store::exit(0)
+        }
         Err(error) => {
-            eprintln!("baton: {error:#}");
+            logging::last_words(&format!("baton: {error:#}\n"));
             baton_store::exit(1)
         }
     }

@@ -21,15 +21,14 @@ impl Output {
             false => text(),
         };
         progress("");
-        // A reader such as `head` may have gone, and that is no failure.
-        let _ = writeln!(std::io::stdout(), "{}", shown.trim_end());
+        say!("{}", shown.trim_end());
     }
 }
 
 /// One line on a terminal, which the next one replaces.
 pub fn progress(line: &str) {
     if std::io::stderr().is_terminal() {
-        eprint!("\r\x1b[K{line}");
+        let _ = write!(std::io::stderr(), "\r\x1b[K{line}");
     }
 }
 

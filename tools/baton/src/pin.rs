@@ -45,6 +45,6 @@ pub async fn unpin(UnpinArgs { path, target }: UnpinArgs) -> anyhow::Result<()> 
         bail!("{path} is not pinned; `baton status` lists the pins");
     };
     dialer.order(Order::Unpin(pin.dirs[0])).await?;
-    println!("{path} is no longer pinned.");
+    say!("{path} is no longer pinned.");
     Ok(())
 }

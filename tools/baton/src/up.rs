@@ -73,7 +73,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     start_gateways(&local).await?;
     start_mounts(&local).await?;
     progress("");
-    print!("{}", what_to_try(&local));
+    say!("{}", what_to_try(&local).trim_end());
     Ok(())
 }
 

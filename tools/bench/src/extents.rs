@@ -162,7 +162,7 @@ impl Run<'_> {
         let began = Instant::now();
         work(self).await.with_context(|| format!("in the phase {name}"))?;
         let (took, longest) = (began.elapsed(), self.bystander.take_longest_ms().await);
-        eprintln!("{name} took {took:.3?}; the bystander's longest fsync took {longest:.0} ms");
+        complain!("{name} took {took:.3?}; the bystander's longest fsync took {longest:.0} ms");
         self.report.number(&format!("{name}_s"), took.as_secs_f64());
         self.report.number(&format!("{name}_fsync_max_ms"), longest);
         self.longest_ms = self.longest_ms.max(longest);

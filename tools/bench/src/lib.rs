@@ -5,6 +5,11 @@
 //! from the seed and a common start, so processes and machines never talk during a run: each keeps
 //! a record, and the records add up afterwards.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod print;
+
 mod args;
 mod content;
 mod extents;
@@ -61,7 +66,7 @@ pub async fn run(args: Args, cluster: Option<Cluster>) -> Result<()> {
             report
         }
     };
-    println!("{}", if common.json { report.json().to_string() } else { report.table() });
+    say!("{}", if common.json { report.json().to_string() } else { report.table() });
     if let Some((path, plot)) = common.plot.as_ref().zip(report.plot.as_ref()) {
         std::fs::write(path, plot).with_context(|| format!("cannot write {}", path.display()))?;
     }

@@ -128,7 +128,7 @@ impl Operator {
     }
 
     pub fn failed(&self, run: &Run, error: &anyhow::Error) {
-        eprintln!("at {:.1?}: {error:#}", run.now());
+        complain!("at {:.1?}: {error:#}", run.now());
         run.record().count(Phase::Measured, Count::FailedMoves, 1);
     }
 

@@ -2,7 +2,8 @@
 //! copy has mounted or failed.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -12,6 +13,7 @@ use anyhow::{Context, bail};
 const IS_THE_DAEMON: &str = "BATON_MOUNT_DAEMON";
 const MOUNTED: &str = "mounted";
 const LOG_DIR: &str = "/var/log/baton";
+const NOWHERE: &str = "/dev/null";
 
 pub fn is_the_daemon() -> bool {
     std::env::var_os(IS_THE_DAEMON).is_some()
@@ -28,6 +30,8 @@ pub fn announce_waiting(why: &str) {
 pub fn announce_ready() {
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
     if is_the_daemon() {
+        // Whoever started us shows the warnings that it finds in the log.
+        crate::logging::flush();
         // The terminal that started us may now close.
         let _ = rustix::process::setsid();
         let _ = writeln!(io::stdout(), "{MOUNTED}");
@@ -36,11 +40,8 @@ pub fn announce_ready() {
 
 pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
     let path = log.map_or_else(|| default_log(mountpoint), PathBuf::from);
-    let mut log =
-        (File::options().create(true).append(true).read(true).open(&path)).with_context(|| {
-            format!("give another --log, since {} cannot be written", path.display())
-        })?;
-    let start_of_ours = log.seek(SeekFrom::End(0))?;
+    let (log, path) = open_log(path)?;
+    let start_of_ours = log.metadata()?.len();
 
     let mut daemon = Command::new(std::env::current_exe()?);
     daemon.arg0("baton").args(&super::arguments()[1..]).env(IS_THE_DAEMON, "1");
@@ -49,14 +50,12 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
     let announcements = BufReader::new(daemon.stdout.take().expect("it is piped"));
     let is_mounted = announcements.lines().map_while(Result::ok).any(|line| {
         if line != MOUNTED {
-            eprintln!("{line}");
+            complain!("{line}");
         }
         line == MOUNTED
     });
 
-    let mut log = File::open(&path)?;
-    log.seek(SeekFrom::Start(start_of_ours))?;
-    let said = io::read_to_string(log)?;
+    let said = read_log(&path, start_of_ours).unwrap_or_default();
     if !is_mounted {
         let status = daemon.wait()?;
         match said.lines().find_map(|line| line.strip_prefix("baton: ")) {
@@ -64,8 +63,34 @@ pub fn start(mountpoint: &Path, log: Option<&Path>) -> anyhow::Result<()> {
             None => bail!("the mount's process ended ({status}); see {}", path.display()),
         }
     }
-    said.lines().filter(|line| line.contains("WARN")).for_each(|line| eprintln!("{line}"));
+    said.lines().filter(|line| line.contains("WARN")).for_each(|line| complain!("{line}"));
     Ok(())
+}
+
+/// A full disk costs the mount its log, and does not keep it from starting.
+fn open_log(path: PathBuf) -> anyhow::Result<(File, PathBuf)> {
+    let open = |path: &Path| File::options().create(true).append(true).read(true).open(path);
+    match open(&path) {
+        Ok(log) => Ok((log, path)),
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            complain!("The mount will have no log, since there is no room for {}.", path.display());
+            Ok((open(Path::new(NOWHERE))?, NOWHERE.into()))
+        }
+        Err(error) => Err(error).with_context(|| {
+            format!("give another --log, since {} cannot be written", path.display())
+        }),
+    }
+}
+
+/// A full disk may have cut its last line short, even within a character.
+fn read_log(path: &Path, from: u64) -> io::Result<String> {
+    let (mut said, len) = (Vec::new(), fs::metadata(path)?.len());
+    if len > from {
+        let mut log = File::open(path)?;
+        log.seek(SeekFrom::Start(from))?;
+        log.take(len - from).read_to_end(&mut said)?;
+    }
+    Ok(String::from_utf8_lossy(&said).into_owned())
 }
 
 fn default_log(mountpoint: &Path) -> PathBuf {

@@ -117,7 +117,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(mount) = mounts::working_at(&args.mountpoint) {
         // `mount -a` looks for its servers among the devices, where it finds only a loop device.
         if args.background && mount.servers().is_some_and(|servers| servers == addresses) {
-            eprintln!("{} is mounted already.", args.mountpoint.display());
+            complain!("{} is mounted already.", args.mountpoint.display());
             return Ok(());
         }
         bail!("batonfs is mounted on {} already; `umount` it first", args.mountpoint.display());

@@ -38,9 +38,9 @@ pub async fn run(Args { listen, guard, target }: Args) -> Result<()> {
     let listener = TcpListener::bind(listen)
         .await
         .with_context(|| format!("cannot listen on {listen}; choose another with --listen"))?;
-    println!("http://{}/", listener.local_addr()?);
+    say!("http://{}/", listener.local_addr()?);
     if !listen.ip().is_loopback() && !guard.has_password() {
-        eprintln!("Whoever can reach this address can read the names of directories and clients.");
+        complain!("Whoever can reach this address can read the names of directories and clients.");
     }
     let snapshot = async |State(latest): State<Snapshots>| Json(latest.borrow().clone());
     let routes = Router::new()

@@ -281,7 +281,7 @@ impl Workload for Syncing {
             }
         };
         if let Err(error) = tokio::join!(moves, faults).1 {
-            eprintln!("a fault could not be caused: {error:#}");
+            complain!("a fault could not be caused: {error:#}");
             run.record().count(Phase::Measured, Count::Unfinished, 1);
         }
     }
