@@ -484,6 +484,7 @@ impl Shard {
             self.start_what_is_due();
             self.cache.recheck_damage(&mut self.cx.io);
             self.transactions.forget_old();
+            self.cx.waiting.keep_settling(|dir| self.cx.state.own.hides_a_name(dir));
             self.clients.announce_for_writers(&mut self.cx);
             self.clients.forget_old(&self.cx);
         }

@@ -11,7 +11,7 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, Request, Rights};
-use baton_protocol::{Error, Id, SessionId, Tick};
+use baton_protocol::{Error, Id, Op, SessionId, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::format::PageId;
@@ -98,6 +98,16 @@ impl Admitted {
         Call { session: self.session, seq: self.request.seq }
     }
 
+    /// Whether it lists the directory, or must find it empty.
+    pub fn needs_all_names_of(&self, dir: Id) -> bool {
+        match &self.request.op {
+            Op::ReadDir { dir: listed, .. } => *listed == dir,
+            Op::Unlink { entry, .. } => entry.id == dir,
+            Op::Rename(it) => !it.exchange && it.replaced.is_some_and(|entry| entry.id == dir),
+            _ => false,
+        }
+    }
+
     /// Its credential and its session.
     pub fn owner(&self) -> (u64, SessionId) {
         (self.rights.credential, self.session)
@@ -169,6 +179,9 @@ pub struct Waiting {
     parked: BTreeMap<Wait, VecDeque<Work>>,
     pub ready: VecDeque<Work>,
     review: Review,
+    /// The directories in which some work has waited for a moment with no undecided name. Each has
+    /// an intent, so those bound them.
+    settling: BTreeSet<Id>,
 }
 
 /// A pass over all parked work. It is spread over many turns, since a flood can park thousands of requests.
@@ -226,6 +239,32 @@ impl Waiting {
             take_turns(&mut woken, |request| request.rights.credential);
         }
         self.ready.append(&mut woken);
+    }
+
+    /// Some work needs all of the directory's names, and an intent hides one.
+    pub fn let_settle(&mut self, dir: Id) {
+        self.settling.insert(dir);
+    }
+
+    /// Whether no more of the directory's names may be hidden until all are decided.
+    pub fn is_settling(&self, dir: Id) -> bool {
+        self.settling.contains(&dir)
+    }
+
+    /// Forgets the directories that are no longer `unsettled`, as after a move.
+    pub fn keep_settling(&mut self, unsettled: impl Fn(Id) -> bool) {
+        self.settling.retain(|dir| unsettled(*dir));
+    }
+
+    /// An intent on `id` has ended. The work that `goes_first` is tried before any can be replaced.
+    pub fn intent_ended(&mut self, id: Id, is_settled: bool, goes_first: impl Fn(&Work) -> bool) {
+        if is_settled {
+            self.settling.remove(&id);
+        }
+        let woken = self.parked.remove(&Wait::File(id)).unwrap_or_default();
+        let (first, others): (Vec<_>, Vec<_>) = woken.into_iter().partition(goes_first);
+        first.into_iter().rev().for_each(|work| self.ready.push_front(work));
+        self.ready.extend(others);
     }
 
     pub fn has(&self, wait: Wait) -> bool {

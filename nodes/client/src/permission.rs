@@ -56,10 +56,11 @@ impl Client {
     pub(crate) async fn check_permission(&self, op: &Op) -> Result<()> {
         let Some(who) = of_the_call() else { return Ok(()) };
         for (id, need) in who.judge(op, &self.getattr(op.target()).await?.value, false)? {
-            self.check_access(id, need).await.map_err(|error| match error {
-                Error::Refused(Refusal::Stale) => Refusal::Raced.into(),
-                error => error,
-            })?;
+            match self.check_access(id, need).await {
+                // It is gone for good, so its shard refuses, and knows whether to try again helps.
+                Err(Error::Refused(Refusal::Stale)) => {}
+                checked => checked?,
+            }
         }
         Ok(())
     }

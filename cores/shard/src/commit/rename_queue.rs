@@ -28,11 +28,14 @@ struct Queue {
 pub struct RenameQueue(BTreeMap<(Id, NameHash), Queue>);
 
 impl RenameQueue {
-    /// The session has had its turn. Returns whether that lets another go.
+    /// The session has changed the name. Returns whether that was its turn, which lets another go.
     pub fn taken(&mut self, name: (Id, NameHash), session: SessionId, now: Tick) -> bool {
         let Some(queue) = self.0.get_mut(&name) else { return false };
-        queue.since = now;
-        queue.losers.pop_front_if(|first| *first == session).is_some()
+        let was_first = queue.losers.pop_front_if(|first| *first == session).is_some();
+        if was_first {
+            queue.since = now;
+        }
+        was_first
     }
 
     /// Whether the session must wait for other losers.

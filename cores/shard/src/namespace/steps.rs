@@ -130,7 +130,11 @@ impl Draft<'_> {
         let is_wanted = matches!(step, Step::Name { .. } | Step::Relink { by: 1, .. });
         let gone = if is_wanted { Error::NotFound } else { Error::Raced };
         let mut inode = match self.inode(id) {
-            Ok(Inode { nlink: 0, .. }) | Err(Halt::Refuse(Error::Stale)) => Err(gone.into()),
+            Ok(Inode { nlink: 0, .. }) | Err(Halt::Refuse(Error::Stale)) => match step {
+                // The step that needs the permission refuses, and knows whether to try again helps.
+                Step::Needs(..) => return Ok(()),
+                _ => Err(gone.into()),
+            },
             other => other,
         }?;
         inode.ctime = inode.ctime.raised_to(self.wall);

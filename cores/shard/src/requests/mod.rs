@@ -80,6 +80,12 @@ impl Handler<'_> {
     /// session's other requests out meanwhile. Returns `Ok` if the request is forgotten.
     fn park(&mut self, admitted: &Admitted, wait: Wait) -> Result<(), Wait> {
         let op = &admitted.request.op;
+        if let Wait::File(dir) = wait
+            && admitted.needs_all_names_of(dir)
+            && self.cx.state.own.hides_a_name(dir)
+        {
+            self.cx.waiting.let_settle(dir);
+        }
         // Keeping these is what bounds the transactions that one session can have.
         let has_begun =
             self.cx.state.own.transactions.contains_key(&(op.target(), admitted.call()));

@@ -364,6 +364,11 @@ impl SubtreeState {
         self.holds_on(id).find(|(_, hold)| hold.buffers())
     }
 
+    /// Whether an intent hides one of the directory's names.
+    pub fn hides_a_name(&self, dir: Id) -> bool {
+        self.intents_on(dir).any(|step| matches!(step, Step::Name { .. }))
+    }
+
     pub fn intents_on(&self, id: Id) -> impl Iterator<Item = &Step> {
         self.intents_filed_under(id).flat_map(|intent| &intent.steps)
     }

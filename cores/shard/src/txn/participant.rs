@@ -67,6 +67,9 @@ impl Participant {
             let txn_message = match &command.phase {
                 Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
                 _ if is_over => TxnMessage::Finished { call, part },
+                Phase::Prepare { steps, .. } if lets_settle(cx, routing, (id, call), steps) => {
+                    return Err(Wait::File(id));
+                }
                 Phase::Prepare { steps, later } => {
                     match prepare(cx, cache, clients, id, &command, steps) {
                         Ok(()) => vote(Ok(()), self.go_on(cx, &command, later)),
@@ -133,7 +136,16 @@ impl Participant {
         if command.phase == Phase::Abort && cx.owns(command.coordinator) {
             cx.raise_read_barrier();
         }
-        cx.waiting.wake(Wait::File(id));
+        // Otherwise one transaction after another could keep a listing or a writer's flush out.
+        let goes_first = |work: &Work| match work {
+            Work::Request(it) => it.needs_all_names_of(id) || it.request.op.token().is_some(),
+            Work::Part(call, part) => self.commands.get(&(*call, *part)).is_some_and(
+                |(_, it)| matches!(&it.phase, Phase::Prepare { steps, .. } if retires(steps)),
+            ),
+            Work::Maintenance(_) => false,
+        };
+        let is_settled = !cx.state.own.hides_a_name(id);
+        cx.waiting.intent_ended(id, is_settled, goes_first);
         Ok(())
     }
 
@@ -179,6 +191,20 @@ fn is_in_the_way(cx: &Context, clients: &Clients, id: Id, steps: &[Step]) -> boo
         && clients.caps.has_waiting_change(Cap::Inode(id), cx.now())
 }
 
+/// Whether the steps must not hide a name yet, because a listing waits for those that are hidden.
+/// Transactions take ids in order, so the ones that it waits for never wait for this one.
+fn lets_settle(cx: &Context, routing: &Routing, (dir, call): (Id, Call), steps: &[Step]) -> bool {
+    cx.waiting.is_settling(dir)
+        && steps.iter().any(|step| matches!(step, Step::Name { .. }))
+        && !retires(steps)
+        && !cx.state.own.intents.contains_key(&(dir, call))
+        && refusal_of_verdicts(cx, routing, dir).is_none()
+}
+
+fn retires(steps: &[Step]) -> bool {
+    steps.contains(&Step::Retire)
+}
+
 /// Checks the part's steps, revokes what they will change, and logs them as an intent.
 fn prepare(
     cx: &mut Context,
@@ -197,6 +223,9 @@ fn prepare(
     // Any number may hold a directory still at once, so they could keep a change of it waiting for ever.
     if is_in_the_way(cx, clients, id, steps) {
         return Err(Error::Raced.into());
+    }
+    if retires(steps) && cx.state.own.hides_a_name(id) {
+        cx.waiting.let_settle(id);
     }
     clients.renames.await_turn((cx, cache), id, steps, call.session, part > 0)?;
     let mut draft = Draft::of(cx, cache);

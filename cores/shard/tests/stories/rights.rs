@@ -345,3 +345,30 @@ fn only_a_writer_can_have_a_removed_file_freed_at_once() {
     let reconcile = Op::Reconcile { id, token, is_closed: true };
     assert_eq!(stage.call(ARTIST, A, reconcile).outcome, Ok(Outcome::Done));
 }
+
+/// `Raced` would have the client ask the same again, for ever.
+#[test]
+fn a_squashed_client_hears_that_a_file_or_directory_is_gone_as_any_other_does() {
+    for is_across_shards in [false, true] {
+        let mut stage = stage();
+        let [here, there] = ["here", "there"].map(|called| {
+            let dir = stage.make(A, Id::ROOT, called, Kind::Directory).id;
+            stage.call_once(A, chmod(dir, 0o777));
+            dir
+        });
+        let own = created(stage.call(SQUASHED, A, create_as(1000, here, Kind::File)));
+        let [dir, file] = [Kind::Directory, Kind::File].map(|kind| {
+            let entry = stage.make(A, there, "gone", kind);
+            stage.call_once(A, Op::Unlink { dir: there, name: name("gone"), entry });
+            entry
+        });
+        if is_across_shards {
+            stage.hand_over(there, A, B);
+        }
+        let rename = Rename::plain((here, name("new")), own, (dir.id, name("new")));
+        let link = Op::Link { dir: here, name: name("other"), entry: file };
+        for op in [Op::Rename(Box::new(rename)), link] {
+            assert_eq!(stage.call(SQUASHED, A, op.clone()).outcome, Err(Error::NotFound), "{op:?}");
+        }
+    }
+}

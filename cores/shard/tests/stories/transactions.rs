@@ -166,3 +166,22 @@ fn a_name_stays_hidden_until_the_abort_of_its_rename_is_durable() {
     stage.stalled.clear();
     assert_eq!(stage.await_reply(READER, A, &lookup).0.outcome, Ok(Outcome::Done));
 }
+
+#[test]
+fn a_loser_that_stays_away_loses_its_turn_however_often_the_name_changes() {
+    let mut stage = Stage::new();
+    let root = Id::ROOT;
+    let [mut latest, slow, quick] =
+        ["latest", "slow", "quick"].map(|name| stage.make(A, root, name, Kind::File));
+    let lost = stage.call(READER, A, rename((root, "slow"), slow, (root, "latest"), Vec::new()));
+    assert_eq!(lost.outcome, Err(Error::Raced));
+    for _ in 0..LEASES.read.as_millis() / 100 {
+        stage.call_once(A, Op::Unlink { dir: root, name: name("latest"), entry: latest });
+        latest = stage.make(A, root, "latest", Kind::File);
+        stage.pass(Duration::from_millis(100));
+    }
+    let plain = Rename::plain((root, name("quick")), quick, (root, name("latest")));
+    let rival = Op::Rename(Box::new(Rename { replaced: Some(latest), ..plain }));
+    let rival = stage.ask(WRITER, A, rival);
+    assert_eq!(stage.reply(WRITER, A, &rival).map(|it| it.outcome), Some(Ok(Outcome::Done)));
+}

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use baton_client::RenameMode;
-use baton_protocol::Kind;
+use baton_protocol::{Error, Id, Kind, NameHash};
 use baton_sim::nodes::name;
-use baton_sim::world::{Weather, ms, now, secs, within};
+use baton_sim::world::{Weather, ms, now, secs, sleep, within, world};
 use futures::future::join_all;
 
 use crate::stage::*;
@@ -56,6 +56,37 @@ fn an_exchange_awaits_its_turn_for_its_first_name_too() {
             }
         });
         join_all(publishers).await;
+        slow.heal();
+    });
+}
+
+#[test]
+fn renames_from_another_shard_keep_neither_a_listing_nor_a_removal_waiting() {
+    tell(async move |stage| {
+        let (drafts, until, visitor) = (stage.anchors[2], now() + secs(12), stage.cluster.client());
+        let slow = stage.cluster.unsettle_store(Weather::calm(ms(6)));
+        visitor.create(stage.shot, &name("stays"), Kind::File).await.unwrap();
+        let publishers = (0..48).map(|_| stage.cluster.client()).map(async |client| {
+            let own = name(&format!("frame{}", client.number));
+            client.create(drafts, &own, Kind::File).await.unwrap();
+            let mut way = [drafts, stage.shot];
+            while now() < until {
+                sleep(world().dice.up_to(ms(20))).await;
+                let [from, to] = way.map(|dir| (dir, own.clone()));
+                client.rename(from, to, RenameMode::Replace).await.unwrap();
+                way.reverse();
+            }
+        });
+        let visit = async {
+            while now() < until {
+                sleep(secs(1)).await;
+                let listed = within(secs(1), visitor.client.readdir(stage.shot, NameHash(0))).await;
+                assert!(listed.is_some_and(|it| it.is_ok()), "the listing is still waiting");
+                let removed = within(secs(1), visitor.client.rmdir(Id::ROOT, &name("shot"))).await;
+                assert_eq!(removed, Some(Err(Error::NotEmpty.into())));
+            }
+        };
+        futures::join!(join_all(publishers), visit);
         slow.heal();
     });
 }
