@@ -67,6 +67,7 @@ pub struct Limits {
     /// no more work once it has done about this much.
     pub keys_per_turn: usize,
     /// No log record is longer. A group commit that would be is spread over several records.
+    /// Nor does a part of a checkpoint hold more.
     pub record_bytes: usize,
     /// Holds and locks together. A checkpoint, a move and an eviction each pass over all of them in
     /// one turn. One session may have a quarter, and each credential may have a sixteenth even when
@@ -340,6 +341,8 @@ pub struct Status {
     /// The store says no to that append or step, so the shard fails the calls that need it.
     pub is_refused: bool,
     pub log_position: u64,
+    /// How long the store has kept a checkpoint, or the deletions that follow one, waiting.
+    pub untrimmed_for: Duration,
     pub subtrees: Vec<Id>,
     pub moves_in_flight: u64,
     pub transactions_in_flight: u64,

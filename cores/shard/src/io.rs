@@ -24,7 +24,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 pub enum LogIo {
     ReadClaim,
     WriteClaim,
-    ReadCheckpoint,
+    ReadCheckpoint(u16),
     WriteCheckpoint,
     Read(u64),
     Append(u64),

@@ -675,6 +675,7 @@ impl Shard {
             stalled_for,
             is_refused: self.cx.log_refusal().is_some(),
             log_position: self.cx.log.position,
+            untrimmed_for: self.cx.log.untrimmed_for(now.tick),
             subtrees: self.cx.state.ownership.roots(),
             moves_in_flight: self.exporter.in_flight(&self.cx) as u64,
             transactions_in_flight: self.cx.state.own.transactions.len() as u64,

@@ -41,6 +41,8 @@ pub enum Kind {
     LostWrites,
     /// The subject is a request or a background job that has killed a server.
     Quarantined,
+    /// The subject is a shard whose log grows, because it cannot be checkpointed or trimmed.
+    LogUntrimmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ pub enum Severity {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 7] = [
+    pub const ALL: [Kind; 8] = [
         Kind::Damaged,
         Kind::StoreFull,
         Kind::StoreRefuses,
@@ -61,6 +63,7 @@ impl Kind {
         Kind::StoreNearlyFull,
         Kind::LostWrites,
         Kind::Quarantined,
+        Kind::LogUntrimmed,
     ];
 
     /// As in JSON, and in the label of a metric.
@@ -73,12 +76,15 @@ impl Kind {
             Kind::StoreNearlyFull => "store_nearly_full",
             Kind::LostWrites => "lost_writes",
             Kind::Quarantined => "quarantined",
+            Kind::LogUntrimmed => "log_untrimmed",
         }
     }
 
     pub fn severity(self) -> Severity {
         match self {
-            Kind::StoreNearlyFull | Kind::LostWrites | Kind::Quarantined => Severity::Warning,
+            Kind::StoreNearlyFull | Kind::LostWrites | Kind::Quarantined | Kind::LogUntrimmed => {
+                Severity::Warning
+            }
             _ => Severity::Error,
         }
     }
@@ -96,6 +102,9 @@ impl Kind {
             Kind::StoreUnavailable => "Mend the store or the network, and leave batonfs running",
             Kind::Quarantined => {
                 "Report the dead server's log as a bug. Once that is mended, run `baton quarantine --clear`"
+            }
+            Kind::LogUntrimmed => {
+                "Takeovers get slower meanwhile. See in the server's log what the store does not do"
             }
             Kind::LostWrites => "Its programs were given errors. Run their tasks again",
         }

@@ -10,11 +10,16 @@ use serde::de::DeserializeOwned;
 
 /// Longer than a store takes to route round a frozen daemon of its own. Giving up sooner would
 /// only queue a second attempt behind the first.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn execute(store: &dyn Store, op: StoreOp) -> StoreResult {
     let timed_out = |_| Err(StoreError::Unavailable(format!("nothing for {PATIENCE:?}")));
     tokio::time::timeout(PATIENCE, store.execute(op)).await.unwrap_or_else(timed_out)
+}
+
+/// Whether the store says anything about this object, or its absence, to a read that costs it nothing.
+pub async fn is_within_reach(store: &dyn Store, key: &str) -> bool {
+    execute(store, StoreOp::GetRange { key: key.into(), offset: 0, len: 1 }).await.is_ok()
 }
 
 pub async fn get<T: DeserializeOwned>(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Id, ShardId};
 
 use crate::format::{Claim, Head, PageId, open};
-use crate::log::{Record, checkpoint_key, record_key};
+use crate::log::{Record, record_key};
 
 #[derive(Default)]
 struct ShardObjects {
@@ -41,8 +41,8 @@ impl Inventory {
                 let objects = self.shards.entry(shard).or_default();
                 objects.has_claim = true;
                 objects.replay_from = claim.as_ref().map(Claim::replay_from);
-                self.needed
-                    .extend(claim.and_then(|it| Some(checkpoint_key(shard, it.checkpoint?))));
+                let checkpoint = claim.and_then(|it| it.checkpoint);
+                self.needed.extend(checkpoint.into_iter().flat_map(|it| it.keys(shard)));
             }
             (Some("log"), _, Ok(shard)) => {
                 let Some(Ok(at)) = words.next().map(|at| u64::from_str_radix(at, 16)) else {

@@ -3,12 +3,12 @@
 mod inventory;
 mod leftovers;
 
-use baton_protocol::codec::{Damaged, decode};
+use baton_protocol::codec::{Damaged, decode, unseal_bytes};
 use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
-use crate::format::{Claim, Head, Key, Page, open};
+use crate::format::{Checkpoint, Claim, Head, Key, Page, open};
 use crate::log::Record;
 use crate::state::State;
 
@@ -23,6 +23,7 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
         "dir" => open::<Head>(key, object)?.page,
         "leaf" => open::<Page>(key, object)?,
         "log" => open::<Record>(key, object).map(|_| Page::default())?,
+        "snap" if Checkpoint::is_part(key) => unseal_bytes(key, object).map(|_| Page::default())?,
         "snap" => open::<State>(key, object).map(|_| Page::default())?,
         _ => open::<Claim>(key, object).map(|_| Page::default())?,
     };

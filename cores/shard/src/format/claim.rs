@@ -14,8 +14,8 @@ pub struct Claim {
     pub term: u64,
     pub host: String,
     pub(crate) nonce: u64,
-    /// Replay starts from this checkpoint: (the log position it covers up to, its writer's term).
-    pub(crate) checkpoint: Option<(u64, u64)>,
+    /// Replay starts from this checkpoint.
+    pub(crate) checkpoint: Option<Checkpoint>,
     /// What the last checkpoint made useless, in case its writer did not live to delete it.
     pub(crate) trimmed: Trimmed,
 }
@@ -26,7 +26,7 @@ impl Claim {
     }
 
     pub(crate) fn replay_from(&self) -> u64 {
-        self.checkpoint.map_or(0, |(position, _)| position)
+        self.checkpoint.map_or(0, |checkpoint| checkpoint.position)
     }
 }
 
@@ -35,7 +35,44 @@ impl Stored for Claim {
     fn is_sound(&self) -> bool {
         are_counts([self.term, self.replay_from()])
             && self.trimmed.records.end <= self.replay_from()
-            && self.trimmed.checkpoint.is_none_or(|old| Some(old) != self.checkpoint)
+            && self
+                .trimmed
+                .checkpoint
+                .is_none_or(|old| !self.checkpoint.is_some_and(|it| it.is(old)))
+            && self.checkpoint.iter().chain(&self.trimmed.checkpoint).all(|it| it.parts > 0)
+    }
+}
+
+/// Names the objects of one checkpoint. Their contents, end to end, are the encoded state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// It covers the log up to here.
+    pub position: u64,
+    /// Its writer's.
+    pub term: u64,
+    pub parts: u16,
+}
+
+impl Checkpoint {
+    fn is(self, other: Checkpoint) -> bool {
+        (self.position, self.term) == (other.position, other.term)
+    }
+
+    pub fn key(self, shard: ShardId, part: u16) -> String {
+        let Checkpoint { position, term, parts } = self;
+        match parts {
+            1 => format!("snap/{shard}/{position:016x}.{term}"),
+            _ => format!("snap/{shard}/{position:016x}-{part:04x}.{term}"),
+        }
+    }
+
+    pub fn keys(self, shard: ShardId) -> impl Iterator<Item = String> {
+        (0..self.parts).map(move |part| self.key(shard, part))
+    }
+
+    /// Whether the object with this key is one of several, and so cannot be decoded by itself.
+    pub fn is_part(key: &str) -> bool {
+        key.contains('-')
     }
 }
 
@@ -45,5 +82,5 @@ pub struct Trimmed {
     pub records: std::ops::Range<u64>,
     /// The records that must stay.
     pub fences: Vec<u64>,
-    pub checkpoint: Option<(u64, u64)>,
+    pub checkpoint: Option<Checkpoint>,
 }

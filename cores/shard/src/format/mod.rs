@@ -7,7 +7,7 @@ mod page;
 use baton_protocol::codec::{Damaged, unseal};
 use serde::de::DeserializeOwned;
 
-pub use self::claim::{Claim, Trimmed};
+pub use self::claim::{Checkpoint, Claim, Trimmed};
 pub use self::head::{Head, LeafId, PageId, format, spent_leaves};
 pub use self::page::{Key, Layer, Page, merge, overlay};
 

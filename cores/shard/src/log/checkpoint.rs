@@ -1,15 +1,17 @@
 //! Keeps replay short: write the state out, name it in the claim, then trim the log behind it.
 //! The state holds only what is not yet in pages, so its size does not follow the number of files.
+//! It is stored in parts, since a store limits both the size of an object and the time that one may take.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::{encode, seal, seal_bytes, unseal};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::{ShardId, Tick};
 
 use super::record_key;
-use crate::format::{Claim, Trimmed};
+use crate::format::{Checkpoint, Claim, Trimmed};
 use crate::interface::{Config, Event};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::State;
@@ -19,17 +21,16 @@ use crate::state::State;
 const WAVE: u64 = 256;
 /// A shard that has fallen quiet gives this much back to the store without waiting for more.
 const WORTH_TRIMMING: usize = 64 << 10;
-
-pub fn checkpoint_key(shard: ShardId, (position, term): (u64, u64)) -> String {
-    format!("snap/{shard}/{position:016x}.{term}")
-}
+const PART_BYTES: usize = 1 << 20;
+/// So many parts are written or read at once. On a slow link more would only all be late together.
+pub const PARTS_IN_FLIGHT: u16 = 8;
 
 /// Those of a shard's checkpoints that its claim does not name, and whose writers can no longer
 /// swap the claim.
 pub fn spent_checkpoints(shard: ShardId, claim: &Claim, mut keys: Vec<String>) -> Vec<String> {
-    let named = claim.checkpoint.map(|at| checkpoint_key(shard, at));
+    let named = BTreeSet::from_iter(claim.checkpoint.into_iter().flat_map(|it| it.keys(shard)));
     let term = |key: &str| key.rsplit_once('.')?.1.parse::<u64>().ok();
-    keys.retain(|key| Some(key) != named.as_ref() && term(key).is_some_and(|it| it < claim.term));
+    keys.retain(|key| !named.contains(key) && term(key).is_some_and(|it| it < claim.term));
     keys
 }
 
@@ -37,10 +38,31 @@ pub fn spent_checkpoints(shard: ShardId, claim: &Claim, mut keys: Vec<String>) -
 enum Phase {
     #[default]
     Idle,
-    Writing(u64),
+    Writing(Writing),
     /// The checkpoint is written, but the records that it covers may not all be durable yet.
-    Written(u64),
+    Written(Checkpoint),
     Claiming(Claim),
+}
+
+struct Writing {
+    checkpoint: Checkpoint,
+    encoded: Vec<u8>,
+    part_bytes: usize,
+    /// How many parts have been sent, and how many of those the store has.
+    sent: u16,
+    stored: u16,
+}
+
+impl Writing {
+    fn send_parts(&mut self, shard: ShardId, io: &mut Io) {
+        while self.sent < self.checkpoint.parts && self.sent - self.stored < PARTS_IN_FLIGHT {
+            let key = self.checkpoint.key(shard, self.sent);
+            let part = self.encoded.chunks(self.part_bytes).nth(self.sent.into());
+            let body = seal_bytes(&key, part.expect("the parts were counted").to_vec());
+            io.put(Purpose::Log(LogIo::WriteCheckpoint), key, body, Condition::Always);
+            self.sent += 1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -64,6 +86,9 @@ pub struct Checkpoints {
     checkpoint_dirty_bytes: usize,
     trimming: Trimmed,
     deleting: usize,
+    /// When the checkpoint that is under way was begun, and when the wave of deletions was.
+    checkpoint_began: Option<Tick>,
+    wave_began: Option<Tick>,
 }
 
 impl Checkpoints {
@@ -84,6 +109,9 @@ impl Checkpoints {
         config: &Config,
         io: &mut Io,
     ) {
+        if self.deleting > 0 {
+            self.wave_began.get_or_insert(now);
+        }
         let pause = config.timing().claim_poll();
         let pause = if stalled_for > pause { pause / 2 } else { pause };
         match self.claim_read_due {
@@ -94,6 +122,12 @@ impl Checkpoints {
             }
             _ => {}
         }
+    }
+
+    /// For how long the log has waited for one checkpoint, or for one wave of deletions.
+    pub fn untrimmed_for(&self, now: Tick) -> Duration {
+        let began = self.checkpoint_began.iter().chain(&self.wave_began).min();
+        began.map_or(Duration::ZERO, |began| now - *began)
     }
 
     /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
@@ -143,35 +177,50 @@ impl Checkpoints {
         let may_write =
             self.trimming.records.is_empty() || is_long && self.trimming.checkpoint.is_none();
         if due && may_write && matches!(self.phase, Phase::Idle) {
-            let key = checkpoint_key(config.id, (end, self.claim.term));
-            let body = seal(&key, state);
-            (self.log_bytes, self.checkpoint_bytes) = (0, body.len());
-            self.checkpoint_dirty_bytes = dirty_bytes;
-            self.phase = Phase::Writing(end);
-            io.put(Purpose::Log(LogIo::WriteCheckpoint), key, body, Condition::Always);
+            let encoded = encode(state);
+            (self.log_bytes, self.checkpoint_bytes) = (0, encoded.len());
+            (self.checkpoint_dirty_bytes, self.checkpoint_began) = (dirty_bytes, Some(now));
+            let least = encoded.len().div_ceil(u16::MAX.into());
+            let part_bytes = PART_BYTES.min(limits.record_bytes).max(least);
+            let parts = encoded.len().div_ceil(part_bytes) as u16;
+            let checkpoint = Checkpoint { position: end, term: self.claim.term, parts };
+            let mut writing = Writing { checkpoint, encoded, part_bytes, sent: 0, stored: 0 };
+            writing.send_parts(config.id, io);
+            self.phase = Phase::Writing(writing);
         }
     }
 
     pub fn answered(&mut self, what: LogIo, answer: Answer, io: &mut Io) {
-        match (what, answer, &self.phase) {
-            (LogIo::WriteCheckpoint, _, &Phase::Writing(end)) => self.phase = Phase::Written(end),
+        match (what, answer, &mut self.phase) {
+            (LogIo::WriteCheckpoint, _, Phase::Writing(writing)) => {
+                writing.stored += 1;
+                if writing.stored == writing.checkpoint.parts {
+                    self.phase = Phase::Written(writing.checkpoint);
+                }
+            }
             (LogIo::WriteClaim, Answer::Won(version), Phase::Claiming(claim)) => {
                 (self.claim, self.claim_version) = (claim.clone(), Some(version));
                 let reached = self.trimming.records.start;
                 self.trimming = self.claim.trimmed.clone();
                 self.trimming.records.start = self.trimming.records.start.max(reached);
-                self.phase = Phase::Idle;
+                (self.phase, self.checkpoint_began) = (Phase::Idle, None);
                 let (position, bytes) = (self.claim.replay_from(), self.checkpoint_bytes as u64);
                 io.report(Event::Checkpointed { position, bytes });
             }
             (LogIo::WriteClaim, ..) => self.is_deposed = true,
-            (LogIo::Trim, ..) => self.deleting -= 1,
+            (LogIo::Trim, ..) => {
+                self.deleting -= 1;
+                self.wave_began.take_if(|_| self.deleting == 0);
+            }
             _ => {}
         }
     }
 
     pub fn advance(&mut self, durable_below: u64, config: &Config, io: &mut Io) {
-        if let Phase::Written(end) = self.phase
+        if let Phase::Writing(writing) = &mut self.phase {
+            writing.send_parts(config.id, io);
+        }
+        if let Phase::Written(checkpoint @ Checkpoint { position: end, .. }) = self.phase
             && end <= durable_below
             && self.claim_damage.is_none()
         {
@@ -187,8 +236,7 @@ impl Checkpoints {
             fences.append(&mut self.fences);
             let trimmed =
                 Trimmed { records: start..end, fences, checkpoint: self.claim.checkpoint };
-            let checkpoint = Some((end, self.claim.term));
-            let claim = Claim { checkpoint, trimmed, ..self.claim.clone() };
+            let claim = Claim { checkpoint: Some(checkpoint), trimmed, ..self.claim.clone() };
             let key = Claim::key(config.id);
             let when = self.claim_version.clone().map_or(Condition::Absent, Condition::Matches);
             io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &claim), when);
@@ -209,11 +257,11 @@ impl Trimmed {
     }
 
     fn next_wave(&mut self, shard: ShardId) -> Vec<String> {
-        let checkpoint = self.checkpoint.take().map(|at| checkpoint_key(shard, at));
+        let checkpoint = self.checkpoint.take().into_iter().flat_map(|it| it.keys(shard));
         let is_kept =
             |position: &u64| self.fences.contains(position) && !is_off(Defence::FencesAreKept);
         let len = WAVE - self.records.start % WAVE;
         let spent = self.records.by_ref().take(len as usize).filter(|position| !is_kept(position));
-        checkpoint.into_iter().chain(spent.map(|position| record_key(shard, position))).collect()
+        checkpoint.chain(spent.map(|position| record_key(shard, position))).collect()
     }
 }

@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 use self::anchor::Anchor;
 pub use self::anchor::anchor_key;
 use self::checkpoint::Checkpoints;
-pub use self::checkpoint::{checkpoint_key, spent_checkpoints};
+pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
 use self::witnesses::Witnesses;
 use crate::format::{Stored, are_counts};
@@ -302,6 +302,10 @@ impl Log {
 
     pub fn stalled_for(&self, now: Tick) -> Duration {
         self.in_flight.front().map_or(Duration::ZERO, |append| now - append.started)
+    }
+
+    pub fn untrimmed_for(&self, now: Tick) -> Duration {
+        self.checkpoints.untrimmed_for(now)
     }
 
     /// When the next append may start, if there is one to make and room for it. Spread evenly over

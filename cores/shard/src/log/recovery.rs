@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::{Damaged, decode, seal};
+use baton_protocol::codec::{Damaged, decode, seal, unseal_bytes};
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::store::{Condition, Version};
 use baton_protocol::witness::{FromWitness, LogMark};
@@ -18,11 +18,11 @@ use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
 use super::anchor::{anchor_key, position_in};
-use super::checkpoint::{Checkpoints, checkpoint_key};
+use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::sealing::{Preamble, Sealing};
 use super::witnesses::Witnesses;
 use super::{Log, PIPELINE, Record, record_key};
-use crate::format::{Claim, Stored, open};
+use crate::format::{Checkpoint, Claim, Stored, open};
 use crate::interface::{Config, Event, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, State};
@@ -39,6 +39,7 @@ enum Phase {
     },
     ProbingLog,
     Claiming,
+    Loading(Loading),
     Replaying {
         read: BTreeMap<u64, Option<Bytes>>,
     },
@@ -56,6 +57,35 @@ enum Phase {
         key: String,
         why: &'static str,
     },
+}
+
+/// The checkpoint, as far as it has been read.
+struct Loading {
+    checkpoint: Checkpoint,
+    asked: u16,
+    parts: BTreeMap<u16, Bytes>,
+}
+
+impl Loading {
+    fn ask_for_parts(&mut self, config: &Config, io: &mut Io) {
+        let Loading { checkpoint, asked, parts } = self;
+        while *asked < checkpoint.parts && *asked - (parts.len() as u16) < PARTS_IN_FLIGHT {
+            io.get(Purpose::Log(LogIo::ReadCheckpoint(*asked)), checkpoint.key(config.id, *asked));
+            *asked += 1;
+        }
+    }
+
+    /// Returns the state once it has all of its parts.
+    fn add(&mut self, part: u16, body: &Bytes) -> Result<Option<State>, Damaged> {
+        self.parts.insert(part, body.clone());
+        if self.parts.len() < self.checkpoint.parts.into() {
+            return Ok(None);
+        }
+        let mut encoded = Vec::with_capacity(self.parts.values().map(Bytes::len).sum());
+        std::mem::take(&mut self.parts).into_values().for_each(|it| encoded.extend_from_slice(&it));
+        let state = decode::<State>(&encoded)?;
+        if state.is_sound() { Ok(Some(state)) } else { Err(Damaged::Malformed) }
+    }
 }
 
 pub struct Recovery {
@@ -207,8 +237,10 @@ impl Recovery {
                 (self.claimed, self.last_dated) = (now, now);
                 self.position = self.claim.replay_from();
                 match self.claim.checkpoint {
-                    Some(at) => {
-                        io.get(Purpose::Log(LogIo::ReadCheckpoint), checkpoint_key(config.id, at));
+                    Some(checkpoint) => {
+                        let mut loading = Loading { checkpoint, asked: 0, parts: BTreeMap::new() };
+                        loading.ask_for_parts(config, io);
+                        self.phase = Phase::Loading(loading);
                     }
                     None => self.read_ahead(config, io),
                 }
@@ -218,14 +250,22 @@ impl Recovery {
             (Phase::Claiming, LogIo::WriteClaim, Answer::Lost) if config.succeeds.is_some() => {
                 self.read_claim(Phase::ReadingClaim { log_exists: true }, config, io);
             }
-            (Phase::Claiming, LogIo::ReadCheckpoint, answer) => {
-                let key = checkpoint_key(config.id, self.claim.checkpoint.unwrap_or_default());
-                if let Answer::Found(body, _) = answer {
-                    self.state = read(&key, &body)?;
-                    self.read_ahead(config, io);
-                } else {
-                    self.read_claim(Phase::Missing { key, why: MISSING }, config, io);
+            (Phase::Loading(loading), LogIo::ReadCheckpoint(part), Answer::Found(body, _)) => {
+                let key = loading.checkpoint.key(config.id, part);
+                let added = unseal_bytes(&key, &body)
+                    .and_then(|bytes| loading.add(part, &body.slice_ref(bytes)));
+                match added.map_err(|why| Stop::Damaged { key, why: why.to_string() })? {
+                    Some(state) => {
+                        self.state = state;
+                        self.read_ahead(config, io);
+                    }
+                    None => loading.ask_for_parts(config, io),
                 }
+            }
+            (Phase::Loading(loading), LogIo::ReadCheckpoint(part), _) => {
+                let key = loading.checkpoint.key(config.id, part);
+                io.cancel(|purpose| matches!(purpose, Purpose::Log(LogIo::ReadCheckpoint(_))));
+                self.read_claim(Phase::Missing { key, why: MISSING }, config, io);
             }
             (Phase::Replaying { read }, LogIo::Read(position), answer) => {
                 let body = if let Answer::Found(body, _) = answer { Some(body) } else { None };

@@ -1,6 +1,7 @@
 //! The shard core, told as conversations. The simulator covers what these cannot foresee.
 
 mod budget;
+mod checkpoints;
 mod damage;
 mod flow;
 mod handoff;

@@ -25,6 +25,8 @@ pub struct Stage {
     pub lose_next_append_reply: bool,
     /// These starts can read the store, but their appends time out.
     pub stalled: Vec<usize>,
+    /// The store does not answer puts and deletions of keys that begin so.
+    pub unwritable: Option<&'static str>,
     /// Messages of this kind between shards are lost.
     pub losing: Option<&'static str>,
     pub paused: Vec<usize>,
@@ -158,6 +160,11 @@ impl Stage {
 
     fn execute(&mut self, op: StoreOp) -> StoreResult {
         match op {
+            StoreOp::Put { key, .. } | StoreOp::Delete { key }
+                if self.unwritable.is_some_and(|prefix| key.starts_with(prefix)) =>
+            {
+                Err(StoreError::Unavailable("timed out".into()))
+            }
             StoreOp::Get { key } => Ok(match self.store.get(&key).cloned() {
                 Some((body, version)) => StoreReply::Found { body, version },
                 None => StoreReply::Missing,

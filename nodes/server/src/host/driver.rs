@@ -30,10 +30,11 @@ use tokio::time::{Instant, Sleep};
 
 use super::links::{Core, Links, SLICE};
 use super::meter::{Meter, Reading};
+use super::patience::Patience;
 use super::pending_moves::PendingMoves;
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
-use crate::{Node, history, objects, witness};
+use crate::{Node, history, witness};
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -45,6 +46,8 @@ const REPORT: Duration = Duration::from_millis(100);
 const DAMAGE_SHOWN: Duration = Duration::from_secs(2);
 /// The same for damage that stopped the shard, which is tried again in less time than this.
 const STOPPED_FOR: Duration = Duration::from_secs(15);
+/// A checkpoint or a wave of deletions that takes longer than this is a problem.
+const UNTRIMMED: Duration = Duration::from_secs(30);
 /// How long a start may wait to learn what it must refuse. A store that is slow must not stop takeovers.
 const QUARANTINE_WAIT: Duration = Duration::from_millis(250);
 
@@ -65,6 +68,7 @@ pub struct Driver {
     shards_known: usize,
     /// The core bounds these.
     stores: FuturesUnordered<BoxFuture<'static, Input>>,
+    patience: Arc<Patience>,
     awaits_canary: bool,
     commands: mpsc::Sender<Command>,
     pending_moves: PendingMoves,
@@ -99,6 +103,7 @@ impl Driver {
             witnesses: FxHashMap::default(),
             shards_known: 0,
             stores: FuturesUnordered::new(),
+            patience: Arc::default(),
             awaits_canary: false,
             commands,
             pending_moves: PendingMoves::default(),
@@ -272,11 +277,11 @@ impl Driver {
                     let _ = self.witnesses.entry(to).or_insert_with(speak).try_send(message);
                 }
                 Effect::Store { ticket, op } => {
-                    let node = self.node.clone();
+                    let (node, patience) = (self.node.clone(), self.patience.clone());
                     let is_append =
                         matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
                     let result = async move {
-                        let result = objects::execute(&*node.store, op).await;
+                        let result = patience.execute(&*node.store, op).await;
                         if is_append {
                             node.waits.appends.record(clock::tick() - now);
                         }
@@ -321,6 +326,11 @@ impl Driver {
         }
         for (key, why) in &status.damage {
             self.node.problems.raise_for(DAMAGE_SHOWN, Kind::Damaged, key, why);
+        }
+        if status.untrimmed_for > UNTRIMMED {
+            let (shard, seconds) = (format!("shard {}", self.id), status.untrimmed_for.as_secs());
+            let detail = format!("a checkpoint or a deletion has waited {seconds} s for the store");
+            self.node.problems.raise_for(DAMAGE_SHOWN, Kind::LogUntrimmed, &shard, detail);
         }
         self.node.history.lock().requests += status.counters.requests - before.counters.requests;
 

@@ -5,6 +5,7 @@ mod driver;
 mod link;
 mod links;
 mod meter;
+mod patience;
 mod peer;
 mod pending_moves;
 mod shares;

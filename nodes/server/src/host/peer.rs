@@ -15,8 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use super::Command;
 use crate::Node;
 
-/// A bundle, and room to spare.
-const MESSAGE_MAX: usize = 256 << 20;
+/// A bundle must be taken whatever its size, since its move cannot be undone. This is more than all
+/// that a shard may keep in memory.
+const MESSAGE_MAX: usize = u32::MAX as usize;
 /// A longer message than this is bulk. It is also the most that is written in one batch.
 const BATCH_BYTES: usize = 256 << 10;
 const QUEUED_BYTES_MAX: usize = 8 << 20;

@@ -203,6 +203,15 @@ impl Running {
                         world().trace.count("shard: records filled to their limit");
                     }
                 }
+                if let StoreOp::Put { key, body, .. } = &op
+                    && key.starts_with("snap/")
+                {
+                    let limit = cluster.settings.limits.record_bytes + 64;
+                    assert!(body.len() <= limit, "{key} is {} bytes long", body.len());
+                    if key.contains('-') {
+                        world().trace.count("shard: parts of checkpoints");
+                    }
+                }
                 let (result, inbox) = (Store::execute(self.pid, op), self.inbox.clone());
                 self.pid.detach(async move {
                     drop(inbox.unbounded_send(Input::Stored { ticket, result: result.await }));
