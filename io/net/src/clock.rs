@@ -1,5 +1,7 @@
 //! The real clocks, for the drivers of the cores.
 
+use std::time::UNIX_EPOCH;
+
 use baton_protocol::{Now, Tick, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -8,8 +10,9 @@ pub fn tick() -> Tick {
     Tick(nanoseconds(ClockId::Boottime) as u64)
 }
 
+/// Asks libc and not the kernel, so that a test can preload a wrong clock.
 pub fn wall() -> Timestamp {
-    Timestamp(nanoseconds(ClockId::Realtime))
+    Timestamp(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as i64))
 }
 
 pub fn now() -> Now {

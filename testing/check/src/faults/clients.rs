@@ -29,6 +29,7 @@ impl Cluster<'_> {
     /// The option that changes when a seat's writes are durable.
     fn flavour(&self, seat: Seat) -> &'static str {
         match seat % 4 {
+            _ if self.options.plain_mounts => "plain",
             2 if self.is_mount(seat) => "sync-close",
             3 if self.is_mount(seat) => "no-loop",
             _ => "plain",
@@ -39,6 +40,7 @@ impl Cluster<'_> {
     /// buffers names.
     fn has_fast_names(&self, seat: Seat) -> bool {
         match seat.checked_sub(self.options.mounts) {
+            _ if self.options.plain_mounts => false,
             None => u64::from(seat % 4) != 3 - self.seed % 4,
             Some(library) => seat > 0 && u64::from(library) == self.seed % 3,
         }
@@ -58,7 +60,7 @@ impl Cluster<'_> {
 
     /// Whether the seat's mount runs as in a container, where it can see none of its callers.
     fn is_contained(&self, seat: Seat) -> bool {
-        self.is_mount(seat) && seat % 4 == 1
+        self.is_mount(seat) && seat % 4 == 1 && !self.options.plain_mounts
     }
 
     /// The process that holds a seat's caches and leases.
@@ -74,11 +76,13 @@ impl Cluster<'_> {
         let namespaces = if self.is_contained(seat) { &contained[..] } else { &[] };
         let mut command = self.on_within(&self.seats[usize::from(seat)], namespaces);
         command.arg(self.options.baton()).args(["mount", &self.addresses()]).arg(&mountpoint);
-        // A small memory, so that the cache on disk is used.
-        command.args(["--cache-dir", "cache", "--cache-size", "64MiB", "--memory-cache", "16MiB"]);
+        if !self.options.plain_mounts {
+            // A small memory, so that the cache on disk is used.
+            command.args(["--cache-dir=cache", "--cache-size=64MiB", "--memory-cache=16MiB"]);
+            command.args((seat % 4 == 2).then_some("--direct"));
+        }
         let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
         command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
-        command.args((seat % 4 == 2).then_some("--direct"));
         if self.has_fast_names(seat) {
             command.args(["--buffer-names", "--long-names"]);
         }

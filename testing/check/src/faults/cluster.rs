@@ -20,6 +20,8 @@ use super::store::Store;
 use crate::history::{Effect, Line, Seat, WITH_THE_REST, Writer, now};
 
 pub const FIRST_PORT: u16 = 7400;
+/// The library that gives a process a wrong clock.
+pub const FAKETIME: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 pub const RESTING_SHOT: &str = "/c";
 /// Parts the lives of a process in its log.
 pub const STARTED: &str = "-- started --";
@@ -196,7 +198,7 @@ impl<'a> Cluster<'a> {
             "--boottime",
             &uptime,
         ]);
-        command.args(["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1"]);
+        command.args(["env", &format!("LD_PRELOAD={FAKETIME}")]);
         command.env("FAKETIME_TIMESTAMP_FILE", disk.with_extension("clock"));
         for flag in [
             "FAKETIME_CACHE_DURATION",

@@ -26,6 +26,7 @@ use crate::load::tree::{JOBS_PATH, PROGRAMS_PATH, SHOTS};
 pub use catalogue::{EXTREMES, FAULTS};
 use catalogue::{Fault, Target};
 use cluster::Cluster;
+pub use cluster::FAKETIME;
 pub use lab::enter;
 use strike::Strike;
 
@@ -81,6 +82,10 @@ pub struct Options {
     /// Format without witnesses, so that losing every server may lose no answer
     #[arg(long)]
     no_witnesses: bool,
+    /// Mount with no option, and in no pid namespace. With --no-witnesses and --gateways 0, that is the
+    /// default configuration
+    #[arg(long)]
+    plain_mounts: bool,
     /// The program under test [default: `baton` beside this one]
     #[arg(long)]
     baton: Option<PathBuf>,

@@ -9,7 +9,8 @@ use std::collections::HashMap;
 
 use super::Leases;
 use crate::history::{
-    Call, Client, Effect, Fault, History, NEVER, Op, Reply, SECOND, Stamp, Time, nanos,
+    Call, Client, Effect, Fault, History, Key, NEVER, Op, Publication, Reply, SECOND, Stamp, Time,
+    nanos,
 };
 
 /// The documented half second, and the half second for which a machine can stand still without the
@@ -90,16 +91,37 @@ pub fn undo_lost_answers(history: &mut History, leases: Leases) {
     }
 }
 
-/// The places in the history of the answers that this loss of servers may have taken.
-fn lost_with(history: &History, loss: &Fault, leases: Leases) -> Vec<usize> {
+/// Whether the call is a publication whose first step, the link, may rightly have been lost.
+pub fn may_have_lost_its_link(op: &Op, history: &History) -> bool {
+    let steps = history.steps.get(&op.stamp);
+    let (Call::Put(Key::Saved(Publication::Link)), Some(&[linked, ..])) =
+        (&op.call, steps.map(Vec::as_slice))
+    else {
+        return false;
+    };
+    let mut losses = history.faults.iter().filter(|fault| fault.effect == Effect::WitnessesLost);
+    losses.any(|loss| {
+        let syncs = &Syncs::around(loss, history)[&op.client()];
+        (unstored_since(history, loss)..=loss.end).contains(&linked)
+            && loss.begin <= op.end
+            && syncs.last <= linked
+            && syncs.admit_a_loss(&history.clients[&op.client()])
+    })
+}
+
+/// From when answers may have been in memory only, at this loss of servers.
+fn unstored_since(history: &History, loss: &Fault) -> Time {
     // What a store that stalls or says no has not taken stays in memory for as long as that lasts.
     let stalls = history.faults.iter().filter(|fault| {
         (fault.is_outage() || fault.effect == Effect::Stall)
             && loss.begin <= fault.end.saturating_add(UNSTORED)
     });
-    let from = stalls.map(|fault| fault.begin).fold(loss.begin, Time::min) - UNSTORED;
+    stalls.map(|fault| fault.begin).fold(loss.begin, Time::min) - UNSTORED
+}
 
-    let syncs = Syncs::around(loss, history);
+/// The places in the history of the answers that this loss of servers may have taken.
+fn lost_with(history: &History, loss: &Fault, leases: Leases) -> Vec<usize> {
+    let (from, syncs) = (unstored_since(history, loss), Syncs::around(loss, history));
     let is_lost = |op: &Op| {
         // A client goes on showing what it has cached until its read lease ends.
         let cached = if op.call.only_reads() { nanos(leases.read_lease) } else { 0 };

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use libc::{EIO, ENOENT, ENOMEM, ENOSPC, ESTALE};
 
 use super::creates::may_be_buffered;
+use super::early::may_have_lost_its_link;
 use super::footprint::Footprint;
 use super::unstored::Unstored;
 use super::{Case, Verdict};
@@ -173,6 +174,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 ENOENT => match makers {
                     Some(makers) if !makers.is_empty() => {
                         makers.iter().any(|maker| case.made(maker).may_be_lost)
+                            || may_have_lost_its_link(op, history)
                     }
                     // The name was made earlier in the same call.
                     _ if may_be_buffered(op, history) => expired_since(op.begin),

@@ -118,6 +118,27 @@ fn three_servers_take_a_write_or_fail_a_call_only_of_a_client_that_may_have_lost
 }
 
 #[test]
+fn a_publication_misses_its_own_link_only_if_three_servers_took_that() {
+    let publishes = |how, linked: Option<u64>| {
+        let draft = Stamp::new(CAT.into(), 500);
+        let mut story = Story::new().and(CAT, 5000, Open(File::Draft(draft)), Done);
+        story.does(CAT, 6000, SyncAll);
+        story.lines.push(Line::Begin(draft, 0, at(9900), Put(Key::Saved(how))));
+        story.lines.extend(linked.map(|when| Line::Step(draft, at(when))));
+        story.lines.push(Line::End(draft, at(20_500), Failed(ENOENT)));
+        story
+    };
+    let lost = |story| reported(&lose_three(&story), CAT);
+    lost(publishes(Publication::Link, Some(9950))).is_lawful();
+    lost(publishes(Publication::Link, Some(20_400))).breaks(Promise::NoFailure);
+    lost(publishes(Publication::Link, None)).breaks(Promise::NoFailure);
+    lost(publishes(Publication::Exchange, Some(9950))).breaks(Promise::NoFailure);
+    let linked = publishes(Publication::Link, Some(9950));
+    lose_three(&linked).and(CAT, 21_000, SyncAll, Done).breaks(Promise::NoFailure);
+    linked.under(Effect::Outage, 10_000, 20_000).breaks(Promise::NoFailure);
+}
+
+#[test]
 fn three_servers_take_no_synced_bytes_and_no_inode_number_and_fail_no_later_call() {
     let (story, old, _) = overwritten();
     let story = reported(&lose_three(&story.and(ANN, 9900, Sync(CELLS), Done)), ANN);
