@@ -170,6 +170,12 @@ pub enum ToShard {
     /// First on a link, from a session that wants no early replies. While the store refuses the
     /// log it may still get one, which shows nothing unstored but the times of a directory.
     WaitForStore,
+    /// The answer to `Reminder`: the writes are on their way. A client that says so is not evicted.
+    Flushing {
+        id: Id,
+        /// Where they end.
+        end: u64,
+    },
 }
 
 /// Which of a session's [guarded](Op::is_guarded) changes a shard may still make.
@@ -320,6 +326,10 @@ pub enum ToClient {
     /// The store refuses the edits that a [`ToShard::Settle`] waits for. `Settled` may still follow.
     CannotSettle {
         is_full: bool,
+    },
+    /// A `FlushRequest` or a `Recall` is overdue. Answer at once with [`ToShard::Flushing`].
+    Reminder {
+        id: Id,
     },
 }
 

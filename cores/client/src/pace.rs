@@ -1,7 +1,7 @@
 //! How much a client may buffer.
 //!
-//! A writer that needs more than a write lease to flush for a reader is evicted, and a thin link of its
-//! own is no excuse. So it buffers only what it has shown that it can flush in a quarter of one.
+//! Those who wait for a writer's flush get an error after a write lease, also if the cause is a thin link
+//! of its own. So it buffers only what it has shown that it can flush in a quarter of one.
 
 use std::time::Duration;
 

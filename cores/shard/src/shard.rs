@@ -272,6 +272,7 @@ impl Shard {
             ToShard::Keeping { id, is_full, end } => {
                 cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full, end));
             }
+            ToShard::Flushing { id, end } => clients.callbacks.flushing(cx, id, session, end),
             ToShard::Watching { id } => {
                 clients.callbacks.expect_hold(cx, id, (credential, session))
             }

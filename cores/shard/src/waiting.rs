@@ -342,6 +342,15 @@ impl Waiting {
         self.parked.get(&wait)?.iter().filter_map(since).min()
     }
 
+    /// The requests that are parked, each with what it waits for.
+    pub fn requests(&self) -> impl Iterator<Item = (Wait, &Admitted)> {
+        let all = self.parked.iter().flat_map(|(wait, all)| all.iter().map(|work| (*wait, work)));
+        all.filter_map(|(wait, work)| match work {
+            Work::Request(request) => Some((wait, &**request)),
+            _ => None,
+        })
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Work> {
         self.parked.values().flatten()
     }

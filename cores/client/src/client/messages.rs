@@ -93,6 +93,9 @@ impl Core {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
+            ToClient::Reminder { id } => {
+                turn.send(link, ToShard::Flushing { id, end: self.files.buffered_end(id) });
+            }
             ToClient::Unlocked { id, owner } => turn.effects.push(Effect::Unlocked { id, owner }),
             ToClient::Parked { seq, kept } => requests.parked(turn, links, link.shard, seq, kept),
             ToClient::StoreRefuses { seq, is_full, fate } => {

@@ -102,6 +102,10 @@ impl Files {
         self.files.get(&id).is_some_and(File::is_dirty)
     }
 
+    pub fn buffered_end(&self, id: Id) -> u64 {
+        self.files.get(&id).map_or(0, |file| file.size_over(0))
+    }
+
     pub fn is_sole_writer(&self, session: &Session, id: Id) -> bool {
         self.files.get(&id).is_some_and(|file| file.may_buffer(session))
     }

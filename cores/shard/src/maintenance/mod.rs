@@ -7,10 +7,10 @@ mod compaction;
 mod expiry;
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use baton_protocol::{Id, SessionId};
+use baton_protocol::{Id, Op, SessionId};
 use rustc_hash::FxHashSet;
 
 pub use self::absence::explain_absence;
@@ -97,6 +97,13 @@ impl Maintenance {
             let served = cx.served();
             let orphaned = cx.clocks_mut().orphans.values_mut();
             orphaned.for_each(|at| *at = at.rebased(since, served));
+        } else if !cx.state.own.orphans.is_empty() {
+            let (served, waiting) =
+                (cx.served(), cx.waiting.requests().map(|(_, it)| &it.request.op));
+            let wanted = waiting.filter(|op| matches!(op, Op::Acquire { .. })).map(Op::target);
+            for id in BTreeSet::from_iter(wanted) {
+                cx.clocks_mut().orphans.entry(id).and_modify(|at| *at = at.rebased(since, served));
+            }
         }
         let orphans = next_keys(&cx.state.own.orphans, &mut self.next_orphan, most);
         let orphans = orphans.into_iter().filter(|id| may_reap(cx, *id));

@@ -45,6 +45,7 @@ impl Handler<'_> {
         }
         let vouched = self.check_deadline(admitted);
         if vouched == Err(Error::Overdue) {
+            self.clients.callbacks.debts().put_off(id, call.session);
             // It is not logged, because the same request may come again with a later deadline.
             if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
                 client.send(ToClient::Clock(self.cx.now().into()), &mut self.cx.io);
@@ -324,8 +325,10 @@ impl Handler<'_> {
         let keepers = self.clients.callbacks.keepers(self.cx, id, request.session);
         let buffering = buffer.map(|(writer, _)| writer).filter(|it| *it != request.session);
         let writers = Vec::from_iter(keepers.chain(buffering));
-        // Only a hold can tell its writer of the truncate.
+        // Only a hold can tell its writer of the truncate. One that is merely late goes on buffering,
+        // and would cut off what it has accepted since.
         let may_overtake = may_overtake
+            && !self.clients.callbacks.is_late(self.cx, id)
             && writers.iter().all(|it| self.cx.state.own.holds.contains_key(&(id, *it)));
         let recalled = self.clients.recall_buffer(self.cx, id, request);
         match recalled.and_then(|()| self.clients.see_kept_stores(self.cx, id, request)) {

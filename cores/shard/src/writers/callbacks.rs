@@ -332,14 +332,29 @@ impl Callbacks {
             let request = self.flush_requests.entry((id, writer)).or_default();
             (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
             (request.kept_end, request.awaited) = (end, None);
+            self.debts.keeping(id, writer);
             self.hold_changed(cx, id);
         }
     }
 
-    /// Fails with `Error::Kept` if the request would wait for writes that cannot be flushed.
+    /// The writer is overdue, and has writes that end there on their way.
+    pub fn flushing(&mut self, cx: &Context, id: Id, writer: SessionId, end: u64) {
+        if self.debts.answered(cx, id, writer) {
+            self.flush_requests.entry((id, writer)).or_default().kept_end = end;
+        }
+    }
+
+    /// See [`Debts::is_late`].
+    pub fn is_late(&self, cx: &Context, id: Id) -> bool {
+        self.debts.is_late(cx, id)
+    }
+
+    /// Fails with `Error::Kept` if the request would wait for writes that cannot be flushed, or are late.
     pub fn check_not_kept(&self, cx: &Context, id: Id, request: &Admitted) -> Result<(), Error> {
         let writer = cx.state.own.buffering(id).filter(|(writer, _)| *writer != request.session);
-        writer.map_or(Ok(()), |(writer, _)| self.check_flushable(id, writer, request))
+        let Some((writer, _)) = writer else { return Ok(()) };
+        self.check_flushable(id, writer, request)?;
+        if self.is_late(cx, id) { Err(Error::Kept { is_full: false }) } else { Ok(()) }
     }
 
     fn check_flushable(&self, id: Id, writer: SessionId, request: &Admitted) -> Result<(), Error> {

@@ -2,13 +2,17 @@
 //!
 //! Renewing a hold must not be enough to keep a file's readers waiting for ever. But an honest writer
 //! can take any time if the store is slow, so only **good time** counts against a debt: time in which
-//! the server's own [`Canary`] blocks were stored promptly, and no gateway kept this writer waiting.
-//! A writer defaults after a write lease of good time, whatever it says or sends.
+//! the server's own [`Canary`] blocks were stored promptly, and neither a gateway nor the shard itself
+//! kept this writer waiting.
 //!
-//! A thief can have a gateway keep it waiting, by using up the share of its own credential from other
-//! sessions. So the gateways' word excuses a writer for only so long.
+//! After a write lease of good time the writer is **late**, and those who wait for it get an error. It
+//! keeps its writes, since no shard can tell a thin link from ill will. A writer **defaults**, and is
+//! evicted, only if it has not even answered a reminder in that time.
+//!
+//! A thief can have a gateway or the shard keep it waiting, from other sessions. So those excuse a
+//! writer for only so long.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::message::ToClient;
@@ -18,6 +22,7 @@ use crate::context::Context;
 use crate::interface::Canary;
 use crate::sessions::Sessions;
 use crate::state::ServiceTime;
+use crate::waiting::Wait;
 
 /// Links take turns at a gateway, so this is time for some thousands of honest mounts to empty their
 /// buffers through one.
@@ -39,41 +44,58 @@ struct Debt {
     overdue: Option<Overdue>,
 }
 
-/// Both are scaled to a store that takes no time.
 struct Overdue {
-    /// The time in which canaries were prompt.
-    store_was_ready: Duration,
-    /// The part of that in which no gateway kept the writer waiting.
-    good: Duration,
+    /// Since the first reminder, or since the writer last told those who wait that it cannot flush.
+    waited: Counted,
+    /// Since the first reminder, or since the writer last answered one.
+    ignored: Counted,
+    answered: Option<ServiceTime>,
     /// No canary has told of the time since then.
     until: ServiceTime,
+    /// Since then, the shard has put off a change of the writer's.
+    is_put_off: bool,
+}
+
+/// Both are scaled to a store that takes no time.
+#[derive(Default)]
+struct Counted {
+    /// The time in which canaries were prompt.
+    store_was_ready: Duration,
+    /// The part of that in which nobody kept the writer waiting.
+    good: Duration,
+}
+
+impl Counted {
+    fn is_too_long(&self, write_lease: Duration) -> bool {
+        self.good >= write_lease || self.store_was_ready >= write_lease * LEASES_WHEN_DELAYED
+    }
 }
 
 impl Overdue {
     fn starting(cx: &Context) -> Overdue {
-        Overdue { store_was_ready: Duration::ZERO, good: Duration::ZERO, until: cx.served() }
+        let (waited, ignored) = Default::default();
+        Overdue { waited, ignored, answered: None, until: cx.served(), is_put_off: false }
     }
 
     fn count(&mut self, cx: &Context, writer: SessionId, canary: &Canary) {
         let passed = cx.served().since(std::mem::replace(&mut self.until, cx.served()));
+        let was_put_off = std::mem::take(&mut self.is_put_off);
         match canary {
             Canary::Prompt { took, delayed } => {
                 let (timing, one_block) = (cx.timing(), cx.log.latency.max(*took));
                 let scale = timing.write_lease().div_duration_f64(timing.flush_limit(one_block));
                 let counted = passed.min(timing.canary_reach()).mul_f64(scale);
-                self.store_was_ready += counted;
-                if !delayed.may_include(writer) {
-                    self.good += counted;
+                for time in [&mut self.waited, &mut self.ignored] {
+                    time.store_was_ready += counted;
+                    if !was_put_off && !delayed.may_include(writer) {
+                        time.good += counted;
+                    }
                 }
             }
             Canary::Slow => {}
             // A store that is all but full takes a block now and then, and may never take the writer's.
             Canary::Refused => *self = Overdue::starting(cx),
         }
-    }
-
-    fn has_defaulted(&self, write_lease: Duration) -> bool {
-        self.good >= write_lease || self.store_was_ready >= write_lease * LEASES_WHEN_DELAYED
     }
 }
 
@@ -113,13 +135,56 @@ impl Debts {
         }
     }
 
+    /// The writer has answered a reminder. Returns whether it owes anything.
+    pub fn answered(&mut self, cx: &Context, id: Id, writer: SessionId) -> bool {
+        let Some(overdue) = self.overdue_of(id, writer) else { return false };
+        (overdue.ignored, overdue.answered) = (Counted::default(), Some(cx.served()));
+        true
+    }
+
+    /// The writer has said that it cannot flush, so nobody is waiting for it.
+    pub fn keeping(&mut self, id: Id, writer: SessionId) {
+        self.overdue_of(id, writer).into_iter().for_each(|it| it.waited = Counted::default());
+    }
+
+    /// The shard has a change of the writer's, and cannot make it yet.
+    pub fn put_off(&mut self, id: Id, writer: SessionId) {
+        self.overdue_of(id, writer).into_iter().for_each(|it| it.is_put_off = true);
+    }
+
+    /// A writer that has stopped answering is not late: it is about to be silent, to expire or to default.
+    pub fn is_late(&self, cx: &Context, id: Id) -> bool {
+        let (timing, served) = (cx.timing(), cx.served());
+        self.by_file.get(&id).and_then(|debt| debt.overdue.as_ref()).is_some_and(|it| {
+            it.waited.is_too_long(timing.write_lease())
+                && it.answered.is_some_and(|at| served.since(at) < 2 * timing.reminder())
+        })
+    }
+
     pub fn count_time(&mut self, cx: &Context, canary: &Canary) {
         let canary = match canary {
             _ if cx.store_is_full() => &Canary::Refused,
             Canary::Prompt { .. } if cx.may_change().is_err() => &Canary::Slow,
             _ => canary,
         };
+        // A page is as much the store's as a block, and a flush may be queued behind any request.
+        let mut paging = BTreeSet::new();
+        for (wait, request) in cx.waiting.requests() {
+            let op = &request.request.op;
+            match wait {
+                Wait::Page(_) | Wait::AnyPage => {
+                    let is_slow = cx.now() - request.since >= cx.timing().healthy_append();
+                    paging.extend(is_slow.then_some(request.session));
+                }
+                // These are of the client's own making.
+                Wait::Ack(_) | Wait::Room(_) => {}
+                _ if op.is_change() => self.put_off(op.target(), request.session),
+                _ => {}
+            }
+        }
         for Debt { writer, overdue, .. } in self.by_file.values_mut() {
+            let is_paging = matches!(canary, Canary::Prompt { .. }) && paging.contains(writer);
+            let canary = if is_paging { &Canary::Slow } else { canary };
             overdue.iter_mut().for_each(|overdue| overdue.count(cx, *writer, canary));
         }
     }
@@ -135,7 +200,8 @@ impl Debts {
         self.by_file.retain(|id, debt| debt.stands(cx, *id));
         let (timing, mut defaulters) = (cx.timing(), BTreeMap::new());
         for (&id, debt) in &mut self.by_file {
-            if debt.overdue.as_ref().is_some_and(|it| it.has_defaulted(timing.write_lease())) {
+            if debt.overdue.as_ref().is_some_and(|it| it.ignored.is_too_long(timing.write_lease()))
+            {
                 defaulters.insert(debt.writer, id);
             } else if cx.served().since(debt.asked) >= timing.reminder() {
                 debt.remind(cx, sessions, id, nonce);
@@ -152,6 +218,10 @@ impl Debts {
 
     fn of(&mut self, id: Id, writer: SessionId) -> Option<&mut Debt> {
         self.by_file.get_mut(&id).filter(|debt| debt.writer == writer)
+    }
+
+    fn overdue_of(&mut self, id: Id, writer: SessionId) -> Option<&mut Overdue> {
+        self.of(id, writer)?.overdue.as_mut()
     }
 }
 
@@ -170,6 +240,7 @@ impl Debt {
                 Owed::Buffer => ToClient::Recall { id },
             };
             client.send(request, &mut cx.io);
+            client.send(ToClient::Reminder { id }, &mut cx.io);
         }
     }
 }

@@ -167,6 +167,39 @@ fn a_gateway_excuses_only_the_writer_that_it_keeps_waiting_and_for_sixteen_lease
     assert_about(it.last(20 * LEASES.write, &with_delay_of(WRITER), |_| None), 16 * LEASES.write);
 }
 
+fn is_flushing(message: &ToClient) -> Option<ToShard> {
+    let ToClient::Reminder { id } = *message else { return None };
+    Some(ToShard::Flushing { id, end: 1 })
+}
+
+#[test]
+fn a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead() {
+    let truncate =
+        |id| Op::SetAttr { id, change: AttrChange { size: Some(0), ..AttrChange::default() } };
+    for (canary, leases) in [(ready(), 1), (prompt(Duration::ZERO, &[WRITER]), 16)] {
+        for wanted in [read, write, truncate] {
+            let (mut it, request) = Standoff::new(wanted);
+            assert_eq!(it.last(leases * LEASES.write, &canary, is_flushing), None);
+            assert_eq!(it.stage.reply(OTHER, A, &request), None);
+            assert_eq!(it.last(3 * LEASES.read, &canary, is_flushing), None);
+            let refusal = it.stage.reply(OTHER, A, &request).map(|it| it.outcome);
+            assert_eq!(refusal, Some(Err(Error::Kept { is_full: false })));
+            assert_eq!(it.last(20 * LEASES.write, &canary, is_flushing), None);
+
+            let (id, token) = (it.id, it.token);
+            it.stage.call(WRITER, A, Op::Release { id, token, release: Release::Buffer });
+            assert!(it.stage.call(OTHER, A, wanted(id)).outcome.is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_writer_that_stops_answering_is_evicted_a_write_lease_later() {
+    let (mut it, _) = Standoff::new(read);
+    assert_eq!(it.last(2 * LEASES.write, &ready(), is_flushing), None);
+    assert_about(it.last(2 * LEASES.write, &ready(), |_| None), LEASES.write - 2 * LEASES.read);
+}
+
 #[test]
 fn a_late_flush_or_release_ends_the_debt() {
     for wanted in [read, write] {
@@ -391,4 +424,48 @@ fn a_bystanders_change_does_not_wait_for_the_append_that_a_flood_has_in_flight()
     assert_eq!(stage.keys("log/"), appends);
     stage.ask(OTHER, A, change);
     assert_eq!(stage.keys("log/"), appends + 1);
+}
+
+#[test]
+fn a_removed_file_is_not_freed_while_a_request_for_its_hold_waits_for_the_store() {
+    let mut stage = Stage::with(Limits { dirty_age: SECOND, ..Limits::default() });
+    let dir = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let entry = stage.make(A, dir, "frame", Kind::File);
+    stage.call_once(A, Op::Unlink { dir, name: name("frame"), entry });
+    stage.pass(LEASES.read);
+    stage.are_pages_stuck = true;
+    stage.hand_over(dir, A, B);
+    let hold = Op::Acquire { id: entry.id, token: None, write_to: None, to_keep: false };
+    let request = stage.ask(OTHER, B, hold);
+    stage.pass(2 * LEASES.write);
+    assert_eq!(stage.reply(OTHER, B, &request), None);
+    // The request comes again by a new link, and so is behind whatever else waits for the page.
+    stage.break_link(OTHER, B);
+    stage.send(OTHER, B, ToShard::Request(request.clone()));
+    stage.are_pages_stuck = false;
+    assert!(stage.await_reply(OTHER, B, &request).0.outcome.is_ok());
+}
+
+#[test]
+fn time_in_which_a_transaction_keeps_the_flush_waiting_counts_against_nobody() {
+    let mut stage = Stage::new();
+    let [shot, other] = ["shot", "other"].map(|it| stage.make(A, Id::ROOT, it, Kind::Directory).id);
+    let reply = stage.call(WRITER, A, create(shot, "frame", Kind::File, true));
+    let (token, entry) = (Token(reply.seq.0), created(reply));
+    stage.send(WRITER, A, ToShard::Goodbye);
+    stage.break_link(WRITER, A);
+    stage.hand_over(other, A, B);
+    let id = entry.id;
+    stage.losing = Some("prepared");
+    stage.ask(Client(3), B, Op::Link { dir: other, name: name("frame"), entry });
+    stage.stalled = vec![B];
+    stage.pass(LEASES.read);
+    let flush = stage.ask(WRITER, A, Op::Flush(flush(id, token, Vec::new())));
+    let read = stage.ask(OTHER, A, read(id));
+
+    let mut it = Standoff { stage, id, token };
+    assert_eq!(it.last(3 * LEASES.write, &ready(), |_| None), None);
+    assert_eq!((it.stage.reply(WRITER, A, &flush), it.stage.reply(OTHER, A, &read)), (None, None));
+    (it.stage.losing, it.stage.stalled) = (None, Vec::new());
+    assert!(it.stage.await_reply(WRITER, A, &flush).0.outcome.is_ok());
 }

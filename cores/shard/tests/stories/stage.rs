@@ -33,6 +33,9 @@ pub struct Stage {
     /// The store answers only when time passes, so that background work takes a while.
     pub is_store_slow: bool,
     slow_answers: Vec<(usize, Input)>,
+    /// Reads of directories are not answered while this is set.
+    pub are_pages_stuck: bool,
+    stuck_answers: Vec<(usize, Input)>,
     /// These clients acknowledge bulk replies only when the story does it for them.
     pub behind: Vec<Client>,
     /// The first message of each kind that one shard has sent to another.
@@ -95,6 +98,7 @@ impl Stage {
             self.now.tick = self.now.tick + Duration::from_millis(10);
             self.now.wall.0 += 10_000_000;
             self.queue.extend(self.slow_answers.drain(..));
+            self.queue.extend(self.stuck_answers.extract_if(.., |_| !self.are_pages_stuck));
             self.run_until_idle();
         }
     }
@@ -139,6 +143,7 @@ impl Stage {
             }
             Effect::Store { ticket, op } => {
                 let is_append = matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
+                let is_page = matches!(&op, StoreOp::Get { key } if key.starts_with("dir/"));
                 let mut result = match is_append && self.stalled.contains(&at) {
                     true => Err(StoreError::Unavailable("timed out".into())),
                     false => self.execute(op),
@@ -148,6 +153,7 @@ impl Stage {
                 }
                 let answer = (at, Input::Stored { ticket, result });
                 match self.is_store_slow {
+                    _ if is_page && self.are_pages_stuck => self.stuck_answers.push(answer),
                     true => self.slow_answers.push(answer),
                     false => self.queue.push_back(answer),
                 }

@@ -50,6 +50,8 @@ pub struct Store {
     pub stalled_until: Cell<Duration>,
     /// Versions are hashes of the content, as with S3, so that an old one can match again.
     pub etags: Cell<bool>,
+    /// What delays the clients' blocks is their own links, so no server vouches for them.
+    pub are_links_thin: Cell<bool>,
     objects: RefCell<BTreeMap<String, (Bytes, Version)>>,
     /// Each key that was ever damaged, with the true object until it is put back, replaced or deleted.
     damaged: RefCell<BTreeMap<String, Option<(Bytes, Version)>>>,
@@ -66,6 +68,7 @@ impl Default for Store {
             refusing: Cell::default(),
             stalled_until: Cell::default(),
             etags: Cell::default(),
+            are_links_thin: Cell::default(),
             objects: RefCell::default(),
             damaged: RefCell::default(),
             writes: Cell::default(),
@@ -170,8 +173,11 @@ impl Store {
 
     /// What would become of a block, were it not for the network, if it waited so long in a gateway.
     pub fn canary(&self, queued: Duration, mut delayed: Delayed) -> Canary {
-        delayed.merge(self.delays.borrow_mut().lately(Tick(0) + now()));
-        if self.refusing.get().is_some() || self.room.get() != Room::Plenty {
+        if !self.are_links_thin.get() {
+            delayed.merge(self.delays.borrow_mut().lately(Tick(0) + now()));
+        }
+        let is_refused = self.refusing.get().is_some_and(|it| !matches!(it, Refusing::Log(_)));
+        if is_refused || self.room.get() != Room::Plenty {
             Canary::Refused
         } else if now() < self.stalled_until.get() {
             Canary::Slow

@@ -1,8 +1,11 @@
-//! A writer that does not flush is evicted, unless it cannot help it.
+//! A writer that neither flushes nor answers is evicted. One that is merely slow never is.
 
-use baton_sim::history::Victim;
-use baton_sim::nodes::Rogue;
-use baton_sim::world::{Gate, Rule, Traffic, sleep, within, world};
+use baton_client::Access;
+use baton_protocol::store::StoreOp;
+use baton_sim::faults::Fault;
+use baton_sim::history::{NEVER, Victim};
+use baton_sim::nodes::{Rogue, Settings};
+use baton_sim::world::{Gate, Machine, Rule, Traffic, now, secs, sleep, within, world};
 
 use crate::stage::*;
 
@@ -59,4 +62,96 @@ fn a_writer_keeps_its_hold_however_long_a_busy_store_takes_with_its_blocks() {
             assert_eq!(world().trace.counted(EVICTED), 0);
         });
     }
+}
+
+/// Those who wait for such a writer get the error of a store that refuses, so the checker is told of one.
+fn expect_errors(stage: &Stage) {
+    stage.cluster.history.borrow_mut().store_refused.push(now()..NEVER);
+    stage.cluster.history.borrow_mut().store_refused_reads = true;
+}
+
+#[test]
+fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_else() {
+    tell(async |stage| {
+        let ((writer, file), slowness) = (stage.writer(), stage.cluster.trouble(Victim::Store));
+        expect_errors(&stage);
+        let (machine, mut busy_until) = (writer.machine(), now());
+        world().store.are_links_thin.set(true);
+        // One block gets through in every four seconds, and the others time out.
+        let thin = Rule::lose(move |it| {
+            let is_its = matches!(it, Traffic::Store { by, .. } if by == machine);
+            let is_lost = is_its && now() < busy_until;
+            if is_its && !is_lost {
+                busy_until = now() + secs(4);
+            }
+            is_lost
+        });
+        for number in 0..20 {
+            file.write(number * 100..number * 100 + 20).await.unwrap();
+            drop(within(READ_LEASE / 100, file.sync()).await);
+        }
+        let read = stage.cluster.client().open(stage.file, Access::Read);
+        let read = within(2 * WRITE_LEASE, read.read(0..4)).await;
+        assert!(read.is_some_and(|it| it.is_err()), "the reader is told");
+        sleep(2 * WRITE_LEASE).await;
+        drop(thin);
+        file.sync().await.unwrap();
+        slowness();
+        stage.publish().await;
+        assert_eq!(world().trace.counted(EVICTED), 0);
+    });
+}
+
+#[test]
+fn a_writer_keeps_its_hold_however_long_its_blocks_are_stuck() {
+    tell(async |stage| {
+        let (writer, file) = stage.writer();
+        expect_errors(&stage);
+        let machine = writer.machine();
+        let is_its = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
+        let stuck = stage.cluster.hold("fault: blocks stuck", Victim::Store, is_its);
+        file.write(0..20).await.unwrap();
+        let read = stage.cluster.client().open(stage.file, Access::Read);
+        let read = within(18 * WRITE_LEASE, read.read(0..4)).await;
+        assert!(read.is_some_and(|it| it.is_err()), "the reader is told");
+        sleep(2 * WRITE_LEASE).await;
+        stuck.heal();
+        file.sync().await.unwrap();
+        stage.publish().await;
+        assert_eq!(world().trace.counted(EVICTED), 0);
+    });
+}
+
+/// Moves the shot to a shard that cannot read its pages until the fault is healed.
+async fn move_to_slow_pages(stage: &Stage) -> Fault {
+    let slow = stage.cluster.hold("fault: pages slow", Victim::Store, |it| {
+        matches!(it, Traffic::Store { by: Machine::Server(_), op: StoreOp::Get { key } }
+            if key.starts_with("dir/"))
+    });
+    stage.move_to(B).await;
+    slow
+}
+
+#[test]
+fn a_flush_that_waits_for_the_shards_own_page_costs_neither_its_writer_nor_a_reader_anything() {
+    tell_with(writing_back_soon(), async |stage| {
+        let (_writer, file) = stage.writer();
+        file.write(0..20).await.unwrap();
+        file.sync().await.unwrap();
+        sleep(READ_LEASE).await;
+        let slow = move_to_slow_pages(&stage).await;
+        let read = stage.cluster.client().open(stage.file, Access::Read);
+        let write = async {
+            file.write(0..20).await.unwrap();
+            file.sync().await.unwrap();
+        };
+        slow.heal_after(3 * WRITE_LEASE);
+        let (took, read) = futures::join!(timed(write), read.read(0..4));
+        assert!(took > 2 * WRITE_LEASE && read.is_ok(), "{took:?}");
+        assert_eq!(world().trace.counted(EVICTED), 0);
+    });
+}
+
+fn writing_back_soon() -> Settings {
+    Settings { limits: ahead_of_time(), ..Settings::default() }
 }

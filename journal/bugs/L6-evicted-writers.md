@@ -1,0 +1,33 @@
+# L6: a healthy mount was evicted for a delay that was not its own
+
+## How it showed
+Another mount wanted a file that this one was writing. About 23 s later the writer was evicted, and lost its unsynced writes and all of its locks. It took one of these:
+
+- Its flush waited at the shard, for a slow page, for a link whose coordinator's log was refused, or for a thief's renames of the file.
+- It kept writes for damaged metadata or the quarantine.
+- Its link had become thin, a gateway allowed it very little, or its blocks were stuck for sixteen write leases.
+
+A slow page could also let the shard free a removed file while the request to hold it was waiting.
+
+## Cause
+The shard judged a writer by whether the flush had been made, and excused only the delays that it knew of: its own log, its canary, and a gateway's word.
+
+## Fix
+More excuses would never be all of them, and no shard can tell a thin link from a thief who trickles. So eviction no longer depends on them.
+
+- The shard reminds an overdue writer in each read lease, and a mount answers `Flushing` at once. Only a writer that ignores reminders for a write lease is evicted.
+- When an answering writer would have been evicted, those who wait for it get `EIO` instead, until it has flushed. A truncate fails too, since the writer is still buffering.
+- So that they do not fail for the shard's own delay, no time counts while the writer waits for a page. Time in which the shard puts its change off counts a sixteenth, as a gateway's delay does, because a thief can arrange that.
+- When an intent ends, a holder's waiting request goes ahead of the next transaction.
+- A removed file does not age while a request for its hold waits.
+
+The simulator's canary no longer fails when only one shard's log is refused, which had hidden the first case.
+
+## Cost
+Two new messages. A modified client that answers reminders can make calls on a file that it may write fail until an operator evicts it or revokes its credential. Before, it needed a new session for every write lease.
+
+## Tests
+- The shard's stories in `hostile.rs`: `a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead`, `a_writer_that_stops_answering_is_evicted_a_write_lease_later`,
+  `time_in_which_a_transaction_keeps_the_flush_waiting_counts_against_nobody` and `a_removed_file_is_not_freed_while_a_request_for_its_hold_waits_for_the_store`.
+- The simulator's stories in `hostile.rs`, of a thin link, of stuck blocks and of a slow page.
+- The cases `writes_kept_for_damage_are_lost_after_one_stat`, `slow_directory_evicts_a_writer` and `writer_beside_another_shards_refused_log`.
