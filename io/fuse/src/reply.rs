@@ -120,6 +120,13 @@ impl Reply {
         self.send(-error.raw_os_error(), &[b""]);
     }
 
+    /// The one answer that an interrupt takes. The kernel then sends it again, unless its request has
+    /// been answered. Otherwise it tells of no further signal, not even of one that kills.
+    pub fn interrupt_again(mut self) {
+        self.owed = true;
+        self.error(Errno::AGAIN);
+    }
+
     pub fn done(self) {
         self.data(&[]);
     }

@@ -143,11 +143,16 @@ impl File {
     /// taken. All of a client's locks on a file go when it closes its last handle.
     pub async fn lock(&self, lock: Lock, wait: bool) -> Result<()> {
         if !wait || lock.mode == LockMode::Unlock {
-            return self.try_lock(lock).await;
+            let outcome = self.try_lock(lock).await;
+            if outcome == Err(Refusal::Locked.into()) {
+                self.give_up_to_convert(lock).await?;
+            }
+            return outcome;
         }
         let driver = self.client.driver();
         let unlocks = driver.unlocks_of(self.id, lock.owner);
         let mut place = PlaceInQueue { file: self, lock: Some(lock) };
+        let mut may_convert = true;
         loop {
             self.check_generation()?;
             let unlocked = pin!(unlocks.notified());
@@ -155,6 +160,9 @@ impl File {
                 Ok(_) => true,
                 // Asking again keeps the place, and finds the new queue after a move or a takeover.
                 Err(Error::Refused(Refusal::Locked)) => {
+                    if std::mem::take(&mut may_convert) {
+                        self.give_up_to_convert(lock).await?;
+                    }
                     let again = driver.host.sleep(driver.host.leases().read / 4);
                     matches!(select(unlocked, again).await, Either::Left(_))
                 }
@@ -167,6 +175,17 @@ impl File {
                     outcome => return outcome.inspect(|()| place.lock = None),
                 }
             }
+        }
+    }
+
+    /// As on a local disk, a shared `flock` that cannot become exclusive at once is given up.
+    /// Otherwise two holders that both want that would wait for each other.
+    async fn give_up_to_convert(&self, wanted: Lock) -> Result<()> {
+        match (wanted.kind, wanted.mode) {
+            (LockKind::Flock, LockMode::Exclusive) => {
+                self.try_lock(Lock { mode: LockMode::Unlock, ..wanted }).await
+            }
+            _ => Ok(()),
         }
     }
 

@@ -40,6 +40,7 @@ pub(crate) struct Sentinel {
 #[derive(Default)]
 struct State {
     sync: Option<Reply>,
+    syncs: u64,
     /// With which the write-back of our own file is to fail.
     error: Option<Errno>,
     has_ended: bool,
@@ -96,9 +97,11 @@ impl Sentinel {
     /// Has a serving thread pass a `SyncFs` to the file system, and waits for the answer.
     fn sync(&self) -> Result<(), Errno> {
         let (tell, outcome) = mpsc::channel();
-        let mut reply = Reply::new(self.kernel.clone(), RequestId(0), false);
-        reply.observe(tell);
         let mut state = self.state();
+        // The kernel numbers its requests evenly. The last sync may not be over, though it is answered.
+        state.syncs += 1;
+        let mut reply = Reply::new(self.kernel.clone(), RequestId(2 * state.syncs + 1), false);
+        reply.observe(tell);
         state.sync = Some(reply).filter(|_| !state.has_ended);
         self.has_sync.store(true, SeqCst);
         rustix::io::write(&self.bell, &1u64.to_ne_bytes())?;

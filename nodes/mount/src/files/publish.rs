@@ -1,20 +1,25 @@
-//! The stores that must be in a file before it gets another name, or the mount ends.
+//! The stores that must be in a file before it gets another name, a sync returns or the mount ends.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_fuse::NodeId;
+use baton_fuse::{Errno, NodeId};
 use baton_protocol::{Entry, Id};
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::Files;
-use crate::convert::Result;
+use crate::convert::{Failure, Result};
 
 /// How long the rename of a directory waits for the mapped files that may be elsewhere.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
 /// How long a mount that is ending waits for write-backs, while the store refuses writes.
 const LAST_WRITE_BACK: Duration = Duration::from_secs(4);
+/// How often a sync that waits for write-backs looks whether the store refuses writes.
+const LOOK_FOR_REFUSALS: Duration = Duration::from_secs(1);
+/// A sync has so many files written back at a time, each by a thread.
+const FILES_AT_ONCE: usize = 64;
 
 impl Files {
     /// The files that may have stores in a shared mapping which the kernel has not written back.
@@ -28,6 +33,29 @@ impl Files {
         if self.may_be_stored_into(node) && self.caches.may_have_stores(node) {
             self.caches.drop_pages(node, None).await;
             self.caches.until_written_back(node).await;
+        }
+    }
+
+    /// Has the kernel write back every mapping, which a recent one does not wait for in a sync, and
+    /// may not even begin. Fails if that is slow and the store refuses writes, as the sync would.
+    pub async fn collect_stores_for_sync(&self) -> Result<()> {
+        let collect = async |node| loop {
+            match self.caches.collect_stores(node).await {
+                // A sync holds no file's lock, so whoever has it will let go.
+                Err(Failure(Errno::STALE)) => {}
+                collected => return collected,
+            }
+        };
+        let all = stream::iter(self.mapped_for_writing()).map(collect);
+        let mut collected = pin!(all.buffer_unordered(FILES_AT_ONCE).try_collect());
+        loop {
+            match timeout(LOOK_FOR_REFUSALS, &mut collected).await {
+                Ok(collected) => return collected,
+                Err(_) if self.client.unstored().await.iter().any(|file| file.is_kept) => {
+                    self.client.sync_all().await?;
+                }
+                Err(_) => {}
+            }
         }
     }
 

@@ -174,8 +174,7 @@ impl FileSystem {
                 return forgotten.into_iter().for_each(|(node, count)| self.forget(node, count));
             }
             Operation::Interrupt(request) if self.signals.interrupt(request) => return,
-            // The kernel then sends it again, unless its request has been answered.
-            Operation::Interrupt(_) => return reply.error(Errno::AGAIN),
+            Operation::Interrupt(_) => return reply.interrupt_again(),
             // These can outlive their node, or have none.
             Operation::Release { .. } | Operation::ReleaseDir { .. } | Operation::SyncFs => {
                 NodeId::ROOT
@@ -345,7 +344,10 @@ impl FileSystem {
             }
             RemoveXattr { name } => done(attrs.remove_xattr(id, name).await),
             StatFs => attrs.statfs().await.map(Answer::Space),
-            SyncFs => done(client.sync_all().await),
+            SyncFs => {
+                files.collect_stores_for_sync().await?;
+                done(client.sync_all().await)
+            }
 
             Open { flags } => {
                 files.until_created(node, caller.thread).await;

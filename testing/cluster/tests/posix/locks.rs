@@ -34,6 +34,21 @@ fn locks_outlast_a_move_and_a_takeover_and_end_with_close() {
 }
 
 #[test]
+fn a_shared_flock_that_cannot_become_exclusive_is_given_up() {
+    let farm = Farm::start();
+    let [ours, theirs] = farm.both("lock").map(|path| read_write(&path));
+    [&ours, &theirs].into_iter().for_each(|file| flock(file, LockShared).unwrap());
+    assert_eq!(flock(&ours, NonBlockingLockExclusive), Err(Errno::AGAIN));
+    flock(&theirs, NonBlockingLockExclusive).unwrap();
+
+    // A lock of `fcntl` stays.
+    [&ours, &theirs].into_iter().for_each(|file| fcntl_lock(file, LockShared).unwrap());
+    for file in [&ours, &theirs] {
+        assert_eq!(fcntl_lock(file, NonBlockingLockExclusive), Err(Errno::AGAIN));
+    }
+}
+
+#[test]
 fn byte_ranges_conflict_only_where_they_overlap() {
     let said = Farm::start().bash(
         r#"python3 - <<END
