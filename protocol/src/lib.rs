@@ -33,7 +33,7 @@ pub use inode::{
     XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, NextBatch, Source, WINDOW};
-pub use lock::{Lock, LockKind, LockMode};
+pub use lock::{Eviction, Lock, LockKind, LockMode};
 pub use name::{Name, NameHash};
 pub use op::{
     ANCESTRY_MAX, AsyncCreate, BATCH_BYTES_MAX, Delegation, FLUSH_EXTENTS_MAX, FLUSH_INLINE_MAX,

@@ -1,5 +1,7 @@
 use serde::{Deserialize, Serialize};
 
+use crate::{Timestamp, Token};
+
 /// `flock` and `fcntl` locks never meet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockKind {
@@ -24,4 +26,17 @@ pub struct Lock {
     pub first: u64,
     /// Inclusive.
     pub last: u64,
+}
+
+/// The steps of an operator's eviction. Each is taken at every shard before the next begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Eviction {
+    /// Changes nothing, and finds the newest hold that the session took before it was evicted.
+    Survey,
+    /// Breaks the session's link, and ends its holds but for their locks. The time tells one order
+    /// from the next.
+    Order(Timestamp),
+    /// No shard will make the session's older changes now, so the locks of the holds up to this one
+    /// may pass on. A later hold may be from after the client had heard of the order.
+    FreeLocks(Token),
 }

@@ -42,6 +42,8 @@
 //!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`]. Without the right
 //!     to buffer, keep a mapping's stores only under an [`Op::Keep`].
 //! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
+//! 14. After an expiry, give up a hold that had locks only once every void change has been answered,
+//!     or the last [`Deadline`] has passed. Take no other hold on that file before then.
 
 use std::sync::Arc;
 use std::time::Duration;

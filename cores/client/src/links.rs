@@ -164,6 +164,7 @@ impl Links {
         if link.told.is_none_or(|told| told.1 != void_below || lease.is_outdated(told.0, turn.now))
         {
             link.told = Some((deadline, void_below));
+            turn.write_lease.told(deadline);
             // A deadline that had passed when the clock was seen may have passed when it was read.
             let until = if seen < deadline {
                 clock.at_least_after(deadline - seen)

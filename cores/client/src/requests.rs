@@ -365,6 +365,17 @@ impl Requests {
         }
     }
 
+    /// Whether a shard may still make a change that was asked for before the client expired.
+    pub fn may_void_changes_be_made(&self, turn: &mut Turn) -> bool {
+        let mut void = self.pending.range(..turn.write_lease.void_below());
+        let may = turn.now < turn.write_lease.void_until()
+            && void.any(|(_, pending)| pending.op.is_guarded());
+        if may {
+            turn.wake_by(turn.now + self.read_lease / 16);
+        }
+        may
+    }
+
     /// Only its owner asks for a file to be flushed, and it waits only for a writer that it hears
     /// from. The flush may meanwhile be waiting at a shard that is in no state to redirect it.
     pub fn flush_requested_by(

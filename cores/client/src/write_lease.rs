@@ -22,6 +22,9 @@ pub(crate) struct WriteLease {
     generation: Generation,
     /// The changes before this one belong to earlier generations.
     void_below: Seq,
+    /// The last deadline that a shard has been given, and the last that was given for those changes.
+    told_until: Tick,
+    void_until: Tick,
     /// The files whose holds carry a lock or the right to write, and when each was last confirmed.
     claims: BTreeMap<Id, Tick>,
     by_age: BTreeSet<(Tick, Id)>,
@@ -34,6 +37,8 @@ impl WriteLease {
             length,
             generation: Generation(0),
             void_below: Seq(0),
+            told_until: Tick(0),
+            void_until: Tick(0),
             claims: BTreeMap::new(),
             by_age: BTreeSet::new(),
             evictions: BTreeSet::new(),
@@ -82,6 +87,16 @@ impl WriteLease {
         self.sure_until().min(now + self.length / 2)
     }
 
+    /// A shard has been given this deadline.
+    pub fn told(&mut self, deadline: Tick) {
+        self.told_until = self.told_until.max(deadline);
+    }
+
+    /// Until then a shard that has not heard of the expiry may make a change of an earlier generation.
+    pub fn void_until(&self) -> Tick {
+        self.void_until
+    }
+
     /// Whether a link that was last given the deadline `told` should be given the current one.
     pub fn is_outdated(&self, told: Tick, now: Tick) -> bool {
         let deadline = self.deadline(now);
@@ -101,6 +116,7 @@ impl WriteLease {
     /// Begins the next generation, whose first request will be `next`.
     pub fn expire(&mut self, next: Seq) {
         (self.generation.0, self.void_below) = (self.generation.0 + 1, next);
+        self.void_until = self.told_until;
         self.claims.clear();
         self.by_age.clear();
     }

@@ -15,7 +15,7 @@ use baton_protocol::message::{Rights, ToClient, ToShard};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::store::{Delayed, StoreOp, StoreResult};
 use baton_protocol::witness::{FromWitness, LogMark, ToWitness};
-use baton_protocol::{Id, Leases, SessionId, ShardId, Sighting, Timestamp};
+use baton_protocol::{Eviction, Id, Leases, SessionId, ShardId, Sighting, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::PeerMessage;
@@ -173,11 +173,10 @@ pub enum Input {
         dir: Id,
         to: ShardId,
     },
-    /// Ends the session's holds and its link. Answered by [`Event::Evicted`] with the same number.
+    /// One step of ending the session's holds. Answered by [`Event::Evicted`] with the same number.
     Evict {
         session: SessionId,
-        /// The same at every shard that is given this order.
-        ordered: Timestamp,
+        step: Eviction,
         number: u64,
     },
     /// Wanted about once in a read lease, for as long as [`Status::overdue_flushes`] is not zero.
@@ -283,11 +282,13 @@ pub enum Event {
         session: SessionId,
         file: Id,
     },
-    /// The eviction is durable, and no hold of that session had been on its way from here to another
+    /// The step of an eviction is durable, and no hold of that session had been on its way from here to another
     /// shard for this long before it. `None` if the shard could not take it.
     Evicted {
         number: u64,
         settled_for: Option<Duration>,
+        /// Of the session's holds that have locks.
+        newest: Option<Token>,
     },
     /// The session has been evicted, because it did not flush this file although the store was well.
     Defaulted {

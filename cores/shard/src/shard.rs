@@ -172,8 +172,8 @@ impl Shard {
                 }
             }
             Input::Move { dir, to } => exporter.offer(cx, cache, routing, dir, to),
-            Input::Evict { session, ordered, number } => {
-                if clients.evictions.evict(cx, &mut clients.sessions, (session, ordered), number) {
+            Input::Evict { session, step, number } => {
+                if clients.evictions.evict(cx, &mut clients.sessions, (session, step), number) {
                     self.start_what_is_due();
                 }
             }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::store::Delayed;
-use baton_protocol::{BlockId, Id, SessionId, ShardId, Timestamp, stretch_for_drift};
+use baton_protocol::{
+    BlockId, Eviction, Id, SessionId, ShardId, Timestamp, Token, stretch_for_drift,
+};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -35,13 +37,22 @@ const SETTLEMENT: Duration = Duration::from_secs(600);
 pub enum Request {
     Status,
     Clients,
-    /// At every shard of the server that is asked. The time tells one order from the next.
-    Evict(SessionId, baton_protocol::Timestamp),
+    /// At every shard of the server that is asked.
+    Evict(SessionId, Eviction),
     Order(Order),
     /// From a gateway. Any server answers for all.
     Settle(Vec<Unsettled>),
     /// From a server that waits for a writer's flush, to every gateway and every server.
     Delayed,
+}
+
+/// A shard's answer to one step of an eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evicted {
+    /// For how long none of the session's holds had left the shard.
+    pub settled_for: Duration,
+    /// Of its holds that have locks.
+    pub newest: Option<Token>,
 }
 
 /// A block that a gateway has created, and does not know to be committed.
@@ -74,8 +85,8 @@ pub enum Order {
 pub enum Reply {
     Status(Box<ServerStatus>),
     Clients(Vec<ClientReport>),
-    /// The shards that have logged it, and for how long none of the session's holds had left each.
-    Evicted(Vec<(ShardId, Duration)>),
+    /// The shards that have logged it.
+    Evicted(Vec<(ShardId, Evicted)>),
     GatewayStatus(Box<GatewayStatus>),
     /// The blocks that are committed, or are not in the store any more.
     Settled(Vec<(Id, BlockId)>),
@@ -344,8 +355,25 @@ impl Dialer {
     /// Returns the shards that may still honour the session, or have passed a hold of its on. Those
     /// that are being taken over or are in mid-move are asked again for a few seconds.
     pub async fn evict(&self, session: SessionId) -> Result<Vec<ShardId>, Error> {
-        let request = Request::Evict(session, crate::clock::wall());
-        let deadline = Instant::now() + EVICTION;
+        let (_, newest) = self.evict_everywhere(session, Eviction::Survey).await?;
+        let order = Eviction::Order(crate::clock::wall());
+        let (unsure, _) = self.evict_everywhere(session, order).await?;
+        match newest.filter(|_| unsure.is_empty()) {
+            Some(newest) => {
+                Ok(self.evict_everywhere(session, Eviction::FreeLocks(newest)).await?.0)
+            }
+            None => Ok(unsure),
+        }
+    }
+
+    /// Takes one step. Also returns the newest hold with locks that any shard has seen.
+    async fn evict_everywhere(
+        &self,
+        session: SessionId,
+        step: Eviction,
+    ) -> Result<(Vec<ShardId>, Option<Token>), Error> {
+        let request = Request::Evict(session, step);
+        let (deadline, mut newest) = (Instant::now() + EVICTION, None);
         loop {
             self.refresh().await;
             let (servers, began) = (self.cluster().servers.clone(), Instant::now());
@@ -356,8 +384,9 @@ impl Dialer {
                 match reply {
                     Ok(Reply::Evicted(shards)) => {
                         let round = stretch_for_drift(began.elapsed());
-                        for (shard, _) in shards.iter().filter(|(_, settled)| *settled > round) {
-                            unsure.retain(|it| it != shard);
+                        for (shard, answer) in shards {
+                            newest = newest.max(answer.newest);
+                            unsure.retain(|it| *it != shard || answer.settled_for <= round);
                         }
                     }
                     Err(error) if error.is_final() => return Err(error),
@@ -368,7 +397,7 @@ impl Dialer {
                 }
             }
             if unsure.is_empty() || Instant::now() >= deadline {
-                return Ok(unsure);
+                return Ok((unsure, newest));
             }
             sleep(EVICTION_GAP).await;
         }

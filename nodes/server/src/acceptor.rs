@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::Caller;
-use baton_net::admin::{ClientReport, Reply, Request};
+use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
 use baton_net::{AdminClient, Cluster, Connection, Error};
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId, Timestamp};
+use baton_protocol::{Eviction, SessionId, ShardId};
 use futures::future::join_all;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -178,10 +178,12 @@ async fn answer(node: &Node, request: Request) -> Reply {
             }
             Reply::Clients(clients)
         }
-        Request::Evict(session, ordered) => {
-            tracing::warn!(%session, "evicting a client on an operator's word");
+        Request::Evict(session, step) => {
+            if let Eviction::Order(_) = step {
+                tracing::warn!(%session, "evicting a client on an operator's word");
+            }
             let answers =
-                join_all(node.hosted().into_iter().map(|it| evict(it, session, ordered))).await;
+                join_all(node.hosted().into_iter().map(|it| evict(it, session, step))).await;
             Reply::Evicted(answers.into_iter().flatten().collect())
         }
         Request::Settle(uploads) => {
@@ -201,13 +203,9 @@ async fn answer(node: &Node, request: Request) -> Reply {
     }
 }
 
-async fn evict(
-    hosted: Hosted,
-    session: SessionId,
-    ordered: Timestamp,
-) -> Option<(ShardId, Duration)> {
+async fn evict(hosted: Hosted, session: SessionId, step: Eviction) -> Option<(ShardId, Evicted)> {
     let (reply, answer) = oneshot::channel();
-    hosted.tell(Command::Evict(session, ordered, reply)).await;
+    hosted.tell(Command::Evict(session, step, reply)).await;
     Some((hosted.reading().shard, timeout(EVICTION, answer).await.ok()?.ok()??))
 }
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::Timestamp;
+use baton_protocol::{Eviction, ShardId, Timestamp, Token};
 use baton_shard::Input;
 
 use crate::history::{NEVER, Victim};
@@ -140,13 +140,24 @@ impl Cluster {
     }
 
     pub fn evict(&self, actor: &Actor) {
+        self.evict_at(actor, |_| true);
+    }
+
+    /// The order reaches only these shards.
+    pub fn evict_at(&self, actor: &Actor, is_told: impl Fn(ShardId) -> bool) {
         let (session, ordered) = (session_of(actor.number), Timestamp(self.serial().into()));
-        self.running()
-            .iter()
-            .for_each(|host| host.tell(Input::Evict { session, ordered, number: 0 }));
+        let step = Eviction::Order(ordered);
+        let told = self.running().into_iter().filter(|host| is_told(host.id));
+        told.for_each(|host| host.tell(Input::Evict { session, step, number: 0 }));
         // A paused server gets to it at any time.
         drop(self.fault("fault: client evicted", Victim::Client(actor.number), || {}));
         self.history.borrow_mut().evicted.insert(actor.number);
+    }
+
+    /// The last step of an eviction, for once every shard has logged the order.
+    pub fn free_locks(&self, actor: &Actor) {
+        let (session, step) = (session_of(actor.number), Eviction::FreeLocks(Token(u64::MAX)));
+        self.running().iter().for_each(|host| host.tell(Input::Evict { session, step, number: 0 }));
     }
 
     /// Stops what the first of each pair sends to the second.

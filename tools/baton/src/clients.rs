@@ -108,7 +108,7 @@ pub async fn evict(EvictArgs { client, target, output }: EvictArgs) -> Result<()
     let unsure = dialer.evict(SessionId(u64::from_str_radix(session, 16)?)).await?;
     ensure!(
         unsure.is_empty(),
-        "some shards are not being served, and may still honour {who}; see `baton status`, then repeat"
+        "some shards are not being served, and may still honour {who}, whose locks stay meanwhile; see `baton status`, then repeat"
     );
     output.print(&json!({ "evicted": session }), || {
         format!("Evicted {who}: its locks and unsynced writes are gone. It may connect again.")

@@ -1,7 +1,8 @@
 //! What becomes of the files when the client expires.
 //!
 //! One hold's end is the end of all: every file loses what it has buffered, fails the changes that
-//! wait in it, and gives up its locks and its right to write, whichever shard they are at.
+//! wait in it, and gives up its locks and its right to write, whichever shard they are at. The locks
+//! go only once no shard can make a change that was asked for under them.
 
 use baton_protocol::{Id, Release, Tick};
 
@@ -43,20 +44,23 @@ impl File {
         // The directory's hold stands for a file whose create is still on its way to the shard.
         let is_unborn = self.unregistered > 0 && !self.id.is_directory();
         let could_write = hold.grant.is_some() && !self.writers.is_empty();
-        let may_have_lock =
-            !self.locks.is_empty() || matches!(self.change, Some(Change::Lock { .. }));
-        let matters = could_write || may_have_lock || self.has_unflushed();
+        let matters = could_write || self.may_have_lock() || self.has_unflushed();
         (matters && !is_unborn).then_some(hold.confirmed)
     }
 
-    /// The shard has ended the hold.
+    fn may_have_lock(&self) -> bool {
+        !self.locks.is_empty() || matches!(self.change, Some(Change::Lock { .. }))
+    }
+
+    /// The shard has ended the hold. If that was an eviction, it keeps the locks until we release them.
     pub fn hold_ended(&mut self, session: &mut Session) {
         self.has_lost_claim = self.claim().is_some();
         session.has_expired |= self.has_lost_claim;
         if self.has_buffered() {
             self.drop_batches(session, 0, Error::Lost);
         }
-        self.released(session, Release::Hold);
+        let has_locks = self.has_old_locks || (self.has_lost_claim && !self.locks.is_empty());
+        self.released(session, if has_locks { Release::Write } else { Release::Hold });
     }
 
     fn abandon(&mut self, session: &mut Session) {
@@ -76,6 +80,7 @@ impl File {
         }
         let may_gain = matches!(self.change, Some(Change::Acquire { .. } | Change::Lock { .. }));
         self.is_abandoned |= may_gain || self.grant().is_some() || !self.locks.is_empty();
+        self.has_old_locks |= self.may_have_lock();
         self.writers.clear();
         (self.locks, self.last_lock) = (Locks::default(), None);
     }

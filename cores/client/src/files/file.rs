@@ -89,6 +89,8 @@ pub(super) struct File {
     pub loss: Option<Error>,
     /// The hold dates from before the client expired. It is released before anything else is done.
     pub is_abandoned: bool,
+    /// That hold had locks, which must not pass on while a change that relied on them can be made.
+    pub has_old_locks: bool,
     /// It is this file's hold whose end is making the client expire.
     pub has_lost_claim: bool,
 }
@@ -127,6 +129,7 @@ impl File {
             after_async_creates: Vec::new(),
             loss: None,
             is_abandoned: false,
+            has_old_locks: false,
             has_lost_claim: false,
         }
     }
@@ -188,6 +191,7 @@ impl File {
             return false;
         }
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
+        self.has_old_locks &= self.is_abandoned;
         self.is_awaited &= self.has_unflushed();
         self.limit_storing(session);
         self.advance_kept(session);
@@ -197,6 +201,9 @@ impl File {
             progress = self.try_next_job(session, room);
         }
         let release = self.wanted_release().filter(|_| !self.is_resting(session));
+        let release = release.filter(|_| {
+            !self.has_old_locks || !session.requests.may_void_changes_be_made(&mut session.turn)
+        });
         if !self.jobs.is_empty() || release.is_some() {
             self.seal(session);
         }

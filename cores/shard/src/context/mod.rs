@@ -65,6 +65,7 @@ pub struct Context {
     served: ServiceTime,
     started: Tick,
     grace_until: Tick,
+    grace_ended: ServiceTime,
     read_barrier: Lsn,
     txn_barrier: Lsn,
     unstored: Unstored,
@@ -90,6 +91,7 @@ impl Context {
             served: ServiceTime::START,
             started: Tick(0),
             grace_until: Tick(0),
+            grace_ended: ServiceTime::START,
             read_barrier: Lsn::default(),
             txn_barrier: Lsn::default(),
             unstored: Unstored::default(),
@@ -117,6 +119,11 @@ impl Context {
     /// Until then a predecessor's clients may be using what they cached, so nothing may change.
     pub fn grace_until(&self) -> Tick {
         self.grace_until
+    }
+
+    /// The holds that came from a predecessor count as renewed then.
+    pub fn grace_ended(&self) -> ServiceTime {
+        self.grace_ended
     }
 
     pub fn timing(&self) -> Timing {
@@ -274,6 +281,11 @@ impl Context {
             self.unstored.note_break(now.tick);
         }
         if before < self.grace_until && self.grace_until <= now.tick {
+            // Until now a deposed owner may have been confirming renewals, of which the log says nothing.
+            self.grace_ended = self.served;
+            let holds = self.state.0.own.holds.values_mut();
+            let lively = holds.filter(|hold| hold.heard >= ServiceTime::START);
+            lively.for_each(|hold| hold.heard = self.served);
             self.waiting.wake(Wait::Grace);
         }
     }

@@ -2,7 +2,7 @@
 //! without a name, and the extents that a truncation has cut off.
 
 use baton_protocol::message::Cap;
-use baton_protocol::{Id, SessionId};
+use baton_protocol::{Id, Release, SessionId};
 
 use crate::commit::Clients;
 use crate::context::Context;
@@ -16,7 +16,7 @@ use crate::waiting::{Halt, Wait};
 /// Large files are freed no further while this many blocks are waiting to be deleted.
 const GARBAGE_MAX: usize = 16 << 10;
 
-/// Ends the session's hold on `id`, if that is still due.
+/// Ends the session's hold on `id`, if that is still due. An evicted one keeps its locks for their lease.
 pub fn expire_hold(
     cx: &mut Context,
     cache: &Cache,
@@ -33,14 +33,22 @@ pub fn expire_hold(
             // Should the writer wake, losing this capability stops it buffering and makes it ask.
             draft.end(if id.is_directory() { Cap::Home(id) } else { Cap::Inode(id) });
         }
-        draft.set_hold(id, session, None);
+        let keeps_locks =
+            !hold.locks.is_empty() && clients.liveness.is_within_its_lease(cx, id, session);
+        let rest = keeps_locks.then(|| hold.clone().released(Release::Write)).flatten();
+        let heard = hold.heard;
+        draft.set_hold(id, session, rest);
         clients.commit(cx, draft.change, session, |_| None)?;
+        // That edit is no renewal.
+        cx.clocks_mut().holds.entry((id, session)).and_modify(|rest| rest.heard = heard);
         // An evicted mount is usually alive, has the file open, and is about to take a new hold.
         if is_evicted {
             clients.callbacks.expect_hold(cx, id, (credential, session));
         }
         cx.raise_read_barrier();
-        cx.io.report(Event::Expired { session, file: id });
+        if !keeps_locks {
+            cx.io.report(Event::Expired { session, file: id });
+        }
     }
     Ok(())
 }

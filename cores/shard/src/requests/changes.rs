@@ -214,9 +214,7 @@ impl Handler<'_> {
                 };
                 outcome = Outcome::Held { token, grant };
             }
-            Op::Release { id, token, release } => {
-                draft.set_hold(id, session, draft.hold(id, session, token)?.released(release));
-            }
+            Op::Release { id, token, release } => draft.release((id, session), token, release)?,
             Op::Flush(ref flush @ Flush { id, token, then, .. }) => {
                 let mut hold = draft.hold(id, session, token)?;
                 let granted = hold.grant.ok_or(Error::PastGrant)?.size;

@@ -22,7 +22,8 @@ pub struct Hold {
     pub next_block: u64,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
-    /// The hold is honoured no more, and ends as soon as the shard may change things.
+    /// The hold is honoured no more. It loses its grant as soon as the shard may change things, and
+    /// ends once it has no locks.
     pub is_evicted: bool,
     /// A truncate to this size has overtaken the holder's buffer, and the holder has yet to hear.
     pub truncated_to: Option<u64>,
@@ -47,7 +48,9 @@ impl Hold {
     }
 
     pub fn renew(&mut self, heard: ServiceTime) {
-        self.heard = self.heard.max(heard);
+        if !self.is_evicted {
+            self.heard = self.heard.max(heard);
+        }
     }
 
     pub fn buffers(&self) -> bool {

@@ -3,12 +3,17 @@
 //! Each shard is told by itself, and logs it, so that it survives a takeover and follows a move. But
 //! a hold can slip through by moving from a shard that has not been told to one that has. So each says
 //! for how long none can have left it, and the operator asks again unless that covers the whole round.
+//!
+//! An evicted client may not know it yet, and other shards go on making its changes until their
+//! deadlines. So its locks stay until the client gives them up, the operator says that every shard has
+//! been told, or their write lease ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::{Id, SessionId, Tick, Timestamp};
+use baton_protocol::{Eviction, Id, SessionId, Tick};
 
+use super::holds::unlocking;
 use crate::context::Context;
 use crate::interface::Event;
 use crate::sessions::Sessions;
@@ -47,7 +52,8 @@ impl Evictions {
 }
 
 fn holders(subtree: &SubtreeState) -> impl Iterator<Item = SessionId> {
-    subtree.holds.iter().filter(|(_, hold)| !hold.is_evicted).map(|((_, session), _)| *session)
+    let holds = subtree.holds.iter().filter(|(_, hold)| !hold.is_evicted || !hold.locks.is_empty());
+    holds.map(|((_, session), _)| *session)
 }
 
 impl Evictions {
@@ -59,29 +65,44 @@ impl Evictions {
         }
     }
 
-    /// Marks the session's holds to be ended, and breaks its link. Returns whether it could.
+    /// Takes one step of an operator's eviction. Returns whether it could.
     pub fn evict(
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
-        (session, ordered): (SessionId, Timestamp),
+        (session, step): (SessionId, Eviction),
         number: u64,
     ) -> bool {
         if !cx.is_serving() || self.unanswered.len() >= UNANSWERED_MAX {
-            cx.io.report(Event::Evicted { number, settled_for: None });
+            cx.io.report(Event::Evicted { number, settled_for: None, newest: None });
             return false;
         }
-        cx.log(Edit::Evict(session, ordered));
-        sessions.close(cx, session);
+        let holds = cx.state.own.holds.iter();
+        let locked = holds.filter(|((_, of), hold)| *of == session && !hold.locks.is_empty());
+        let newest = locked.clone().map(|(_, hold)| hold.token).max();
+        match step {
+            Eviction::Survey => {}
+            Eviction::Order(ordered) => {
+                cx.log(Edit::Evict(session, ordered));
+                sessions.close(cx, session);
+            }
+            Eviction::FreeLocks(newest) => {
+                let old = locked.filter(|(_, hold)| hold.is_evicted && hold.token <= newest);
+                let edits = Vec::from_iter(old.flat_map(|(key, hold)| unlocking(*key, hold)));
+                edits.into_iter().for_each(|edit| cx.log(edit));
+            }
+        }
 
         let Evictions { departures, known_since, unanswered } = self;
-        let mut leaving = cx.state.outbox.values().flat_map(|(_, it)| holders(&it.subtree));
-        let settled_for = match leaving.any(|holder| holder == session) {
+        let mut leaving = cx.state.outbox.values();
+        let settled_for = match leaving.any(|(_, it)| holders(&it.subtree).any(|it| it == session))
+        {
             true => Duration::ZERO,
             false => cx.now() - *departures.get(&session).unwrap_or(known_since),
         };
-        let answer = Event::Evicted { number, settled_for: Some(settled_for) };
+        let answer = Event::Evicted { number, settled_for: Some(settled_for), newest };
         unanswered.push_back((cx.log.latest, answer));
+        self.answer(cx);
         true
     }
 

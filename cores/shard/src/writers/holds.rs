@@ -2,13 +2,23 @@
 
 use baton_protocol::message::Cap;
 use baton_protocol::{
-    Error, Extent, FILE_SIZE_MAX, Flush, Grant, Id, Kind, Lock, Outcome, SessionId, Token,
+    Error, Extent, FILE_SIZE_MAX, Flush, Grant, Id, Kind, Lock, LockKind, LockMode, Outcome,
+    Release, SessionId, Token,
 };
 
 use super::lock_queue::{are_in_conflict, locks_on};
 use crate::namespace::Draft;
 use crate::state::{Edit, Hold};
 use crate::waiting::Halt;
+
+/// The edits that take all of a hold's locks away.
+pub(super) fn unlocking((id, session): (Id, SessionId), hold: &Hold) -> Vec<Edit> {
+    let whole = |it: &Lock| Lock { mode: LockMode::Unlock, first: 0, last: u64::MAX, ..*it };
+    let mut unlocks = Vec::from_iter(hold.locks.iter().map(whole));
+    unlocks.sort_by_key(|it| (it.owner, it.kind == LockKind::Flock));
+    unlocks.dedup_by_key(|it| (it.owner, it.kind));
+    unlocks.into_iter().map(|lock| Edit::Lock { id, session, lock }).collect()
+}
 
 impl Draft<'_> {
     /// The session's hold on `id`, if it is still the one called `token`.
@@ -21,6 +31,21 @@ impl Draft<'_> {
     pub fn set_hold(&mut self, id: Id, session: SessionId, hold: Option<Hold>) {
         let hold = hold.map(|hold| Hold { locks: Vec::new(), ..hold });
         self.change.edits.push(Edit::Hold { id, session, hold });
+    }
+
+    /// An evicted hold lasts only for the sake of its locks, and their holder may still give those up.
+    pub fn release(
+        &mut self,
+        key @ (id, session): (Id, SessionId),
+        token: Token,
+        release: Release,
+    ) -> Result<(), Error> {
+        let hold = self.own.holds.get(&key).filter(|it| it.token == token && !it.locks.is_empty());
+        match hold.filter(|hold| hold.is_evicted && release == Release::Hold) {
+            Some(evicted) => self.change.edits.extend(unlocking(key, evicted)),
+            None => self.set_hold(id, session, self.hold(id, session, token)?.released(release)),
+        }
+        Ok(())
     }
 
     /// A hold's blocks commit in order. That tells a late copy of a block that has been overwritten

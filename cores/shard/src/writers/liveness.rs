@@ -41,8 +41,12 @@ impl Liveness {
     /// Anything that the session says counts, whether or not it names this hold.
     fn is_unheard(&self, cx: &Context, sessions: &Sessions, id: Id, writer: SessionId) -> bool {
         let heard = sessions.of(writer).map(ClientSession::heard).unwrap_or_default();
-        cx.served().since(heard).min(self.unrenewed_for(cx, id, writer))
-            >= cx.timing().writer_silence()
+        // The end of the grace renews a hold, and gives its writer no read lease to buffer under.
+        let renewed = match cx.state.own.holds[&(id, writer)].heard {
+            at if at == cx.grace_ended() => ServiceTime::START,
+            at => at,
+        };
+        cx.served().since(heard.max(renewed)) >= cx.timing().writer_silence()
     }
 
     /// How long ago a request last named the session's hold on `id`, which must exist.
@@ -50,11 +54,17 @@ impl Liveness {
         cx.served().since(cx.state.own.holds[&(id, session)].heard)
     }
 
-    /// Whether the session has a hold on `id` that is due to be ended.
+    /// Whether the session has a hold on `id` that is due to be ended, or to lose all but its locks.
     pub fn has_expired(&self, cx: &Context, id: Id, session: SessionId) -> bool {
         cx.state.own.holds.get(&(id, session)).is_some_and(|hold| {
-            hold.is_evicted || self.unrenewed_for(cx, id, session) >= cx.timing().write_lease()
+            (hold.is_evicted && (hold.locks.is_empty() || hold.grant.is_some()))
+                || !self.is_within_its_lease(cx, id, session)
         })
+    }
+
+    /// Whether the holder may still be having changes made, at any shard, on the strength of this hold.
+    pub fn is_within_its_lease(&self, cx: &Context, id: Id, session: SessionId) -> bool {
+        self.unrenewed_for(cx, id, session) < cx.timing().write_lease()
     }
 
     /// A request has named the session's hold on `id` by this token.

@@ -38,10 +38,14 @@ fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
         stage.events.clear();
         stage.tell(
             at,
-            Input::Evict { session: SessionId(WRITER.0), ordered: Default::default(), number: 7 },
+            Input::Evict {
+                session: SessionId(WRITER.0),
+                step: Eviction::Order(Default::default()),
+                number: 7,
+            },
         );
         let answer = |event: &Event| match *event {
-            Event::Evicted { number: 7, settled_for } => settled_for,
+            Event::Evicted { number: 7, settled_for, .. } => settled_for,
             _ => None,
         };
         stage.events.iter().find_map(answer).unwrap()
@@ -61,6 +65,34 @@ fn a_shard_owns_up_to_a_hold_that_has_slipped_past_an_eviction() {
     assert!(evict(&mut stage, B) >= LEASES.read);
     let late = flush(id, token, vec![Extent::inline(0, "late".into())]);
     assert_eq!(stage.call(WRITER, B, Op::Flush(late)).outcome, Err(Error::Expired));
+}
+
+#[test]
+fn an_evicted_lock_passes_on_when_the_operator_frees_it_or_its_lease_ends_and_no_sooner() {
+    let (session, rival) = (SessionId(WRITER.0), READER);
+    let (kind, mode) = (LockKind::Flock, LockMode::Exclusive);
+    let lock = Lock { kind, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    for is_freed in [true, false] {
+        let mut stage = Stage::new();
+        let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        let reply = stage.call(WRITER, A, create(shot, "job", Kind::File, true));
+        let (token, id) = (Token(reply.seq.0), created(reply).id);
+        stage.call(WRITER, A, Op::Lock { id, token, lock }).outcome.unwrap();
+        let step = Eviction::Order(Default::default());
+        stage.tell(A, Input::Evict { session, step, number: 0 });
+        stage.hand_over(shot, A, B);
+        let is_free = |stage: &mut Stage| {
+            stage.pass(LEASES.read);
+            stage.call(rival, B, Op::QueueForLock { id, lock }).outcome.is_ok()
+        };
+        assert!(!is_free(&mut stage));
+
+        let step = Eviction::FreeLocks(Token(token.0 - u64::from(!is_freed)));
+        stage.tell(B, Input::Evict { session, step, number: 0 });
+        assert_eq!(is_free(&mut stage), is_freed);
+        stage.pass(LEASES.write - 2 * LEASES.read);
+        assert!(is_free(&mut stage));
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_failover::Run;
+use baton_net::admin::Evicted;
 use baton_net::clock;
 use baton_net::problems::Kind;
 use baton_protocol::message::{Request, ToShard};
@@ -73,7 +74,7 @@ pub struct Driver {
     commands: mpsc::Sender<Command>,
     pending_moves: PendingMoves,
     /// By number. The core bounds these too.
-    evictions: FxHashMap<u64, oneshot::Sender<Option<Duration>>>,
+    evictions: FxHashMap<u64, oneshot::Sender<Option<Evicted>>>,
     meter: Meter,
     reading: watch::Sender<Reading>,
     next_report: Tick,
@@ -224,10 +225,10 @@ impl Driver {
             }
             Command::Input(input) => self.step(input),
             Command::Move(wish) => self.pending_moves.add(clock::tick(), wish),
-            Command::Evict(session, ordered, reply) => {
+            Command::Evict(session, step, reply) => {
                 let number = fastrand::u64(..);
                 self.evictions.insert(number, reply);
-                self.step(Input::Evict { session, ordered, number });
+                self.step(Input::Evict { session, step, number });
             }
             Command::Clients(reply) => drop(reply.send(self.shard.clients(clock::now()))),
         }
@@ -290,8 +291,9 @@ impl Driver {
                     self.stores
                         .push(result.map(move |result| Input::Stored { ticket, result }).boxed());
                 }
-                Effect::Report(Event::Evicted { number, settled_for }) => {
-                    self.evictions.remove(&number).map(|reply| reply.send(settled_for));
+                Effect::Report(Event::Evicted { number, settled_for, newest }) => {
+                    let answer = settled_for.map(|settled_for| Evicted { settled_for, newest });
+                    self.evictions.remove(&number).map(|reply| reply.send(answer));
                 }
                 Effect::Report(event) => {
                     if let Event::Moved { .. } | Event::Imported { .. } = event {

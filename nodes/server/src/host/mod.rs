@@ -16,8 +16,9 @@ use std::time::Duration;
 
 use baton_balancer::Move;
 use baton_net::Connection;
+use baton_net::admin::Evicted;
 use baton_protocol::message::Rights;
-use baton_protocol::{SessionId, ShardId, Sighting, Timestamp};
+use baton_protocol::{Eviction, SessionId, ShardId, Sighting};
 use baton_shard::{ClientStatus, Config, Input};
 pub use meter::Reading;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -46,7 +47,7 @@ pub enum Command {
     Input(Input),
     Move(Move),
     /// Answered as by [`baton_shard::Event::Evicted`].
-    Evict(SessionId, Timestamp, oneshot::Sender<Option<Duration>>),
+    Evict(SessionId, Eviction, oneshot::Sender<Option<Evicted>>),
     Clients(oneshot::Sender<Vec<ClientStatus>>),
 }
 

@@ -16,9 +16,7 @@ pub(super) fn tightened(history: &History) -> Result<Option<History>, Violation>
     let has_links = history.calls.iter().any(|call| matches!(call.ask, Ask::Link { .. }));
     let mut tightened: Option<History> = None;
     for file in files(history) {
-        // An eviction reaches one shard after another, so a lock at one proves nothing at the rest.
-        let proofs = successions(&file).into_iter();
-        for (lost, taken) in proofs.filter(|(lost, _)| !history.evicted.contains(&lost.client)) {
+        for (lost, taken) in successions(&file) {
             for (index, call) in history.calls.iter().enumerate() {
                 let is_old = call.client == lost.client && call.generation <= lost.generation;
                 if !is_old || call.end <= taken.end || !has_changed_something(call, has_links) {

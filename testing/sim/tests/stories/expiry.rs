@@ -3,12 +3,18 @@
 
 #![cfg(debug_assertions)]
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use baton_client::{Access, Error, RenameMode};
+use baton_protocol::message::ToShard;
 use baton_protocol::sabotage::Defence;
-use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode};
+use baton_protocol::{Entry, Id, Ino, Kind, Lock, LockKind, LockMode, Op};
+use baton_shard::Event;
+use baton_sim::faults::both_ways;
 use baton_sim::history::Victim;
-use baton_sim::nodes::{Actor, Opened, name};
-use baton_sim::world::{Traffic, ms, secs, sleep};
+use baton_sim::nodes::{Actor, Opened, Settings, name};
+use baton_sim::world::{Machine, Rule, Traffic, ms, now, secs, sleep};
 
 use crate::defences::needs;
 use crate::stage::*;
@@ -122,6 +128,7 @@ fn an_evicted_client_hears_of_it_from_whichever_shard_it_turns_to() {
         let idle = old.open(stage.file, Access::Write);
         stage.cluster.evict(&old);
         sleep(ms(100)).await;
+        stage.cluster.free_locks(&old);
         // The shard that had its lock cannot tell it.
         let number = old.number;
         let from_b = move |it: Traffic| matches!(it, Traffic::Down { client, shard: B, .. } if client == number);
@@ -217,5 +224,106 @@ fn the_list_of_losses_waits_for_a_flush_that_was_in_flight_at_the_expiry() {
         job.lock(lock, false).await.unwrap_err();
         let (losses, ()) = futures::join!(old.client.unstored(), stuck.lasting(ms(100)));
         assert_eq!(Vec::from_iter(losses.iter().map(|it| it.id)), [stage.file]);
+    });
+}
+
+/// The writer's blocks are held up for sixteen write leases and it answers no reminder, so shard B evicts it.
+/// Just then, what that shard sends to the writer is two seconds late.
+#[test]
+fn a_writer_that_is_evicted_for_not_flushing_changes_nothing_once_its_lock_has_passed_on() {
+    tell(async |stage| {
+        let (old, _lock) = worker(&stage).await;
+        stage.blame(&old);
+        let (log, machine) =
+            (old.create_open(stage.anchors[2], &name("log")).await.unwrap(), old.machine());
+        let is_its = move |it: Traffic| matches!(it, Traffic::Store { by, .. } if by == machine);
+        let stuck = stage.cluster.hold("fault: blocks stuck", Victim::Store, is_its);
+        let _mute = Rule::lose(sent_by(&old, None, |it| matches!(it, ToShard::Flushing { .. })));
+        log.write(0..20).await.unwrap();
+        let id = log.id;
+        let _reader = stage.cluster.client().spawn(async move |reader| reader.stat(id).await);
+        let (cluster, is_to_old) = (stage.cluster.clone(), sent_to(&old, Some(B), anything));
+        let late =
+            stage.cluster.hold("fault: replies late", Victim::Client(old.number), move |it| {
+                is_to_old(it)
+                    && cluster.count_events(|it| matches!(it, Event::Defaulted { .. })) > 0
+            });
+        let _successor = worker(&stage).await;
+        late.heal_after(secs(2));
+        stuck.heal();
+        stage.publish().await;
+        // The audit finds this change, which destroys what the successor has synced.
+        drop(old.truncate(stage.file, 0).await);
+        sleep(WRITE_LEASE).await;
+    });
+}
+
+/// The lock's holder and the server of shard B are cut off together, as in one rack.
+#[test]
+fn a_renewal_that_a_deposed_owner_has_confirmed_does_not_outlast_the_hold_at_its_successor() {
+    tell_with(Settings { rumour: secs(4), ..Settings::default() }, async |stage| {
+        let ((old, _lock), shot, renewed) =
+            (worker(&stage).await, stage.shot, Rc::new(Cell::new(now())));
+        let is_renewal = sent_by(
+            &old,
+            Some(B),
+            |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::RenewHold { .. })),
+        );
+        let last = renewed.clone();
+        let _watch = Rule::watch(move |it| _ = is_renewal(it).then(|| last.set(now())));
+        sleep(WRITE_LEASE / 2).await;
+        sleep(renewed.get() + WRITE_LEASE / 2 - ms(1700) - now()).await;
+
+        let (server, before) = (stage.server_of(B), renewed.get());
+        let others = stage.cluster.servers().chain([Machine::Store]);
+        let pairs = both_ways(Machine::Server(server), others);
+        let rack =
+            stage.cluster.cut_off_server("fault: rack cut off", Victim::Service, server, pairs);
+        while renewed.get() == before {
+            sleep(ms(1)).await;
+        }
+        sleep(ms(20)).await;
+        let away = stage.cluster.pause_client(&old);
+        sleep(secs(5)).await;
+        rack.heal_after(WRITE_LEASE);
+
+        let _successor = worker(&stage).await;
+        let slow = stage.cluster.hold("fault: replies slow", Victim::Client(old.number), {
+            sent_to(&old, Some(B), anything)
+        });
+        away.heal();
+        slow.heal_after(ms(500));
+        // The audit finds this change.
+        old.spawn(async move |old| old.unlink(shot, &name("file")).await).await;
+        sleep(WRITE_LEASE).await;
+    });
+}
+
+/// The operator's order reaches only the shard with the lock, and the client hears of it at once.
+/// Its truncate is on its way to another shard, ahead of the news that it is void.
+#[test]
+fn an_evicted_client_keeps_its_lock_until_its_old_changes_can_no_longer_be_made() {
+    tell(async |stage| {
+        let ((old, _lock), file) = (worker(&stage).await, stage.file);
+        old.stat(file).await.unwrap();
+        let to_a = sent_by(&old, Some(A), anything);
+        let stuck = stage.cluster.hold("fault: requests stuck", Victim::Client(old.number), to_a);
+        let truncate = old.spawn(async move |old| old.truncate(file, 0).await);
+        sleep(ms(10)).await;
+        stage.cluster.evict_at(&old, |shard| shard == B);
+        stuck.heal_after(ms(300));
+        let (successor, _lock) = worker(&stage).await;
+        successor.stat(file).await.unwrap();
+        truncate.await;
+    });
+}
+
+#[test]
+fn an_evicted_client_that_is_alive_gives_its_lock_up_long_before_the_lease_ends() {
+    tell(async |stage| {
+        let ((old, _lock), began) = (worker(&stage).await, now());
+        stage.cluster.evict(&old);
+        worker(&stage).await;
+        assert!(now() - began < READ_LEASE);
     });
 }
