@@ -16,8 +16,9 @@
 //!    replaces all that was cached of that home. On [`ToClient::Resumed`], take no grant from the
 //!    reply to any request that has already been sent by another link: an `Adopted` may be lost.
 //! 3. On [`ToClient::Revoke`], drop the capability whoever sponsors it, then acknowledge on the
-//!    same link, once every cache above (the kernel's) has dropped it too. If that has to wait for
-//!    the write-back of a mapping, send [`ToShard::Storing`] meanwhile.
+//!    same link, once every cache above (the kernel's) has dropped it too. Dirty pages
+//!    are not waited for: a mapping has them only under the right to buffer, and they are written
+//!    back before that is released.
 //! 4. On [`ToClient::Moved`], the region's homes that this link sponsors are **in transit**: usable
 //!    until the lease already held runs out, and no renewal at the exporter extends that. Unless
 //!    that lease has lapsed by the exporter's count too, link to the importer and renew there, even
@@ -39,8 +40,7 @@
 //! 11. On [`ToClient::StoreRefuses`], keep a change and send it again later, perhaps
 //!     [withdrawn](Request::WITHDRAWN). It counts as answered only if its fate is [`Fate::Void`].
 //! 12. Keep the buffered writes that the store does not take, and answer flush requests and recalls
-//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`]. Without the right
-//!     to buffer, keep a mapping's stores only under an [`Op::Keep`].
+//!     with [`ToShard::Keeping`]. On `Error::Truncated`, send [`Op::Reconcile`].
 //! 13. Buffer no more than can be flushed in a write lease. A writer that takes longer is evicted.
 //! 14. After an expiry, give up a hold that had locks only once every void change has been answered,
 //!     or the last [`Deadline`] has passed. Take no other hold on that file before then.
@@ -125,12 +125,6 @@ pub enum ToShard {
     Revoked {
         number: u64,
     },
-    /// Half of the answer to a `Revoke`: nothing is cached any more, but a mapping has stores that
-    /// are still being written back. Until `Revoked`, the only changes of the file's bytes that
-    /// the shard makes are those of clients that have said this, and of its buffering writer.
-    Storing {
-        number: u64,
-    },
     /// Every write that had returned when the `FlushRequest` arrived is flushed and acknowledged.
     /// Sent on the link that asked, also by a client with nothing to flush.
     FlushDone {
@@ -138,12 +132,15 @@ pub enum ToShard {
         nonce: u64,
     },
     /// The answer to `FlushRequest` or `Recall` while the store does not take the file's writes.
-    /// Whatever waits for them is then refused, or overtakes them.
+    /// Whatever waits for them is then refused, except a truncate.
     Keeping {
         id: Id,
         is_full: bool,
         /// Where the kept writes end.
         end: u64,
+        /// The truncates that are waiting may overtake them, until the writer's next `Reconcile` or
+        /// `Acquire`. It says this to a `Recall`, once no mapping has a page of the file.
+        gives_way: bool,
     },
     /// The answer to `CatchUp`, on the link that asked.
     CaughtUp {

@@ -59,19 +59,6 @@ pub enum Op {
         dir: Id,
         after: NameHash,
     },
-    /// For a client that is about to give its kernel a page that can be stored into. Facts: the
-    /// `Inode`, which is granted however contended it is, so that every later write revokes it first.
-    /// Another session's buffer is recalled for that, and nothing is granted if it is silent.
-    Map {
-        id: Id,
-    },
-    /// The session must keep a mapping's stores, and cannot get the right to buffer: another is keeping
-    /// writes too, or the shard can log nothing. Answered once nobody else caches the file. For a read
-    /// lease, others' reads and writes then wait for its `FlushDone` or `Keeping`. Nothing is logged.
-    /// One that is still waiting after a write lease is refused, as if the answer had been `Keeping`.
-    Keep {
-        id: Id,
-    },
     /// Renews a hold. `Outcome::Held`, and the `Inode`.
     RenewHold {
         id: Id,
@@ -180,9 +167,8 @@ pub enum Op {
     /// that large, and for the right to buffer, which only a sole writer gets. A new hold replaces
     /// the session's old one. `Outcome::Held`, and the `Inode` unless another session buffers.
     ///
-    /// A writer that has bytes `to_keep` gets that right even if it is not the only one, because
-    /// the others must not read or write past them. Their flushes then recall its buffer. Those
-    /// bytes are a mapping's stores, which the store refuses or which another writer is waiting for.
+    /// A writer that has pages `to_keep`, which a mapping can store into, gets that right even if it
+    /// is not the only one. The others' flushes then recall its buffer.
     ///
     /// Of a directory, `write_to` asks for a [`Delegation`]. That is `Error::Raced` unless nobody
     /// else caches any of its names.
@@ -430,8 +416,6 @@ impl Op {
             | Op::Unlink { dir, .. } => *dir,
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
-            | Op::Map { id }
-            | Op::Keep { id }
             | Op::RenewHold { id, .. }
             | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }

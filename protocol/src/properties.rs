@@ -32,24 +32,23 @@ impl Op {
     /// Whether it only looks at names, attributes or extents, or has other clients look, and so can
     /// be answered without a log.
     pub fn only_looks(&self) -> bool {
-        use Op::{CatchUp, GetAttr, Keep, Layout, Lookup, Map, OpenForWriting, ReadDir};
+        use Op::{CatchUp, GetAttr, Layout, Lookup, OpenForWriting, ReadDir};
         matches!(self, Lookup { .. } | GetAttr { .. } | ReadDir { .. } | Layout { .. })
-            || matches!(self, Map { .. } | Keep { .. } | OpenForWriting { .. } | CatchUp { .. })
+            || matches!(self, OpenForWriting { .. } | CatchUp { .. })
     }
 
     /// Whether its reply may leave once the [witnesses](crate::witness) hold what it depends on.
     ///
     /// A client can report a lost name or attribute, and finds a lost hold expired. But it forgets
     /// its data once a flush is answered, deletes blocks on a shard's word, and lets programs rely on
-    /// a lock, and makes files by itself under a delegation. Those replies, and any that is not
-    /// listed here, wait for the store.
+    /// a lock, makes files by itself under a delegation, and lends pages. Those replies, and any that is
+    /// not listed here, wait for the store.
     pub fn may_be_answered_early(&self) -> bool {
         match self {
             Op::Lookup { .. }
             | Op::GetAttr { .. }
             | Op::Layout { .. }
             | Op::ReadDir { .. }
-            | Op::Map { .. }
             | Op::RenewHold { .. }
             | Op::OpenForWriting { .. }
             | Op::CatchUp { .. }
@@ -63,6 +62,7 @@ impl Op {
             | Op::Rename(_)
             | Op::Release { .. } => true,
             Op::Create { new, write, .. } => !(*write && new.kind == Kind::Directory),
+            Op::Acquire { to_keep: true, .. } => false,
             Op::Acquire { id, write_to, .. } => !(id.is_directory() && write_to.is_some()),
             Op::SetAttr { change, .. } => change.size.is_none(),
             _ => false,
@@ -99,9 +99,7 @@ impl Op {
             | Op::Forgo { .. }
             | Op::Sync { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
-            Op::OpenForWriting { .. } | Op::Keep { .. } | Op::Map { .. } => {
-                Properties { is_judged: true, ..read(Needs::Write, None) }
-            }
+            Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
             Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {

@@ -41,7 +41,6 @@ defences! {
     RefusedWritesAreKept,
     TruncatesCutKeptWrites,
     StoresGoFirst,
-    KeepersAreAsked,
     StoredReadsConfirmTheClaim,
     PublishingChecksForLosses,
     BothWitnessesHold,

@@ -46,7 +46,7 @@ pub use answer::Answer;
 pub use client::{Core, Moment};
 pub use error::Error;
 pub use extents::View;
-pub use files::{Tenure, Write};
+pub use files::{Borrower, Tenure, Write};
 pub use interface::{
     Access, Attr, Config, DirPage, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
     Unstored, Urgency,

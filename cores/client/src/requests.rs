@@ -25,7 +25,6 @@ pub(crate) enum Purpose {
     /// The one change that a file has in flight.
     FileChange(Id),
     FileRefresh(Id),
-    FileKeep(Id),
     AsyncCreate(Id),
 }
 

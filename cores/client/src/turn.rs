@@ -24,6 +24,8 @@ pub enum Effect {
     Refused(Id),
     /// Have the upper cache catch up with the file. Then tell `caught_up`, if a shard has asked.
     CatchUp(Id, Option<(LinkId, u64)>),
+    /// Have the upper cache drop the file's pages and write their stores back, and tell `pages_returned`.
+    TakePagesBack(Id),
     /// Store the concatenated pieces as one block, and tell `uploaded`. A block that the store has
     /// refused comes again, with the same bytes.
     Upload {

@@ -2,13 +2,9 @@
 //!
 //! Dropping something there can take long, so it happens aside. Only the acknowledgements that
 //! depend on it wait, and a writer that waits for those gives up after one read lease.
-//!
-//! A mapping's dirty pages go only once they are written back, which takes the shard. The upper cache
-//! is then **storing** that file, and the shard is told so ahead of the acknowledgement.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_protocol::Id;
 use baton_protocol::message::{Cap, ToShard};
 
 use crate::turn::Turn;
@@ -21,8 +17,6 @@ const ACKNOWLEDGEMENTS_MAX: usize = 64 << 10;
 pub(crate) struct Upper {
     forgetting: BTreeMap<u64, BTreeSet<Cap>>,
     last: u64,
-    /// How many drops of each file's pages are waiting for write-backs.
-    storing: BTreeMap<Id, usize>,
     acknowledgements: Vec<Acknowledgement>,
 }
 
@@ -31,7 +25,6 @@ struct Acknowledgement {
     revocation: u64,
     cap: Cap,
     after: Vec<u64>,
-    has_said_storing: bool,
 }
 
 /// Whether a revocation of `cap` must wait until `caps` have been forgotten.
@@ -44,19 +37,12 @@ fn concerns(cap: Cap, caps: &BTreeSet<Cap>) -> bool {
 }
 
 impl Acknowledgement {
-    /// Says as much as is true by now. Returns whether that was all.
-    fn send(&mut self, turn: &mut Turn, storing: &BTreeMap<Id, usize>) -> bool {
-        if !self.after.is_empty() {
-            return false;
+    /// Returns whether it was due, and has been sent.
+    fn send(&self, turn: &mut Turn) -> bool {
+        if self.after.is_empty() {
+            turn.send(self.link, ToShard::Revoked { number: self.revocation });
         }
-        let number = self.revocation;
-        let is_done = !storing.keys().any(|id| self.cap.covers_inode(*id));
-        if is_done {
-            turn.send(self.link, ToShard::Revoked { number });
-        } else if !std::mem::replace(&mut self.has_said_storing, true) {
-            turn.send(self.link, ToShard::Storing { number });
-        }
-        is_done
+        self.after.is_empty()
     }
 }
 
@@ -95,8 +81,8 @@ impl Upper {
     pub fn acknowledge(&mut self, turn: &mut Turn, link: LinkId, revocation: u64, cap: Cap) {
         let unfinished = self.forgetting.iter().filter(|(_, caps)| concerns(cap, caps));
         let after = unfinished.map(|(number, _)| *number).collect();
-        let mut due = Acknowledgement { link, revocation, cap, after, has_said_storing: false };
-        if !due.send(turn, &self.storing) && self.acknowledgements.len() < ACKNOWLEDGEMENTS_MAX {
+        let due = Acknowledgement { link, revocation, cap, after };
+        if !due.send(turn) && self.acknowledgements.len() < ACKNOWLEDGEMENTS_MAX {
             self.acknowledgements.push(due);
         }
     }
@@ -105,27 +91,8 @@ impl Upper {
         self.forgetting.remove(&number);
         self.acknowledgements.retain_mut(|waiting| {
             waiting.after.retain(|other| *other != number);
-            !waiting.send(turn, &self.storing)
+            !waiting.send(turn)
         });
-    }
-
-    pub fn begin_storing(&mut self, id: Id) {
-        *self.storing.entry(id).or_default() += 1;
-    }
-
-    pub fn end_storing(&mut self, turn: &mut Turn, id: Id) {
-        *self.storing.get_mut(&id).expect("only what has begun ends") -= 1;
-        self.storing.retain(|_, drops| *drops > 0);
-        self.acknowledgements.retain_mut(|waiting| !waiting.send(turn, &self.storing));
-    }
-
-    pub fn is_storing(&self, id: Id) -> bool {
-        self.storing.contains_key(&id)
-    }
-
-    /// Whether a shard is waiting to hear that the file's pages are gone.
-    pub fn is_awaited(&self, id: Id) -> bool {
-        self.acknowledgements.iter().any(|waiting| waiting.cap.covers_inode(id))
     }
 
     pub fn is_settled(&self) -> bool {

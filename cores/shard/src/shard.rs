@@ -265,12 +265,12 @@ impl Shard {
             ToShard::Request(request) => self.intake.admit(cx, clients, (link, id), request),
             ToShard::Renew { nonce } => clients.sessions.renew(cx, id, nonce),
             ToShard::Revoked { number } => clients.caps.revoked(cx, id, number),
-            ToShard::Storing { number } => clients.caps.storing(cx, id, number),
             ToShard::FlushDone { id, nonce } => {
                 clients.callbacks.flush_done(cx, id, session, nonce)
             }
-            ToShard::Keeping { id, is_full, end } => {
-                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, is_full, end));
+            ToShard::Keeping { id, is_full, end, gives_way } => {
+                let kept = (is_full, end, gives_way);
+                cx.in_stored_state(|cx| clients.callbacks.keeping(cx, id, session, kept));
             }
             ToShard::Flushing { id, end } => clients.callbacks.flushing(cx, id, session, end),
             ToShard::Watching { id } => {

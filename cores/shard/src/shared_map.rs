@@ -51,10 +51,6 @@ impl<K: Ord, V> SharedMap<K, V> {
         self.entries.contains_key(key)
     }
 
-    pub fn get(&self, key: &K) -> Option<&V> {
-        self.entries.get(key).map(|it| &it.value)
-    }
-
     pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (&K, &V)> {
         self.entries.range(keys).map(|(key, it)| (key, &it.value))
     }

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use crate::catch_up::Watched;
 use crate::transfers::UploadQueue;
-use crate::{BlockCache, Error, Host, Options, Result, Storing, generation};
+use crate::{BlockCache, Error, Host, Options, Result, generation};
 
 const BLOCK_CACHE_BYTES: usize = 64 << 20;
 /// A check of the invariants looks at every open file, so a busy client checks only now and then.
@@ -286,6 +286,14 @@ impl Driver {
                     asked.into_iter().for_each(|it| driver.with(|core| core.caught_up(id, it)));
                 }));
             }
+            Effect::TakePagesBack(id) => {
+                let driver = self.clone();
+                let dropping = self.options.upper_cache.as_ref().map(|it| it.take_pages_back(id));
+                self.host.spawn(Box::pin(async move {
+                    OptionFuture::from(dropping).await;
+                    driver.with(|core| core.pages_returned(id));
+                }));
+            }
             Effect::Forget { number, mut stale } => {
                 if let Some(upper) = self.options.upper_cache.as_ref().filter(|_| stale.len() > 1) {
                     let slow = Vec::from_iter(stale.extract_if(.., |it| upper.lingers(it)));
@@ -341,16 +349,8 @@ impl Driver {
         let driver = self.clone();
         let forgetting = self.options.upper_cache.as_ref().map(|upper| upper.forget(stale));
         self.host.spawn(Box::pin(async move {
-            let storing = OptionFuture::from(forgetting).await.unwrap_or_default();
-            driver.with(|core| {
-                storing.iter().for_each(|it| core.begin_storing(it.file));
-                core.forgotten(number);
-            });
-            for Storing { file, dropped } in storing {
-                let ender = driver.clone();
-                let ended = dropped.map(move |()| ender.with(|core| core.end_storing(file)));
-                driver.host.spawn(ended.boxed());
-            }
+            OptionFuture::from(forgetting).await;
+            driver.with(|core| core.forgotten(number));
         }));
     }
 

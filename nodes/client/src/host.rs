@@ -125,13 +125,6 @@ pub struct Space {
     pub available: u64,
 }
 
-/// A file whose mapping is being written back.
-pub struct Storing {
-    pub file: Id,
-    /// Ends when the pages are gone, and every write-back has returned.
-    pub dropped: BoxFuture<'static, ()>,
-}
-
 /// Whoever keeps a client's [leased](crate::Leased) answers, as the kernel does for a mount.
 pub trait UpperCache: Send + Sync + 'static {
     /// The client has stopped giving these answers. It calls this before it gives any other, so this
@@ -142,9 +135,16 @@ pub trait UpperCache: Send + Sync + 'static {
     /// file when a lease lapses. It is not called for a name or attribute that this client has
     /// just changed, if the call that changed it gave the new answer.
     ///
-    /// The future need not wait for pages that cannot be dropped before they are written back. It
-    /// returns their files instead, and other clients' writes then wait for those.
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>>;
+    /// The future must not wait for pages that cannot be dropped before they are written back. No other
+    /// client changes their file before they have been [taken back](UpperCache::take_pages_back).
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()>;
+
+    /// The right under which pages were [handed out](crate::Client::prepare_to_map) is to be given up.
+    /// The future ends when they are gone and their write-backs have returned. It must neither give
+    /// up nor wait for a fetch. Like `forget`, this must not call back into the client.
+    fn take_pages_back(&self, _file: Id) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 
     /// Whether forgetting this would take long, in which case it is asked for by itself. Only speed
     /// depends on the answer. It must not call back into the client.

@@ -56,10 +56,11 @@ pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, St
 pub use blocks::BlockCache;
 pub use client::{Client, Options};
 pub use file::File;
-pub use host::{Host, Link, Space, Storing, Upload, Uploaded, Uploading, UpperCache};
+pub use host::{Host, Link, Space, Upload, Uploaded, Uploading, UpperCache};
 pub use losses::Unstored;
 pub use names::{Created, RenameMode};
 pub use paths::Paths;
 pub use real::{ConnectError, RealHost};
+pub use write_back::LentPages;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

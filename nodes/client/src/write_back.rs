@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use baton_client_core::Write;
-use baton_protocol::{Id, Op};
+use baton_client_core::{Borrower, Write};
+use baton_protocol::Id;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 
 use crate::{Client, File, Result};
 
@@ -44,14 +45,23 @@ impl Runs<'_> {
 }
 
 impl Client {
-    /// For pages that can be stored into. Once this returns, no other client writes to the file before
-    /// the upper cache has been told to forget it. A file that is cached needs no request for that.
-    ///
-    /// Reading must go on where it cannot be arranged, as beside a silent writer, so this cannot fail.
-    pub async fn prepare_to_map(&self, id: Id) {
-        if !self.driver().with(|core| core.has_capability(id)) {
-            let _ = self.driver().ask(Op::Map { id }).await;
-        }
+    /// For pages that can be stored into. Once this returns, no other client changes the file before
+    /// the upper cache has given them back, or this client has expired. It waits and fails as a write does.
+    pub async fn prepare_to_map(&self, id: Id) -> Result<()> {
+        self.borrow_pages(id, Borrower::Fetch).await
+    }
+
+    async fn borrow_pages(&self, id: Id, who: Borrower) -> Result<()> {
+        self.driver().begin(|core, ticket| core.borrow_pages(ticket, id, who)).1.await.map(drop)
+    }
+}
+
+/// While this lasts, no other client changes the file, unless this one expires.
+pub struct LentPages<'a>(&'a File);
+
+impl Drop for LentPages<'_> {
+    fn drop(&mut self) {
+        self.0.client.driver().with(|core| core.pages_returned(self.0.id));
     }
 }
 
@@ -61,9 +71,18 @@ impl File {
         self.client.driver().with(|core| core.check_room_for_stores())
     }
 
-    /// Whether a capability covers the file just now.
-    pub fn is_cached(&self) -> bool {
-        self.client.driver().with(|core| core.has_capability(self.id))
+    /// As [`Client::prepare_to_map`], for pages that the upper cache has already. This does not wait
+    /// for a take-back. If one [is under way](File::is_taking_pages_back) it may have missed them, and
+    /// the caller must drop them itself before it lets go of the result.
+    pub async fn cover_pages(&self) -> Result<LentPages<'_>> {
+        self.check_generation()?;
+        let lent = LentPages(self);
+        self.client.borrow_pages(self.id, Borrower::Write).await?;
+        Ok(lent)
+    }
+
+    pub fn is_taking_pages_back(&self) -> bool {
+        self.client.driver().with(|core| core.is_taking_pages_back(self.id))
     }
 
     /// Writes these runs of a mapping's `pages`, which begin at `offset`, and leaves the bytes
@@ -77,6 +96,8 @@ impl File {
         pages: &Bytes,
         runs: &[Range<u64>],
     ) -> Result<()> {
+        let _lent =
+            OptionFuture::from((!runs.is_empty()).then(|| self.cover_pages())).await.transpose()?;
         self.write_runs(Runs { offset, pages, left: runs.iter().cloned().collect() }).await?;
         let driver = self.client.driver();
         driver.with(|core| runs.iter().for_each(|run| core.stored(self.handle, run.clone())));

@@ -127,13 +127,7 @@ impl Identities {
                 self.meet(Need::Write, target)?;
                 others.push((entry.id, Need::Link));
             }
-            // Both hold others up, and every symbolic link has a mode that lets everybody write.
-            Op::Keep { .. } | Op::Map { .. } if target.kind != Kind::File => {
-                return Err(Error::Invalid);
-            }
-            Op::Acquire { write_to: Some(_), .. } | Op::Keep { .. } | Op::Map { .. } => {
-                unless_open(Need::Write)?
-            }
+            Op::Acquire { write_to: Some(_), .. } => unless_open(Need::Write)?,
             Op::Create { new, .. } => {
                 self.meet(Need::Write, target)?;
                 self.may_create(new, target)?;

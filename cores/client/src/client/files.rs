@@ -7,9 +7,8 @@ use baton_protocol::{AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewI
 
 use super::{Core, Moment};
 use crate::losses::Missing;
-use crate::session::Session;
 use crate::{
-    Access, Answer, Attr, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
+    Access, Answer, Attr, Borrower, Error, Generation, Handle, Tenure, Ticket, Urgency, View, Write,
 };
 
 impl Core {
@@ -80,10 +79,20 @@ impl Core {
         self.files.check_room_for_stores(&self.session)
     }
 
-    /// Whether the file's inode is cached, under a lease that still lasts.
-    pub fn has_capability(&mut self, id: Id) -> bool {
-        let Session { turn, links, cache, .. } = &mut self.session;
-        cache.inode(turn, links, id).is_some()
+    /// Done once the upper cache may have pages that can be stored into. It may keep them until
+    /// [`Effect::TakePagesBack`](crate::Effect::TakePagesBack).
+    ///
+    /// A [`Borrower::Write`] is followed by [`Core::pages_returned`], whatever its outcome.
+    pub fn borrow_pages(&mut self, ticket: Ticket, id: Id, who: Borrower) {
+        self.files.borrow_pages(&mut self.session, ticket, id, who);
+    }
+
+    pub fn is_taking_pages_back(&self, id: Id) -> bool {
+        self.files.is_taking_pages_back(id)
+    }
+
+    pub fn pages_returned(&mut self, id: Id) {
+        self.files.pages_returned(&mut self.session, id);
     }
 
     /// `None` while other clients may be writing to the file.

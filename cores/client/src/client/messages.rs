@@ -160,7 +160,6 @@ impl Core {
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
-            Purpose::FileKeep(id) => self.files.keep_answered(session, id),
         }
         for cap in pending.handled {
             if let Cap::Inode(id) = cap {

@@ -225,18 +225,6 @@ impl Core {
         self.session.upper.forgotten(&mut self.session.turn, number);
     }
 
-    /// The upper cache cannot drop the file's pages before some are written back. It says this before
-    /// it says that the rest is [`forgotten`](Core::forgotten), and then calls [`Core::end_storing`].
-    pub fn begin_storing(&mut self, id: Id) {
-        self.session.upper.begin_storing(id);
-        self.files.storing_changed(&mut self.session, id);
-    }
-
-    pub fn end_storing(&mut self, id: Id) {
-        self.session.upper.end_storing(&mut self.session.turn, id);
-        self.files.storing_changed(&mut self.session, id);
-    }
-
     /// One more step towards the end of the session. Returns whether it has come: every file is
     /// flushed and released, no cache has anything, and the shards have been told.
     ///

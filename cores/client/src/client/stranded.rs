@@ -82,6 +82,5 @@ impl Core {
 /// Whether somebody is waiting for the request, and can be told that it has failed.
 fn has_caller(files: &Files, purpose: Purpose) -> bool {
     purpose.caller().is_some()
-        || matches!(purpose, Purpose::FileKeep(_))
         || matches!(purpose, Purpose::FileChange(id) if files.may_withdraw(id))
 }

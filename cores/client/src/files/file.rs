@@ -9,6 +9,7 @@ use baton_protocol::{
 use super::buffer::{Batch, Buffer, Waiter};
 use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
+use super::loan::Loan;
 use super::locks::Locks;
 use super::watch::Watch;
 use super::{Answered, Write};
@@ -45,7 +46,7 @@ impl Job {
 
 /// The change in flight.
 pub(super) enum Change {
-    Acquire { to_write: bool, to_keep: bool },
+    Acquire { to_write: bool, for_pages: bool },
     Release(Release),
     Flush { batches: usize, then: Option<Release> },
     SetAttr(Ticket, Box<AttrChange>),
@@ -78,8 +79,7 @@ pub(super) struct File {
     /// The shard has asked for a flush since the file last had nothing to flush.
     pub is_awaited: bool,
     pub kept: Kept,
-    /// The upper cache is writing a mapping back in order to drop its pages.
-    pub is_storing: bool,
+    pub loan: Loan,
     /// The client's latest request at the time when buffered writes were last committed or cut off.
     pub contents_changed: Seq,
     /// Asynchronous creates on their way to the shard: a file's own, or those in a directory.
@@ -123,7 +123,7 @@ impl File {
             last_block: 0,
             is_awaited: false,
             kept: Kept::default(),
-            is_storing: false,
+            loan: Loan::default(),
             contents_changed: session.requests.last(),
             unregistered: 0,
             after_async_creates: Vec::new(),
@@ -164,7 +164,7 @@ impl File {
 
     pub fn is_finished(&self) -> bool {
         let is_idle = self.is_quiet() && self.jobs.is_empty() && !self.is_kept();
-        self.handles == 0 && self.hold.is_none() && is_idle
+        self.handles == 0 && self.hold.is_none() && is_idle && self.loan.is_idle()
     }
 
     /// Nothing is on its way to the shard.
@@ -193,8 +193,8 @@ impl File {
         self.is_abandoned &= self.hold.is_some() || self.change.is_some();
         self.has_old_locks &= self.is_abandoned;
         self.is_awaited &= self.has_unflushed();
-        self.limit_storing(session);
         self.advance_kept(session);
+        self.advance_loan(session);
         let room = session.pace.limit().saturating_sub(others);
         let mut progress = Progress::Done;
         while matches!(progress, Progress::Done) && !self.jobs.is_empty() {
@@ -210,8 +210,6 @@ impl File {
         if self.change.is_none() && self.unregistered == 0 {
             if self.must_reconcile() {
                 self.reconcile(session);
-            } else if self.must_ask_for_buffer() {
-                self.ask_for_buffer(session);
             } else if !self.batches.is_empty() {
                 if self.may_commit(session) {
                     self.commit(session, release);
@@ -377,7 +375,7 @@ impl File {
                 self.taken(Step::Commit);
             }
             Change::Flush { batches, then } => self.flushed(session, batches, then, answer),
-            Change::Acquire { to_write, to_keep } => match answer.map(|answer| answer.outcome) {
+            Change::Acquire { to_write, for_pages } => match answer.map(|answer| answer.outcome) {
                 Ok(Outcome::Held { token, grant }) => {
                     self.held(session, token, asked, grant);
                     if to_write {
@@ -386,7 +384,9 @@ impl File {
                 }
                 // It has outlasted the shard's memory. Whatever needs the hold asks again.
                 Err(Error::Refused(Refusal::Forgotten)) => {}
-                _ if to_keep => self.refused_buffer(),
+                answer if for_pages => {
+                    self.refuse_borrowers(session, &answer.err().unwrap_or(Error::BadAnswer));
+                }
                 Ok(_) => self.refused_hold(session, to_write, Error::BadAnswer),
                 Err(error) => self.refused_hold(session, to_write, error),
             },

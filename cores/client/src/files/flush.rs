@@ -101,6 +101,8 @@ impl File {
         let may_buffer = granted && data.is_some() && self.may_buffer(session);
 
         if let (true, Some(data), Some((_, old_mtime))) = (may_buffer, data, known) {
+            // The room may all be taken by writes that wait for a client which is waiting for these pages.
+            let room = if self.loan.is_returning() { room.max(WINDOW as usize) } else { room };
             if self.cost() >= room {
                 return Progress::OutOfRoom;
             } else if self.buffer.is_full(0..0) {
@@ -141,10 +143,7 @@ impl File {
         if end > FILE_SIZE_MAX {
             self.fail_next_job(session, Refusal::TooLarge.into());
             return Progress::Done;
-        } else if !granted
-            || is_awaited && !self.has_buffer()
-            || self.hold.as_ref().is_some_and(wants_buffer)
-        {
+        } else if !granted || self.hold.as_ref().is_some_and(wants_buffer) {
             self.acquire(session, Some(end));
         } else if may_buffer && !std::mem::replace(&mut self.guard.regained, true) {
             self.refresh(session);
@@ -336,10 +335,6 @@ impl File {
 
     /// Sends as many of the first batches as are ready and fit in one flush.
     pub fn commit(&mut self, session: &mut Session, release: Option<Release>) {
-        if self.grant().is_none() {
-            // The batches are write-backs that were accepted while no grant could be had.
-            return self.ask_for_grant(session);
-        }
         let (mut extents, mut inline, mut batches) = (Vec::new(), 0, 0usize);
         let mut mtime = None;
         for batch in self.batches.iter().take_while(|batch| batch.uploads.is_empty()) {

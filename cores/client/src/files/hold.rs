@@ -27,8 +27,6 @@ pub(super) struct Hold {
     pub last_write: Tick,
     /// Another writer wants the buffer, or we have stopped using it.
     pub recalled: bool,
-    /// Until then a mapping's write-backs may put that off.
-    pub heeds_recall_at: Option<Tick>,
     /// Not before this do we ask for a buffer that was refused or recalled.
     pub ask_buffer_at: Tick,
     /// How many of the delegation's inode numbers are used.
@@ -80,12 +78,12 @@ impl File {
     }
 
     pub fn tenure(&self) -> Option<Tenure> {
-        // Without a capability, each merge would take a flush and a read.
-        (self.has_buffer() && !self.is_storing).then_some(Tenure(self.grants))
+        self.has_buffer().then_some(Tenure(self.grants))
     }
 
+    /// A recall is heeded only once the pages that were lent have come back.
     pub fn is_recalled(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| hold.recalled) && !self.is_storing
+        self.hold.as_ref().is_some_and(|hold| hold.recalled) && !self.loan.has_pages()
     }
 
     pub fn has_buffer(&self) -> bool {
@@ -97,17 +95,17 @@ impl File {
     }
 
     /// Asks for the right to buffer, whoever else may write.
-    pub fn acquire_to_keep(&mut self, session: &mut Session) {
+    pub fn acquire_for_pages(&mut self, session: &mut Session) {
         self.ask_for_hold(session, Some(self.size_over(0)), true);
     }
 
-    fn ask_for_hold(&mut self, session: &mut Session, write_to: Option<u64>, to_keep: bool) {
+    fn ask_for_hold(&mut self, session: &mut Session, write_to: Option<u64>, for_pages: bool) {
         let plenty = |end: u64| end.saturating_mul(2).saturating_add(GRANT_HEADROOM);
         let write_to = write_to.map(|end| plenty(end).min(FILE_SIZE_MAX));
         let token = self.hold.as_ref().map(|hold| hold.token);
-        let change = Change::Acquire { to_write: write_to.is_some(), to_keep };
-        let to_keep = to_keep || self.is_write_back_awaited();
-        self.send(session, change, Op::Acquire { id: self.id, token, write_to, to_keep });
+        let change = Change::Acquire { to_write: write_to.is_some(), for_pages };
+        let op = Op::Acquire { id: self.id, token, write_to, to_keep: for_pages };
+        self.send(session, change, op);
     }
 
     pub fn created(&mut self, session: &mut Session, token: Token, at: Tick, grant: Option<Grant>) {
@@ -129,7 +127,6 @@ impl File {
             confirmed: asked,
             last_write: now,
             recalled: false,
-            heeds_recall_at: None,
             ask_buffer_at: now + leases.read,
             async_creates: 0,
         });
@@ -159,7 +156,7 @@ impl File {
 
     /// What to give up as soon as everything is flushed.
     pub fn wanted_release(&self) -> Option<Release> {
-        let hold = self.hold.as_ref()?;
+        let hold = self.hold.as_ref().filter(|_| !self.loan.has_pages())?;
         if self.is_abandoned {
             Some(Release::Hold)
         } else if self.id.is_directory() && self.is_delegated() && !hold.recalled {
@@ -240,7 +237,7 @@ impl File {
         if self.buffer.since.is_some_and(|since| session.turn.reached(flush_time(session, since))) {
             self.seal(session);
         }
-        if let Some(hold) = &mut self.hold {
+        if let Some(hold) = self.hold.as_mut().filter(|_| !self.loan.has_pages()) {
             let buffers = hold.grant.is_some_and(|grant| grant.buffer);
             if buffers && session.turn.reached(hold.last_write + leases.read * IDLE_LEASES) {
                 hold.recalled = true;

@@ -4,10 +4,9 @@
 //! Nothing waits for a kept write for longer than one try at the store:
 //!
 //! - A write or a sync has the store tried again, and fails if it refuses again.
-//! - A write-back cannot fail, so it is accepted and kept too. The file first asks for the right
-//!   to buffer, since the shard makes others wait only for a client that has it. If that is
-//!   denied, it sends `Op::Keep` again and again instead. What bounds these write-backs is that the
-//!   upper cache gets no more pages.
+//! - A write-back cannot fail, so it is accepted and kept too. Its pages were [lent](super::loan)
+//!   under the right to buffer, so the shard makes others wait for it. What bounds these write-backs
+//!   is that the upper cache gets no more pages.
 //! - A reader here lays the kept writes over what the shard has. The shard is told that they are
 //!   kept, and fails its other clients' reads and writes.
 //! - Locks, removals and truncates overtake them. A file *reconciles* to find out whether another
@@ -22,7 +21,6 @@ use baton_protocol::{AttrChange, Id, Op, Outcome, Seq, Tick};
 use super::buffer::{Standing, Waiter};
 use super::file::{Change, File, Job};
 use super::{Answered, Files, Write};
-use crate::requests::Purpose;
 use crate::session::Session;
 use crate::{Answer, Effect, Error, Unstored};
 
@@ -49,15 +47,6 @@ pub(super) struct Kept {
     is_due: bool,
     /// Since when a try has been under way, and has not been refused.
     trying_since: Option<Tick>,
-    /// The right to buffer has been asked for since the file last had its turn to try the store.
-    has_asked_for_buffer: bool,
-    /// It is not to be had: another client is keeping writes too, or the shard can log nothing.
-    is_denied_buffer: bool,
-    /// When the `Op::Keep` that stands in for it was last sent.
-    keep_sent: Option<Tick>,
-    is_keep_in_flight: bool,
-    /// One has been answered since, if only because the shard can answer nobody.
-    is_keep_answered: bool,
     must_reconcile: bool,
     /// Those who wait to hear what a truncate leaves of the kept writes.
     after_truncate: Vec<Waiter>,
@@ -67,10 +56,7 @@ impl Files {
     /// Has the files whose turn has come try the store again.
     pub fn retry(&mut self, session: &mut Session) {
         for id in session.retries.take_due(&mut session.turn) {
-            self.update(session, id, |file, session| {
-                file.kept.has_asked_for_buffer = false;
-                file.try_again(session);
-            });
+            self.update(session, id, File::try_again);
         }
     }
 
@@ -81,12 +67,6 @@ impl Files {
                 (kept.upload, kept.commit) = (None, None)
             });
         }
-    }
-
-    pub fn keep_answered(&mut self, session: &mut Session, id: Id) {
-        self.update(session, id, |File { kept, .. }, _| {
-            (kept.is_keep_in_flight, kept.is_keep_answered) = (false, kept.keep_sent.is_some());
-        });
     }
 
     /// The shard will not show us the file until we have reconciled.
@@ -162,7 +142,6 @@ impl File {
         let kept = if step == Step::Upload { &mut self.kept.upload } else { &mut self.kept.commit };
         *kept = Some(why.clone());
         self.kept.trying_since = None;
-        self.kept.is_denied_buffer |= step == Step::Log;
         let has_kept_bytes = self.is_dirty() && !self.id.is_directory() && self.unregistered == 0;
         session.turn.effects.extend(has_kept_bytes.then_some(Effect::Refused(self.id)));
 
@@ -238,8 +217,14 @@ impl File {
                     Ok(Answer { outcome: Outcome::Kept { is_full, end }, ..Answer::at(0) }),
                 );
             }
-            Waiter::FlushRequest { link, .. } | Waiter::Recall(link) => {
-                turn.send(link, ToShard::Keeping { id: self.id, is_full, end });
+            Waiter::FlushRequest { link, .. } => {
+                turn.send(link, ToShard::Keeping { id: self.id, is_full, end, gives_way: false });
+            }
+            // The shard repeats its recall, and one answer will do for all.
+            Waiter::Recall(_) if self.loan.has_pages() => self.loan.after_return = vec![waiter],
+            Waiter::Recall(link) => {
+                self.loan.has_given_way = true;
+                turn.send(link, ToShard::Keeping { id: self.id, is_full, end, gives_way: true });
             }
         }
     }
@@ -261,7 +246,6 @@ impl File {
             (self.kept.upload, self.kept.commit) = (None, None);
         }
         if self.is_kept() {
-            self.send_keep_if_due(session);
             self.accept_write_backs(session);
             let is_waiting = self.jobs.iter().any(Job::is_write_back) && !self.kept.is_due;
             if !is_waiting && !self.has_unflushed() {
@@ -271,8 +255,6 @@ impl File {
         }
         if !self.is_kept() {
             (self.kept.is_due, self.kept.trying_since) = (false, None);
-            (self.kept.has_asked_for_buffer, self.kept.is_denied_buffer) = (false, false);
-            (self.kept.keep_sent, self.kept.is_keep_answered) = (None, false);
         }
         self.kept.must_reconcile &= self.keeps_its_hold();
         if !self.may_be_cut_off() {
@@ -282,51 +264,14 @@ impl File {
         }
     }
 
-    /// Whether the file has write-backs to keep that the shard would let others read and write past.
-    pub fn must_ask_for_buffer(&self) -> bool {
-        let may_ask = self.is_kept() && !self.kept.has_asked_for_buffer && !self.is_abandoned;
-        may_ask && !self.has_buffer() && self.has_write_backs()
-    }
-
-    /// Without the right to buffer, nothing else can have been accepted.
-    fn has_write_backs(&self) -> bool {
-        !self.buffer.is_empty()
-            || self.batches.iter().any(|batch| batch.standing != Standing::WrittenThrough)
-            || self.jobs.iter().any(Job::is_write_back)
-    }
-
-    fn keeps_its_buffer(&self) -> bool {
+    pub fn keeps_its_buffer(&self) -> bool {
         let is_releasing =
             matches!(self.change, Some(Change::Release(_) | Change::Flush { then: Some(_), .. }));
         self.has_buffer() && !is_releasing
     }
 
-    fn send_keep_if_due(&mut self, session: &mut Session) {
-        let is_needed =
-            self.kept.is_denied_buffer && !self.keeps_its_buffer() && self.has_write_backs();
-        let again = session.config.leases.read / 4;
-        if is_needed
-            && !self.kept.is_keep_in_flight
-            && self.kept.keep_sent.is_none_or(|sent| session.turn.reached(sent + again))
-        {
-            (self.kept.keep_sent, self.kept.is_keep_in_flight) = (Some(session.turn.now), true);
-            session.ask(Op::Keep { id: self.id }, Purpose::FileKeep(self.id));
-        }
-    }
-
-    pub fn ask_for_buffer(&mut self, session: &mut Session) {
-        self.kept.has_asked_for_buffer = true;
-        self.acquire_to_keep(session);
-    }
-
-    pub fn refused_buffer(&mut self) {
-        self.kept.is_denied_buffer = true;
-    }
-
-    /// Where the right to buffer is denied they do without it, since they cannot wait for room.
     fn accept_write_backs(&mut self, session: &mut Session) {
-        let may_accept = self.keeps_its_buffer() || self.kept.is_keep_answered;
-        if !may_accept || self.is_abandoned {
+        if !self.keeps_its_buffer() || self.is_abandoned {
             return;
         }
         if let Some(batch) =
@@ -368,7 +313,7 @@ impl File {
     }
 
     /// Whether a truncate may have been made that the buffered writes do not show yet.
-    fn may_be_cut_off(&self) -> bool {
+    pub fn may_be_cut_off(&self) -> bool {
         match &self.change {
             Some(Change::Reconcile) => true,
             Some(Change::SetAttr(_, change)) if change.size.is_some() => true,
@@ -377,8 +322,10 @@ impl File {
     }
 
     /// Whoever truncates or removes the file takes our capability, so only without one need we ask.
+    /// Nobody overtakes a file whose pages are lent.
     pub fn reconcile_if_overtaken(&mut self, session: &mut Session) {
-        if self.is_kept() && !self.id.is_directory() && self.unregistered == 0 {
+        let may_be_overtaken = self.is_kept() && !self.loan.has_pages();
+        if may_be_overtaken && !self.id.is_directory() && self.unregistered == 0 {
             let Session { turn, links, cache, .. } = session;
             let nlink = cache.inode(turn, links, self.id).map(|(cached, _)| cached.attr.nlink);
             self.kept.must_reconcile |= nlink.is_none_or(|nlink| nlink == 0 && self.handles == 0);
@@ -390,12 +337,16 @@ impl File {
         (self.kept.must_reconcile, self.kept.is_due) = (true, true);
     }
 
+    pub fn reconcile_next(&mut self) {
+        self.kept.must_reconcile = true;
+    }
+
     pub fn must_reconcile(&self) -> bool {
         self.kept.must_reconcile
     }
 
     pub fn reconcile(&mut self, session: &mut Session) {
-        self.kept.must_reconcile = false;
+        (self.kept.must_reconcile, self.loan.has_given_way) = (false, false);
         let token = self.hold.as_ref().expect("only a holder can be overtaken").token;
         let op = Op::Reconcile { id: self.id, token, is_closed: self.handles == 0 };
         self.send(session, Change::Reconcile, op);
@@ -411,7 +362,11 @@ impl File {
                 self.batches.iter_mut().for_each(|batch| batch.marks.attrs = None);
                 self.cut_off(session, 0, false);
             }
-            _ => {}
+            Ok(_) => {}
+            Err(why) => {
+                self.loan.has_given_way = true;
+                self.refuse_borrowers(session, &why);
+            }
         }
     }
 

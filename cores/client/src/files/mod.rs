@@ -10,9 +10,9 @@ mod file;
 mod flush;
 mod hold;
 mod kept;
+mod loan;
 mod locks;
 mod openings;
-mod storing;
 mod stranded;
 mod watch;
 
@@ -28,6 +28,7 @@ use bytes::Bytes;
 
 use self::buffer::Waiter;
 use self::file::{File, Job};
+pub use self::loan::Borrower;
 use self::openings::Opening;
 use crate::extents::KnownLayout;
 use crate::session::Session;

@@ -70,6 +70,7 @@ impl File {
             turn.done(*ticket, Err(why.unknown_outcome()));
         }
         self.stop_waiting_for_hold(session);
+        self.refuse_borrowers(session, &why.error());
         self.refused(session, Step::Log, why.error());
     }
 }

@@ -122,6 +122,7 @@ impl Story {
                 | Effect::Refused(_)
                 | Effect::Keeping { .. }
                 | Effect::AnswersLost { .. }
+                | Effect::TakePagesBack(_)
                 | Effect::Lost { .. } => {}
             }
         }

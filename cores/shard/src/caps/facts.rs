@@ -80,7 +80,6 @@ pub struct Facts<'a> {
     pub may_grant: bool,
     /// Otherwise only writers and mappings are granted anything, since they cannot do without.
     has_room: bool,
-    is_for_mapping: bool,
     told: Vec<Fact>,
     /// What is left out of a listing that was encoded for this reply alone.
     left_out: Option<Vec<u64>>,
@@ -96,7 +95,7 @@ impl<'a> Facts<'a> {
         let (view, now) = (Draft::of(cx, cache), cx.now());
         let (client, session) = (admitted.client, admitted.session);
         let (may_grant, told) = (!cx.is_in_stored_state(), Vec::new());
-        let (is_for_mapping, left_out) = (false, None);
+        let left_out = None;
         let listing_bytes = cx.config.limits.listing_bytes;
         let has_room = !caps.is_overfull(cx.config.limits.capabilities);
         Facts {
@@ -108,7 +107,6 @@ impl<'a> Facts<'a> {
             now,
             may_grant,
             has_room,
-            is_for_mapping,
             listing_bytes,
             told,
             left_out,
@@ -147,12 +145,6 @@ impl<'a> Facts<'a> {
         Ok(())
     }
 
-    /// Grants the inode however often it has been revoked, unless another session may buffer.
-    pub fn inode_for_mapping(&mut self, id: Id) -> Result<(), Halt> {
-        self.is_for_mapping = true;
-        if self.is_buffered_elsewhere(id) { Ok(()) } else { self.inode(id) }
-    }
-
     /// Tells the inode, unless that would take a page, a flush request or a wait.
     pub fn inode_if_at_hand(&mut self, id: Id, is_owned: bool) {
         if is_owned && self.may_grant && !self.is_buffered_elsewhere(id) {
@@ -164,14 +156,12 @@ impl<'a> Facts<'a> {
         let (cap, now) = (Cap::Inode(id), self.now);
         let granted = match self.view.own.buffering(id) {
             _ if !self.may_grant => false,
-            Some((writer, _)) => {
-                writer == self.session && (self.is_for_mapping || !self.caps.is_wanted(cap, now))
-            }
+            Some((writer, _)) => writer == self.session && !self.caps.is_wanted(cap, now),
             // A client that caches an open file takes no hold on it, and this one would need to.
             None if inode.nlink == 0 && !self.view.own.holds.contains_key(&(id, self.session)) => {
                 false
             }
-            None => self.is_for_mapping || self.has_room && self.caps.may_grant(cap, now),
+            None => self.has_room && self.caps.may_grant(cap, now),
         };
         let times_granted = granted
             && id.is_directory()

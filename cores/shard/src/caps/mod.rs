@@ -6,7 +6,7 @@ mod exported_caps;
 mod facts;
 mod revocation;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use baton_protocol::Id;
 use baton_protocol::message::Cap;
@@ -21,8 +21,6 @@ use crate::timing::Timing;
 
 /// However low the limit is, there may be this many more capabilities while recalls catch up.
 const OVERSHOOT_MIN: usize = 4096;
-/// How many capabilities for mappings a credential may have beyond that.
-const MAPPING_RESERVE: usize = 1024;
 
 pub struct Caps {
     timing: Timing,
@@ -37,8 +35,6 @@ pub struct Caps {
     /// The revocations under way, by the number that a client's answer quotes.
     by_number: FxHashMap<u64, Cap>,
     contended: BTreeMap<Cap, Contention>,
-    /// The files that each credential has mapped since the tables became overfull, oldest first.
-    mapped_from_reserve: BTreeMap<u64, VecDeque<Id>>,
 }
 
 impl Caps {
@@ -52,7 +48,6 @@ impl Caps {
             revocations_made: 0,
             by_number: FxHashMap::default(),
             contended: BTreeMap::new(),
-            mapped_from_reserve: BTreeMap::new(),
         }
     }
 
@@ -64,27 +59,6 @@ impl Caps {
     /// directory than the one in which it hoards.
     pub fn is_overfull(&self, limit: usize) -> bool {
         self.capabilities > limit.saturating_add(OVERSHOOT_MIN.max(limit / 4))
-    }
-
-    /// A mapping cannot do without its capability. So while the tables are overfull, it takes the place
-    /// of its credential's oldest.
-    pub fn make_room_for_mapping(
-        &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        credential: u64,
-        id: Id,
-    ) {
-        if !self.is_overfull(cx.config.limits.capabilities) {
-            return self.mapped_from_reserve.clear();
-        }
-        let mapped = self.mapped_from_reserve.entry(credential).or_default();
-        mapped.push_back(id);
-        if mapped.len() > MAPPING_RESERVE
-            && let Some(oldest) = mapped.pop_front().filter(|oldest| *oldest != id)
-        {
-            _ = self.clear(cx, sessions, &[Cap::Inode(oldest)], |_| None);
-        }
     }
 
     /// Recalls a few of the coldest directories, if there are more capabilities than the limit.
@@ -111,7 +85,6 @@ impl Caps {
         assert_eq!(self.by_number.len(), self.revocations.len());
         for (cap, revocation) in &self.revocations {
             assert_eq!(self.by_number.get(&revocation.number), Some(cap));
-            revocation.check_invariants();
         }
     }
 }

@@ -1,15 +1,12 @@
 //! Taking capabilities back. A change waits for each holder's answer, or for the end of the lease
 //! that the holder had when the revocation was sent, whichever comes first. Any later renewal is
 //! behind the revocation on the same link, so it cannot keep the capability alive.
-//!
-//! A holder whose mapping has dirty pages cannot answer before they are written back, and that is a
-//! change itself. So it says that it is **storing**, and from then on holds up only others' writes.
 
 use std::time::Duration;
 
 use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Id, SessionId, Tick};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::Caps;
 use crate::context::Context;
@@ -29,23 +26,6 @@ pub struct Revocation {
     pub number: u64,
     /// The holders that have not answered, and until when each is waited for.
     pub waiting: FxHashMap<ClientId, Tick>,
-    /// Those of them that cache nothing any more, and have stores to write back.
-    storing: FxHashSet<ClientId>,
-}
-
-impl Revocation {
-    fn has_readers(&self) -> bool {
-        self.waiting.len() > self.storing.len()
-    }
-
-    fn stop_waiting_for(&mut self, client: ClientId) {
-        self.waiting.remove(&client);
-        self.storing.remove(&client);
-    }
-
-    pub fn check_invariants(&self) {
-        assert!(self.storing.iter().all(|client| self.waiting.contains_key(client)));
-    }
 }
 
 /// How much a capability has lately been in the way of changes.
@@ -53,15 +33,13 @@ impl Revocation {
 pub struct Contention {
     /// Until then a change is waiting for the capability, so it is granted to no new client.
     wanted_until: Tick,
-    /// The same, because some client is keeping writes that the capability would hide.
-    withheld_until: Tick,
     strikes: u32,
     last: Tick,
 }
 
 impl Contention {
     fn is_wanted(&self, now: Tick) -> bool {
-        now < self.wanted_until.max(self.withheld_until)
+        now < self.wanted_until
     }
 }
 
@@ -114,31 +92,9 @@ impl Caps {
         self.contended.get(&cap).is_some_and(|it| now < it.wanted_until)
     }
 
-    /// `Ok` once the client may change the file's bytes without passing the stores in another's
-    /// mapping. Those who are storing pass each other, since none can finish before it has written.
-    pub fn await_stores(&self, id: Id, client: ClientId) -> Result<(), Wait> {
-        let storing = || self.revocations_of(Cap::Inode(id)).map(|(cap, it)| (cap, &it.storing));
-        match storing().find(|(_, storing)| !storing.is_empty()) {
-            Some((cap, _)) if !storing().any(|(_, it)| it.contains(&client)) => {
-                Err(Wait::Revocation(cap))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// `Ok` once the capability is not being revoked, and no stores are awaited.
-    pub fn await_calm(&self, cap: Cap) -> Result<(), Wait> {
-        self.revocations_of(cap).next().map_or(Ok(()), |(cap, _)| Err(Wait::Revocation(cap)))
-    }
-
     fn revocations_of(&self, cap: Cap) -> impl Iterator<Item = (Cap, &Revocation)> {
         let caps = [cap, Cap::Home(cap.home())].into_iter();
         caps.filter_map(|cap| Some((cap, self.revocations.get(&cap)?)))
-    }
-
-    /// Grants the capability to nobody until then.
-    pub fn withhold(&mut self, cap: Cap, until: Tick) {
-        self.contended.entry(cap).or_default().withheld_until = until;
     }
 
     /// The change that needed these capabilities has been made.
@@ -175,7 +131,7 @@ impl Caps {
 
     /// Whether somebody from whom it has been revoked may still be using it.
     pub fn is_revoking(&self, cap: Cap) -> bool {
-        self.revocations.get(&cap).is_some_and(Revocation::has_readers)
+        self.revocations.get(&cap).is_some_and(|it| !it.waiting.is_empty())
     }
 
     pub fn may_grant(&self, cap: Cap, now: Tick) -> bool {
@@ -225,8 +181,7 @@ impl Caps {
         }
         if !waiting.is_empty() {
             self.by_number.insert(number, cap);
-            let storing = FxHashSet::default();
-            self.revocations.insert(cap, Revocation { number, waiting, storing });
+            self.revocations.insert(cap, Revocation { number, waiting });
         }
         true
     }
@@ -235,25 +190,14 @@ impl Caps {
     pub fn revoked(&mut self, cx: &mut Context, client: ClientId, number: u64) {
         let Some(&cap) = self.by_number.get(&number) else { return };
         let Some(revocation) = self.revocations.get_mut(&cap) else { return };
-        revocation.stop_waiting_for(client);
+        revocation.waiting.remove(&client);
         self.review(cx, cap);
-    }
-
-    /// Takes the first half of such an answer.
-    pub fn storing(&mut self, cx: &mut Context, client: ClientId, number: u64) {
-        let Some(&cap) = self.by_number.get(&number) else { return };
-        let Some(revocation) = self.revocations.get_mut(&cap) else { return };
-        if revocation.waiting.contains_key(&client) && revocation.storing.insert(client) {
-            self.review(cx, cap);
-        }
     }
 
     /// The revocation has got further.
     fn review(&mut self, cx: &mut Context, cap: Cap) {
-        if !self.is_revoking(cap) {
-            cx.waiting.wake(Wait::Revocation(cap));
-        }
         if self.revocations[&cap].waiting.is_empty() {
+            cx.waiting.wake(Wait::Revocation(cap));
             self.end_revocation(cap);
         }
     }
@@ -264,7 +208,7 @@ impl Caps {
 
     /// The client has dropped everything, so no revocation need wait for it.
     pub fn stop_waiting_for(&mut self, client: ClientId) {
-        self.revocations.values_mut().for_each(|it| it.stop_waiting_for(client));
+        self.revocations.values_mut().for_each(|it| _ = it.waiting.remove(&client));
     }
 
     /// Sends a client its unanswered revocations again, after its link has broken.
@@ -284,7 +228,6 @@ impl Caps {
         for (cap, revocation) in &mut self.revocations {
             let before = revocation.waiting.len();
             for (id, _) in revocation.waiting.extract_if(|_, deadline| *deadline <= now) {
-                revocation.storing.remove(&id);
                 if let Some(client) = sessions.get_mut(id)
                     && !matches!(cap, Cap::Times(_))
                 {

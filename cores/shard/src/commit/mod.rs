@@ -6,8 +6,7 @@
 mod rename_queue;
 
 use baton_protocol::message::Cap;
-use baton_protocol::sabotage::{Defence, is_off};
-use baton_protocol::{Id, Op, Region, SessionId};
+use baton_protocol::{Id, Region, SessionId};
 
 use self::rename_queue::RenameQueue;
 use crate::caps::{Caps, Listings};
@@ -133,75 +132,6 @@ impl Clients {
         Ok(self.callbacks.recall_buffer(cx, &mut self.sessions, id, request.session)?)
     }
 
-    /// `Ok` once the request comes after the stores in other clients' mappings, both those that it has
-    /// been revoking and those that are being kept.
-    ///
-    /// A buffering writer need not wait, since those stores are waiting for its buffer. Nor do kept
-    /// stores hold up others like them. A truncate overtakes them, and its caller sees to that.
-    pub fn await_stores(
-        &mut self,
-        cx: &mut Context,
-        id: Id,
-        request: &Admitted,
-    ) -> Result<(), Halt> {
-        let buffers = cx.state.own.buffering(id).is_some_and(|(of, _)| of == request.session);
-        if buffers || is_off(Defence::StoresGoFirst) {
-            return Ok(());
-        }
-        self.caps.await_stores(id, request.client)?;
-        match request.request.op {
-            Op::Acquire { to_keep: true, .. } | Op::SetAttr { .. } => Ok(()),
-            _ => self.see_kept_stores(cx, id, request),
-        }
-    }
-
-    pub fn see_kept_stores(
-        &mut self,
-        cx: &mut Context,
-        id: Id,
-        request: &Admitted,
-    ) -> Result<(), Halt> {
-        if is_off(Defence::KeepersAreAsked) {
-            return Ok(());
-        }
-        let seen = self.callbacks.see_kept_stores(cx, &mut self.sessions, id, request);
-        // A keeper that no longer answers at once is waiting for the right to write. A silent writer
-        // can have that for a write lease, and no read waits so long.
-        let is_hopeless = matches!(seen, Err(Halt::Wait(_)))
-            && !request.request.op.is_change()
-            && self.callbacks.are_keepers_stuck(cx, id, request)
-            && (cx.state.own.buffering(id))
-                .is_some_and(|(writer, _)| self.liveness.is_silent(cx, &self.sessions, id, writer));
-        if is_hopeless { Ok(()) } else { seen }
-    }
-
-    /// `Ok` once nobody can read or write past the stores that the request's client keeps.
-    pub fn keep(&mut self, cx: &mut Context, id: Id, request: &Admitted) -> Result<(), Halt> {
-        let until = self.callbacks.keep(cx, id, request)?;
-        self.caps.withhold(Cap::Inode(id), until);
-        self.listings.forget(id.home());
-        Ok(self.caps.clear(cx, &mut self.sessions, &[Cap::Inode(id)], |_| Some(request.client))?)
-    }
-
-    /// `Ok` once the request's client may be granted the file's inode for a mapping, or never will be
-    /// because the file's writer is silent. The writes that are waiting already go first.
-    pub fn make_way_for_mapping(
-        &mut self,
-        cx: &mut Context,
-        id: Id,
-        request: &Admitted,
-    ) -> Result<(), Halt> {
-        self.caps.await_calm(Cap::Inode(id))?;
-        self.see_kept_stores(cx, id, request)?;
-        match cx.state.own.buffering(id).map(|(writer, _)| writer) {
-            Some(writer) if writer == request.session => Ok(self.callbacks.await_recall(id)?),
-            Some(writer) if !self.liveness.is_silent(cx, &self.sessions, id, writer) => {
-                self.recall_buffer(cx, id, request)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// `Ok` once no session but this one may have buffered a change to a directory that `ends` touch.
     pub fn recall_directories(
         &mut self,
@@ -225,7 +155,6 @@ impl Clients {
         read: &Admitted,
     ) -> Result<(), Halt> {
         self.callbacks.check_not_kept(cx, id, read)?;
-        self.see_kept_stores(cx, id, read)?;
         Ok(self.callbacks.see_buffered_writes(
             cx,
             (&mut self.sessions, &self.liveness),

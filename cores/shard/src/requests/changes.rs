@@ -10,6 +10,7 @@ use baton_protocol::{
 };
 
 use super::{Handler, Response};
+use crate::commit::Clients;
 use crate::ids::ClientId;
 use crate::namespace::{Change, Written, plan};
 use crate::quarantine::{Action, Task};
@@ -130,7 +131,7 @@ impl Handler<'_> {
         if let Op::SetAttr { id, .. } | Op::Flush(Flush { id, .. }) = *op {
             self.draft().check_reconciled(id, session)?;
         }
-        let mut overtaken = Vec::new();
+        let mut overtaken = None;
         match *op {
             Op::SetAttr { id, ref change } => overtaken = self.recall_for(id, change, admitted)?,
             Op::Register(ref create) if self.cx.store_is_full() => {
@@ -163,8 +164,8 @@ impl Handler<'_> {
             }
             _ => {}
         }
-        if op.changes_bytes() || matches!(op, Op::Acquire { write_to: Some(_), .. }) {
-            self.clients.await_stores(self.cx, op.target(), admitted)?;
+        if let Op::Reconcile { id, .. } | Op::Acquire { id, .. } = *op {
+            self.clients.callbacks.stop_giving_way(id, session);
         }
         let delegation = next_delegation(self.cx);
         let mut draft = self.draft();
@@ -305,33 +306,33 @@ impl Handler<'_> {
     }
 
     /// Waits for the buffered changes that could undo a change of attributes. If the change is a
-    /// truncate and they cannot be flushed, it overtakes them instead, and this returns their writers.
+    /// truncate and they cannot be flushed, it overtakes them instead, and this returns their writer.
     fn recall_for(
         &mut self,
         id: Id,
         change: &AttrChange,
         request: &Admitted,
-    ) -> Result<Vec<SessionId>, Halt> {
+    ) -> Result<Option<SessionId>, Halt> {
         let buffer = self.cx.state.own.buffering(id);
         let is_delegated = buffer.is_some_and(|(_, hold)| hold.delegation().is_some());
         if !change.must_follow_writes() && !is_delegated {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         // The holder of a delegation may have buffered a mode or an owner too.
         let sets_more = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may_overtake = change.size.is_some() && !(is_delegated && sets_more);
-        let keepers = self.clients.callbacks.keepers(self.cx, id, request.session);
-        let buffering = buffer.map(|(writer, _)| writer).filter(|it| *it != request.session);
-        let writers = Vec::from_iter(keepers.chain(buffering));
-        // Only a hold can tell its writer of the truncate. One that is merely late goes on buffering,
-        // and would cut off what it has accepted since.
-        let may_overtake = may_overtake
-            && !self.clients.callbacks.is_late(self.cx, id)
-            && writers.iter().all(|it| self.cx.state.own.holds.contains_key(&(id, *it)));
-        let recalled = self.clients.recall_buffer(self.cx, id, request);
-        match recalled.and_then(|()| self.clients.see_kept_stores(self.cx, id, request)) {
-            Err(Halt::Refuse(Error::Kept { .. })) if may_overtake => Ok(writers),
-            seen => seen.map(|()| Vec::new()),
+        // A writer that is merely late goes on buffering, and would cut off what it has accepted since.
+        let may_overtake = may_overtake && !self.clients.callbacks.is_late(self.cx, id);
+        let writer = buffer.map(|(writer, _)| writer);
+        match self.clients.recall_buffer(self.cx, id, request) {
+            Err(Halt::Refuse(Error::Kept { .. })) if may_overtake => {
+                let Clients { callbacks, sessions, .. } = &mut *self.clients;
+                if !writer.is_some_and(|writer| callbacks.gives_way(id, writer, request)) {
+                    callbacks.recall_buffer(self.cx, sessions, id, request.session)?;
+                }
+                Ok(writer)
+            }
+            recalled => recalled.map(|()| None),
         }
     }
 

@@ -42,13 +42,6 @@ pub struct Response {
     after: Lsn,
 }
 
-impl Response {
-    /// A success that depends on no edit.
-    fn done() -> Response {
-        Response { outcome: Ok(Outcome::Done), facts: Vec::new(), after: Lsn::default() }
-    }
-}
-
 /// Serves one request. It has no state of its own, and borrows the components that requests need.
 pub struct Handler<'a> {
     pub cx: &'a mut Context,

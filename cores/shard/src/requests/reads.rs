@@ -35,12 +35,6 @@ impl Handler<'_> {
                 self.judge(admitted)?;
                 Outcome::Permitted(self.cx.config.permit_key.sign(session, id))
             }
-            Op::Keep { id } if id.is_directory() => return Err(Error::IsDirectory.into()),
-            Op::Keep { id } => {
-                self.judge(admitted)?;
-                self.clients.keep(self.cx, id, admitted)?;
-                return Ok(Response::done());
-            }
             Op::Sync { .. } => Outcome::Done,
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
@@ -112,15 +106,6 @@ impl Handler<'_> {
                     (seen, _) => seen?,
                 }
             }
-            // While the store refuses the log, nothing is granted and no buffer can be given up.
-            Op::Map { .. } if self.cx.stored_state_since().is_some() => return Ok(Response::done()),
-            Op::Map { id } => {
-                self.judge(admitted)?;
-                self.draft().check_reconciled(id, session)?;
-                self.clients.make_way_for_mapping(self.cx, id, admitted)?;
-                let Clients { caps, sessions, .. } = &mut *self.clients;
-                caps.make_room_for_mapping(self.cx, sessions, admitted.owner().0, id);
-            }
             // A buffering writer is asking for its capability back. A change that still waits for
             // other holders of that capability goes first, and the writer writes through meanwhile.
             Op::RenewHold { id, token }
@@ -160,8 +145,6 @@ impl Handler<'_> {
                 facts.inode(id)?;
                 _ = whole && facts.listing(id)?;
             }
-            Op::Map { id } if id.is_directory() => return Err(Error::IsDirectory.into()),
-            Op::Map { id } => facts.inode_for_mapping(id)?,
             Op::Layout { id, offset, len, neighbours } => {
                 let inode = facts.view.inode(id)?;
                 let range = offset..offset.saturating_add(len);

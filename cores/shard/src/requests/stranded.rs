@@ -94,11 +94,8 @@ impl Handler<'_> {
             let is_refused = self.cx.io.refusal_of(|it| it == Purpose::Log(LogIo::ReadClaim));
             return wait == Wait::Log && self.cx.log.may_regain_lease() && is_refused.is_none();
         };
-        let callbacks = &self.clients.callbacks;
-        let has_keepers = |id| callbacks.keepers(self.cx, id, admitted.session).next().is_some();
         let needs_no_log = match wait {
             Wait::Move | Wait::Revocation(_) => true,
-            Wait::File(id) if has_keepers(id) => true,
             Wait::File(id) => self.cx.in_stored_state(|cx| {
                 let is_hidden = id.is_directory() && cx.state.own.intents_on(id).next().is_some();
                 cx.state.own.buffering(id).is_some() && !is_hidden

@@ -11,12 +11,11 @@ use super::liveness::Liveness;
 use crate::context::Context;
 use crate::sessions::Sessions;
 use crate::shared_map::SharedMap;
-use crate::state::{Hold, ServiceTime};
-use crate::waiting::{Admitted, Halt, Wait};
+use crate::state::ServiceTime;
+use crate::waiting::{Admitted, Wait};
 
 /// Credentials share these. Beyond its share, a session counts as watching a file only once it has its hold.
 const EXPECTED_HOLDS_MAX: usize = 1 << 19;
-const KEEPERS_MAX: usize = 1 << 17;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -30,17 +29,8 @@ struct FlushRequest {
     keeping: Option<(u64, bool)>,
     /// Where it then said that they end.
     kept_end: u64,
-    /// When requests first and last waited for it, since it last answered in either way. A read lease
-    /// in which none waits begins the count again.
-    awaited: Option<(ServiceTime, ServiceTime)>,
-}
-
-/// A session that keeps a mapping's stores without the right to buffer. See [`Op::Keep`](baton_protocol::Op::Keep).
-struct Keeper {
-    /// An answer to an earlier flush request says nothing of these stores.
-    nonce: u64,
-    /// From then on it counts as silent.
-    until: Tick,
+    /// The truncates that had arrived by then may overtake them.
+    gave_way: Option<u64>,
 }
 
 #[derive(Default)]
@@ -48,7 +38,6 @@ pub struct Callbacks {
     /// How many requests have arrived.
     arrivals: u64,
     flush_requests: BTreeMap<(Id, SessionId), FlushRequest>,
-    keepers: SharedMap<(Id, SessionId), Keeper>,
     /// The highest nonce of a `CatchUp` that each holder has answered.
     caught_up: BTreeMap<(Id, SessionId), u64>,
     /// The nonce of each unanswered `CatchUp`, and when it was sent.
@@ -104,59 +93,6 @@ impl Callbacks {
         wait
     }
 
-    /// `Ok` once the same holds of the stores that other sessions keep without the right to buffer.
-    ///
-    /// A keeper has no hold to lose, and a thief could take turns at being one. So the request gives up
-    /// after a write lease, with the error that it would have had while the store refused those stores.
-    pub fn see_kept_stores(
-        &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        id: Id,
-        request: &Admitted,
-    ) -> Result<(), Halt> {
-        let mut outcome = Ok(());
-        for keeper in Vec::from_iter(self.keepers(cx, id, request.session)) {
-            self.check_flushable(id, keeper, request)?;
-            if self.has_flushed_for(id, keeper, request) {
-                continue;
-            } else if cx.served().since(request.heard) >= cx.timing().write_lease() {
-                return Err(Error::Kept { is_full: false }.into());
-            }
-            outcome = self.ask_to_flush(cx, sessions, id, keeper);
-        }
-        Ok(outcome?)
-    }
-
-    /// Counts the session among the file's keepers for a read lease.
-    pub fn keep(&mut self, cx: &Context, id: Id, request: &Admitted) -> Result<Tick, Error> {
-        let (credential, session) = request.owner();
-        if !self.keepers.has_room(&(id, session), credential, KEEPERS_MAX) {
-            return Err(Error::TooLarge);
-        }
-        let (nonce, until) = (self.next_arrival(), cx.now() + cx.timing().writer_silence());
-        self.keepers.insert((id, session), Keeper { nonce, until }, credential, 1);
-        Ok(until)
-    }
-
-    /// The file's keepers, but for one session.
-    pub fn keepers(&self, cx: &Context, id: Id, but: SessionId) -> impl Iterator<Item = SessionId> {
-        let all = self.keepers.range((id, SessionId(0))..=(id, SessionId(u64::MAX)));
-        let live = all.filter(|(_, keeper)| cx.now() < keeper.until).map(|((_, it), _)| *it);
-        live.filter(move |it| *it != but)
-    }
-
-    /// Whether each keeper that the request is waiting for has left requests without an answer for
-    /// longer than it takes to say that the store refuses. They need not each find that out anew.
-    pub fn are_keepers_stuck(&self, cx: &Context, id: Id, request: &Admitted) -> bool {
-        let is_stuck = |keeper| {
-            let awaited = self.flush_requests.get(&(id, keeper)).and_then(|it| it.awaited);
-            awaited.is_some_and(|(first, last)| last.since(first) >= cx.timing().refusal_patience())
-        };
-        self.keepers(cx, id, request.session)
-            .all(|keeper| self.has_flushed_for(id, keeper, request) || is_stuck(keeper))
-    }
-
     fn has_flushed_for(&self, id: Id, writer: SessionId, read: &Admitted) -> bool {
         self.flush_requests.get(&(id, writer)).is_some_and(|it| it.answered >= read.arrived)
     }
@@ -169,10 +105,6 @@ impl Callbacks {
         writer: SessionId,
     ) -> Result<(), Wait> {
         let request = self.flush_requests.entry((id, writer)).or_default();
-        let served = cx.served();
-        let lately =
-            request.awaited.filter(|(_, last)| served.since(*last) < cx.timing().read_lease());
-        request.awaited = Some((lately.map_or(served, |(first, _)| first), served));
         let is_overdue = |(_, sent)| cx.now() - sent >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
@@ -186,13 +118,9 @@ impl Callbacks {
     /// The writer has flushed all that it had buffered when it got the flush request `nonce`.
     pub fn flush_done(&mut self, cx: &mut Context, id: Id, writer: SessionId, nonce: u64) {
         self.debts.flushed(id, writer, nonce);
-        if self.keepers.get(&(id, writer)).is_some_and(|keeper| keeper.nonce <= nonce) {
-            self.keepers.remove(&(id, writer));
-        }
         if let Some(request) = self.flush_requests.get_mut(&(id, writer)) {
             request.answered = request.answered.max(nonce.min(self.arrivals));
             request.asked.take_if(|(asked, _)| *asked <= nonce);
-            request.awaited = None;
             cx.waiting.wake(Wait::File(id));
         }
     }
@@ -211,8 +139,7 @@ impl Callbacks {
 
     /// How many sessions a request for the file may have to look at.
     pub fn crowd(&self, cx: &Context, id: Id) -> usize {
-        let others = self.expected_holders(id).chain(self.keepers(cx, id, SessionId(0)));
-        cx.state.own.holds_on(id).count() + others.count()
+        cx.state.own.holds_on(id).count() + self.expected_holders(id).count()
     }
 
     /// The file has been flushed while another session holds it.
@@ -311,28 +238,22 @@ impl Callbacks {
         Err(Wait::File(id))
     }
 
-    /// `Ok` unless the file's buffer is being recalled.
-    pub fn await_recall(&self, id: Id) -> Result<(), Wait> {
-        if self.recalls.contains_key(&id) { Err(Wait::File(id)) } else { Ok(()) }
-    }
-
     /// The writer cannot flush. That answers the requests that have arrived so far, and no later one.
     pub fn keeping(
         &mut self,
         cx: &mut Context,
         id: Id,
         writer: SessionId,
-        is_full: bool,
-        end: u64,
+        (is_full, end, gives_way): (bool, u64, bool),
     ) {
         // After a truncate it may have nothing left to keep, so it is asked again once it has heard.
         let hold = cx.state.own.holds.get(&(id, writer));
-        let may_keep = hold.is_some_and(Hold::buffers) || self.keepers.contains_key(&(id, writer));
-        if may_keep && hold.is_none_or(|hold| hold.truncated_to.is_none()) {
+        if hold.is_some_and(|hold| hold.buffers() && hold.truncated_to.is_none()) {
             let request = self.flush_requests.entry((id, writer)).or_default();
             (request.keeping, request.asked) = (Some((self.arrivals, is_full)), None);
-            (request.kept_end, request.awaited) = (end, None);
             self.debts.keeping(id, writer);
+            request.kept_end = end;
+            request.gave_way = request.gave_way.max(gives_way.then_some(self.arrivals));
             self.hold_changed(cx, id);
         }
     }
@@ -347,6 +268,16 @@ impl Callbacks {
     /// See [`Debts::is_late`].
     pub fn is_late(&self, cx: &Context, id: Id) -> bool {
         self.debts.is_late(cx, id)
+    }
+
+    /// Whether this truncate may overtake the writes that the writer keeps.
+    pub fn gives_way(&self, id: Id, writer: SessionId, truncate: &Admitted) -> bool {
+        self.flush_requests.get(&(id, writer)).and_then(|it| it.gave_way) >= Some(truncate.arrived)
+    }
+
+    /// The writer may be about to lend pages, whose stores no truncate would cut off.
+    pub fn stop_giving_way(&mut self, id: Id, writer: SessionId) {
+        self.flush_requests.entry((id, writer)).and_modify(|it| it.gave_way = None);
     }
 
     /// Fails with `Error::Kept` if the request would wait for writes that cannot be flushed, or are late.
@@ -379,9 +310,7 @@ impl Callbacks {
     pub fn forget_old(&mut self, cx: &Context) {
         let (holds, served) = (&cx.state.own, cx.served());
 
-        self.keepers.retain(|_, keeper| cx.now() < keeper.until);
-        self.flush_requests
-            .retain(|key, _| holds.holds.contains_key(key) || self.keepers.contains_key(key));
+        self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
         self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
         let is_watching =
             |key: &_| holds.holds.contains_key(key) || self.expected_holds.contains_key(key);

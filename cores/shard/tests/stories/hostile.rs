@@ -128,7 +128,9 @@ fn a_writer_cannot_put_off_a_recall_by_always_having_another_hold_on_its_way() {
 fn a_claim_that_the_store_is_full_holds_only_while_it_is() {
     let (mut it, request) = Standoff::new(read);
     let keeps = |message: &ToClient| match *message {
-        ToClient::FlushRequest { id, .. } => Some(ToShard::Keeping { id, is_full: true, end: 0 }),
+        ToClient::FlushRequest { id, .. } => {
+            Some(ToShard::Keeping { id, is_full: true, end: 0, gives_way: true })
+        }
         _ => None,
     };
     for canary in [&Canary::Refused, &ready()].repeat(4) {

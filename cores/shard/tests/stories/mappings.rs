@@ -1,9 +1,8 @@
-//! A mapping's stores go ahead of the write for which its pages are dropped.
+//! A mapping's pages are lent under the right to buffer, which no write or truncate passes.
 
 use baton_protocol::message::{Request, ToClient, ToShard};
 use baton_protocol::*;
 
-use crate::leases::revocation;
 use crate::stage::*;
 
 const MAPPER: Client = Client(1);
@@ -14,60 +13,81 @@ fn acquire(id: Id, to_keep: bool) -> Op {
     Op::Acquire { id, token: None, write_to: Some(1), to_keep }
 }
 
-/// The mappers have the file's pages, and say that they are storing when the writer wants it.
-fn contest(stage: &mut Stage, mappers: &[Client]) -> (Id, Request, u64) {
+fn truncate(id: Id) -> Op {
+    Op::SetAttr { id, change: AttrChange { size: Some(0), ..Default::default() } }
+}
+
+fn mapped(stage: &mut Stage) -> (Id, Token) {
     let id = stage.make(A, Id::ROOT, "index", Kind::File).id;
-    mappers.iter().for_each(|it| assert!(inode_in(&stage.call(*it, A, Op::Map { id })).1));
-    let (write, mut number) = (stage.ask(WRITER, A, acquire(id, false)), 0);
-    for mapper in mappers {
-        (number, _) = stage.take(*mapper, A, revocation).unwrap();
-        stage.send(*mapper, A, ToShard::Storing { number });
+    let held = stage.call(MAPPER, A, acquire(id, true)).outcome;
+    let Ok(Outcome::Held { token, grant: Some(Grant { buffer: true, .. }) }) = held else {
+        panic!("{held:?}")
+    };
+    stage.pass(LEASES.read * 2);
+    (id, token)
+}
+
+fn is_recalled(stage: &mut Stage, id: Id) -> bool {
+    stage.take(MAPPER, A, |it| (*it == ToClient::Recall { id }).then_some(())).is_some()
+}
+
+#[test]
+fn a_mapper_holds_up_writes_and_other_mappers_but_not_its_own_write_back_or_a_chmod() {
+    for to_keep in [false, true] {
+        let mut stage = Stage::new();
+        let (id, token) = mapped(&mut stage);
+        let write = stage.ask(WRITER, A, acquire(id, to_keep));
+        let change = stage.ask(Client(4), A, chmod(id, 0o600));
+        assert!(stage.reply(Client(4), A, &change).is_some() && is_recalled(&mut stage, id));
+        assert_eq!(stage.reply(WRITER, A, &write), None);
+
+        let stores = flush(id, token, vec![Extent::inline(0, "stores".into())]);
+        stage.call(MAPPER, A, Op::Flush(Flush { then: Some(Release::Buffer), ..stores }));
+        assert!(stage.await_reply(WRITER, A, &write).0.outcome.is_ok());
     }
-    (id, write, number)
 }
 
 #[test]
-fn a_storing_client_holds_up_writes_and_new_pages_but_not_its_own_write_back_or_a_chmod() {
-    let mut stage = Stage::new();
-    let (id, write, number) = contest(&mut stage, &[MAPPER]);
-    let map = stage.ask(SECOND_MAPPER, A, Op::Map { id });
-    let change = stage.ask(Client(4), A, chmod(id, 0o600));
-    let held = stage.ask(MAPPER, A, acquire(id, true));
-    assert!(
-        stage.reply(Client(4), A, &change).is_some() && stage.reply(MAPPER, A, &held).is_some()
-    );
-    assert_eq!([stage.reply(WRITER, A, &write), stage.reply(SECOND_MAPPER, A, &map)], [None, None]);
+fn a_silent_mapper_is_passed_only_once_its_write_backs_would_be_refused() {
+    for change in [|id| acquire(id, false), |id| acquire(id, true), truncate] {
+        let mut stage = Stage::new();
+        let (id, token) = mapped(&mut stage);
+        let request = stage.ask(SECOND_MAPPER, A, change(id));
+        assert!(stage.await_reply(SECOND_MAPPER, A, &request).0.outcome.is_ok());
+        let stores = flush(id, token, vec![Extent::inline(0, "stores".into())]);
+        assert_eq!(stage.call(MAPPER, A, Op::Flush(stores)).outcome, Err(Error::Expired));
+    }
+}
 
-    stage.send(MAPPER, A, ToShard::Revoked { number });
-    let stores = flush(id, Token(held.seq.0), vec![Extent::inline(0, "stores".into())]);
-    stage.call(MAPPER, A, Op::Flush(Flush { then: Some(Release::Buffer), ..stores }));
-    stage.send(Client(4), A, ToShard::Goodbye);
-    assert!(stage.await_reply(WRITER, A, &write).0.outcome.is_ok());
+fn keep(stage: &mut Stage, id: Id, gives_way: bool) {
+    stage.send(MAPPER, A, ToShard::Keeping { id, is_full: true, end: 6, gives_way });
+}
+
+fn is_waiting(stage: &mut Stage, cut: &Request) -> bool {
+    stage.pass(LEASES.read * 2);
+    stage.reply(WRITER, A, cut).is_none()
 }
 
 #[test]
-fn clients_that_are_both_storing_do_not_wait_for_each_other() {
+fn a_truncate_overtakes_kept_writes_only_if_their_writer_gives_way() {
     let mut stage = Stage::new();
-    let (id, write, _) = contest(&mut stage, &[MAPPER, SECOND_MAPPER]);
-    let held = stage.ask(SECOND_MAPPER, A, acquire(id, true));
-    assert!(stage.reply(SECOND_MAPPER, A, &held).is_some());
-    assert_eq!(stage.reply(WRITER, A, &write), None);
+    let (id, _) = mapped(&mut stage);
+    let cut = stage.ask(WRITER, A, truncate(id));
+    keep(&mut stage, id, false);
+    assert!(is_waiting(&mut stage, &cut) && is_recalled(&mut stage, id));
+    keep(&mut stage, id, true);
+    assert!(!is_waiting(&mut stage, &cut));
 }
 
 #[test]
-fn a_client_that_never_ends_its_storing_holds_a_writer_up_for_one_read_lease() {
+fn a_writer_that_has_reconciled_no_longer_gives_way() {
     let mut stage = Stage::new();
-    let (_, write, _) = contest(&mut stage, &[MAPPER]);
-    let (_, waited) = stage.await_reply(WRITER, A, &write);
-    assert!((LEASES.read / 2..LEASES.read + LEASES.read / 4).contains(&waited), "{waited:?}");
-}
-
-#[test]
-fn a_mapping_recalls_a_buffer_and_waits_for_a_silent_writer_no_longer_than_a_reader_does() {
-    let mut stage = Stage::new();
-    let id = created(stage.call(WRITER, A, create(Id::ROOT, "index", Kind::File, true))).id;
-    let map = stage.ask(MAPPER, A, Op::Map { id });
-    assert!(stage.take(WRITER, A, |it| (*it == ToClient::Recall { id }).then_some(())).is_some());
-    let (reply, waited) = stage.await_reply(MAPPER, A, &map);
-    assert!(reply.facts.is_empty() && waited < LEASES.read + LEASES.read / 4, "{waited:?}");
+    let (id, token) = mapped(&mut stage);
+    // The truncate has to revoke this, and that is when the next page is wanted.
+    stage.call(MAPPER, A, Op::GetAttr { id, whole: false });
+    let cut = stage.ask(WRITER, A, truncate(id));
+    keep(&mut stage, id, true);
+    let reconciled = stage.call(MAPPER, A, Op::Reconcile { id, token, is_closed: false });
+    assert_eq!(reconciled.outcome, Ok(Outcome::Done));
+    assert!(is_waiting(&mut stage, &cut));
 }

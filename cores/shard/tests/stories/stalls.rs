@@ -78,7 +78,7 @@ fn a_thief_takes_no_turn_for_a_name_that_it_may_not_change() {
 }
 
 #[test]
-fn a_thief_maps_and_keeps_only_the_plain_files_that_it_may_write() {
+fn a_thief_maps_only_the_plain_files_that_it_may_write() {
     let mut stage = stage();
     let plate = stage.make(A, Id::ROOT, "plate", Kind::File).id;
     let symlink = open(&mut stage, Id::ROOT, "current", Kind::Symlink).id;
@@ -87,25 +87,11 @@ fn a_thief_maps_and_keeps_only_the_plain_files_that_it_may_write() {
     let Ok(Outcome::Permitted(permit)) = permit else { panic!("{permit:?}") };
     stage.call_once(A, chmod(index, 0));
     stage.permit = Some(permit);
-    let expected =
-        [(plate, Err(Error::NoAccess)), (symlink, Err(Error::Invalid)), (index, Ok(Outcome::Done))];
+    let expected = [(plate, Err(Error::NoAccess)), (symlink, Err(Error::Invalid)), (index, Ok(()))];
     for (id, outcome) in expected {
-        for op in [Op::Keep { id }, Op::Map { id }] {
-            assert_eq!(stage.call(THIEF, A, op.clone()).outcome, outcome, "{op:?}");
-        }
+        let op = Op::Acquire { id, token: None, write_to: Some(1), to_keep: true };
+        assert_eq!(stage.call(THIEF, A, op).outcome.map(drop), outcome, "{id}");
     }
-}
-
-#[test]
-fn keepers_that_never_answer_hold_a_reader_up_for_one_write_lease() {
-    let mut stage = stage();
-    let id = open(&mut stage, Id::ROOT, "index", Kind::File).id;
-    stage.call(THIEF, A, Op::Keep { id });
-    let read = stage.ask(POLITE, A, Op::Layout { id, offset: 0, len: 1, neighbours: false });
-    let keep = |stage: &mut Stage, second| _ = stage.ask(Client(200 + second), A, Op::Keep { id });
-    assert_eq!(outcome_within(LEASES.write - SECOND, &mut stage, &read, keep), None);
-    let outcome = outcome_within(2 * SECOND, &mut stage, &read, keep);
-    assert_eq!(outcome, Some(Err(Error::Kept { is_full: false })));
 }
 
 #[test]
@@ -353,19 +339,4 @@ fn requests_that_walk_a_crowd_of_holders_are_not_all_tried_again_in_one_turn() {
     assert!(at_once < 10, "{at_once}");
     stage.pass(SECOND / 4);
     assert_eq!(at_once + answered(&mut stage), 20);
-}
-
-#[test]
-fn capabilities_for_mappings_are_bounded_and_never_refused_between_two_recalls() {
-    let mut stage = stage_with(Limits { capabilities: 100, ..Limits::default() });
-    let hoard = stage.make(A, Id::ROOT, "hoard", Kind::Directory).id;
-    let mut make = |number: u32| stage.make(A, hoard, &number.to_string(), Kind::File).id;
-    let files = Vec::from_iter((0..7000).map(&mut make));
-    stage.pass(LEASES.read * 2);
-    for id in files {
-        let request = stage.ask(POLITE, A, Op::Map { id });
-        let reply = stage.reply(POLITE, A, &request).expect("it does not wait");
-        assert!(matches!(reply.facts[..], [Fact::Inode { granted: true, .. }]));
-    }
-    assert!(stage.status(A).capabilities < 5500);
 }

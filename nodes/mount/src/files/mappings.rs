@@ -188,13 +188,17 @@ impl Mappings {
     pub async fn write_through<T>(
         self: &Arc<Self>,
         (node, thread): (NodeId, u32),
+        file: &File,
         (offset, data): (u64, &[u8]),
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let bytes = offset..offset + data.len() as u64;
         self.originals.lock().copied_in((node, thread), offset, data);
         self.shed();
-        self.until_there_is_room(node, &bytes).await;
+        // Room may be waiting for a fetch, that for a take-back, and that for this write's last page.
+        while timeout(LOCK_PATIENCE, self.until_there_is_room(node, &bytes)).await.is_err()
+            && !file.is_taking_pages_back()
+        {}
         let locks = self.locks(node);
         let turn = locks.turn.write().await;
         let outcome = write.await;

@@ -9,7 +9,7 @@
 //! | `publish` | the stores that must be in a file before it gets another name |
 //! | `open_file` | one handle |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
-//! | `revocations` | the drops that put a mapping's stores ahead of another mount's write |
+//! | `revocations` | the drops of pages that may have been stored into |
 
 mod kept;
 mod mappings;
@@ -24,7 +24,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::{Client, File, Generation, Storing};
+use baton_client::{Client, File, Generation};
 use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
@@ -129,6 +129,7 @@ impl Files {
     /// Writers bypass the page cache. It would show their bytes before we have taken them, keep
     /// pages locked while we wait for other mounts, and cut an append in two at a page boundary.
     /// So do readers of a file that keeps changing, since its pages would only be dropped again.
+    /// And so do readers beside a writer that could map it, whose fetches would need the right to buffer.
     /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
@@ -136,6 +137,7 @@ impl Files {
         open.reports_close |= self.caches.pages(node, |pages| pages.was_locked());
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
+                || self.may_be_stored_into(node)
                 || self.caches.inode_probe().is_none()
                 || self.caches.ledger().is_contended(node, now())
         } else {
@@ -183,15 +185,24 @@ impl Files {
     }
 
     /// Takes over from a revocation the pages that may have been stored into. See [`Revocations::revoke`].
-    pub fn revoke_mappings(
-        &self,
-        recall: &mut Recall,
-    ) -> impl Future<Output = Vec<Storing>> + use<> {
+    pub fn revoke_mappings(&self, recall: &mut Recall) -> impl Future<Output = ()> + use<> {
         let mut nodes = Vec::from_iter(recall.attrs.keys().copied());
         nodes.retain(|node| self.may_be_stored_into(*node) && self.caches.may_have_stores(*node));
         recall.pages.retain(|node| !nodes.contains(node));
         let revoked = join_all(nodes.into_iter().map(|node| self.revocations.revoke(node)));
-        async { revoked.await.into_iter().flatten().collect() }
+        async { _ = revoked.await }
+    }
+
+    /// The write-backs of a node from before an expiry are refused, so its pages need no right.
+    fn borrows_pages(&self, node: NodeId) -> bool {
+        self.may_be_stored_into(node) && !self.caches.ledger().is_old(node)
+    }
+
+    /// See [`UpperCache::take_pages_back`](baton_client::UpperCache::take_pages_back).
+    pub fn take_pages_back(&self, id: Id) -> impl Future<Output = ()> + use<> {
+        let nodes = self.nodes_of(id).into_iter().filter(|node| self.borrows_pages(*node));
+        let dropped = join_all(nodes.map(|node| self.revocations.take_back(node)));
+        async { _ = dropped.await }
     }
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.

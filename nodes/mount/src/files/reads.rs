@@ -61,8 +61,8 @@ impl Files {
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
             // Whichever handle fetches a page, a mapping of another can store into it.
-            if self.mappings.may_be_stored_into(node) {
-                self.client.prepare_to_map(open.file.id()).await;
+            if self.borrows_pages(node) {
+                self.client.prepare_to_map(open.file.id()).await?;
                 open.file.check_room_for_stores()?;
             }
             if !held.begin_reading() {

@@ -1,18 +1,16 @@
-//! Drops the pages that may have been stored into, when another mount wants to write to their file.
+//! Drops the pages that may have been stored into, when another mount wants to change their file.
 //!
-//! Their stores must be in the file before that write, or the two could mix. So unlike other drops
-//! this one never gives up. It goes around the pages that [`InHand`] knows to be locked, and where it
-//! has to wait for a write-back it has the shard told, which then lets that write-back go first.
+//! Their stores must be in the file before the right to buffer is given up, or they could undo what
+//! comes next. So unlike other drops a **take-back** never gives up. A fetch may be waiting for it with
+//! a page locked, so it goes around the pages that [`InHand`] knows of.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_client::Storing;
 use baton_fuse::{ALL_PAGES, NodeId};
 use baton_kernel_cache::{InHand, Transit, Turn};
 use baton_net::clock::tick as now;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -62,17 +60,50 @@ impl Revocations {
         Held { in_hand: &self.in_hand, node, name }
     }
 
-    /// The node's capability has just gone. The future ends when its pages have gone too, or returns
-    /// the rest of the work once that is found to need the shard.
-    pub fn revoke(self: &Arc<Self>, node: NodeId) -> impl Future<Output = Option<Storing>> + use<> {
+    /// The node's capability has just gone. The future ends when its pages have gone too, or once that
+    /// is found to wait for a write-back. The right to buffer covers those, and the drop goes on.
+    pub fn revoke(self: &Arc<Self>, node: NodeId) -> impl Future<Output = ()> + use<> {
         let (this, began) = (self.clone(), self.in_hand.lock().now());
         async move {
-            let (file, (says, is_storing)) = (this.caches.id(node).ok()?, oneshot::channel());
-            let dropped = tokio::spawn(async move {
+            let (says, has_stores) = oneshot::channel();
+            tokio::spawn(async move {
                 this.let_fetches_finish(node, began).await;
                 this.drop_pages(node, says).await;
             });
-            is_storing.await.ok().map(|()| Storing { file, dropped: dropped.map(drop).boxed() })
+            _ = has_stores.await;
+        }
+    }
+
+    /// The right to buffer is to be given up. The future ends when the node's pages have gone, but for
+    /// those whose fetches are waiting for that right. No write or truncate of ours waits meanwhile,
+    /// so this need go around nothing else.
+    pub fn take_back(self: &Arc<Self>, node: NodeId) -> impl Future<Output = ()> + use<> {
+        let (this, began) = (self.clone(), self.in_hand.lock().now());
+        async move {
+            this.let_fetches_finish(node, began).await;
+            this.drop_around_fetches(node, ALL_PAGES).await;
+            this.caches.until_released_and_written_back(node).await;
+        }
+    }
+
+    /// Whatever a take-back may be waiting for must drop pages in this way, since a fetch may be
+    /// waiting for that take-back.
+    pub async fn drop_around_fetches(&self, node: NodeId, pages: Range<u64>) {
+        let around = || {
+            let free = self.in_hand.lock().around(node, &[Transit::Fetch]).into_iter();
+            let free = free.map(|it| it.start.max(pages.start)..it.end.min(pages.end));
+            Vec::from_iter(free.filter(|it| !it.is_empty()))
+        };
+        let (since, mut ranges) = (now(), around());
+        let mut dropping = self.caches.drop_pages_by_own_thread(node, ranges.clone());
+        let next_look = || (now() - since).clamp(FIRST_LOOK, LOCK_PATIENCE);
+        while timeout(next_look(), &mut dropping).await.is_err() {
+            let free = around();
+            if !ranges.iter().all(|it| free.iter().any(|f| f.start <= it.start && it.end <= f.end))
+            {
+                (dropping, ranges) =
+                    (self.caches.drop_pages_by_own_thread(node, free.clone()), free);
+            }
         }
     }
 
@@ -90,9 +121,9 @@ impl Revocations {
         }
     }
 
-    async fn drop_pages(&self, node: NodeId, says_storing: oneshot::Sender<()>) {
-        let (since, mut says_storing) = (now(), Some(says_storing));
-        let mut say_storing = || says_storing.take().map(|it| it.send(()));
+    async fn drop_pages(&self, node: NodeId, says_has_stores: oneshot::Sender<()>) {
+        let (since, mut says_has_stores) = (now(), Some(says_has_stores));
+        let mut say_has_stores = || says_has_stores.take().map(|it| it.send(()));
         let next_look = || (now() - since).clamp(FIRST_LOOK, LOCK_PATIENCE);
         let start = |ranges: Vec<Range<u64>>| {
             Box::pin(async move {
@@ -112,7 +143,7 @@ impl Revocations {
             let mut in_hand = self.in_hand.lock();
             let moment = in_hand.now();
             if is_held_back || in_hand.has_write_back(node, moment) {
-                say_storing();
+                say_has_stores();
             }
             let kinds = [Transit::Fetch, Transit::Write];
             let free = in_hand.around(node, if is_stuck { &kinds } else { &kinds[..1] });

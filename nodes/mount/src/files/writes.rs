@@ -45,20 +45,14 @@ impl Piece {
         end.saturating_sub(page)..end
     }
 
-    /// The kernel cuts a write at the end of its first page if it has no copy of that page.
-    fn may_be_cut_short(&self) -> bool {
-        self.data.len() < page_size() && self.bytes().end.is_multiple_of(page_size() as u64)
-    }
-
-    /// What to write for it. Other mounts could write or read between the pieces of a write that
-    /// has been cut, so the first piece brings the rest along. A write is also cut wherever a page of
-    /// its buffer goes missing, which only an append is worth a look at every caller for.
+    /// What to write for it. Other mounts could append between the pieces of an append that has been
+    /// cut, so the first piece brings the rest along. Any other write is taken as it is sent: nothing
+    /// marks a piece as its call's first, and the rest of a later one would land beyond the call's end.
     async fn whole(&self, appends: bool) -> Result<Bytes> {
-        if !self.is_cached || !(appends || self.may_be_cut_short()) {
+        if !self.is_cached || !appends {
             return Ok(self.data.clone());
         }
-        let at_most = if appends { WHOLE_APPEND_MAX } else { page_size() as u64 };
-        let whole = caller::whole_write(self.caller.thread, &self.data, at_most).await?;
+        let whole = caller::whole_write(self.caller.thread, &self.data, WHOLE_APPEND_MAX).await?;
         Ok(whole.unwrap_or_else(|| self.data.clone()))
     }
 }
@@ -72,21 +66,27 @@ impl Files {
         let appends = self.appends(open, &piece).await;
         let whole = piece.whole(appends).await;
         let changing = self.caches.changing(node).await;
-        let write = async { self.write_piece(open, (&piece, whole?), appends).await };
+        // The pages that it has filled can be stored into, and so need the right to buffer.
+        let (filled, mut lent) = (piece.whole_pages(), None);
+        let write = async {
+            if piece.is_cached && !filled.is_empty() {
+                lent = Some(open.file.cover_pages().await?);
+            }
+            self.write_piece(open, (&piece, whole?), appends).await
+        };
         let landed = match piece.is_cached {
             true => {
-                self.mappings
-                    .write_through((node, thread), (piece.offset, &piece.data), write)
-                    .await?
+                let bytes = (piece.offset, &piece.data[..]);
+                self.mappings.write_through((node, thread), &open.file, bytes, write).await
             }
-            false => self.mappings.bypass(node, write).await?,
+            false => self.mappings.bypass(node, write).await,
         };
-        if landed.start != piece.offset {
-            self.misplaced(open, piece.is_cached).await;
+        if lent.is_some() && open.file.is_taking_pages_back() {
+            self.revocations.drop_around_fetches(node, filled).await;
         }
-        // The pages that it has filled can be stored into, and so must not outlast a capability.
-        if piece.is_cached && !piece.whole_pages().is_empty() && !open.file.is_cached() {
-            self.caches.drop_some_pages(node, vec![piece.whole_pages()]).await;
+        drop(lent);
+        if landed?.start != piece.offset {
+            self.misplaced(open, piece.is_cached).await;
         }
         drop(changing);
         // The kernel follows up with an `fsync` only if the handle uses its pages.

@@ -144,11 +144,7 @@ impl Caches {
     }
 
     /// Looks after what no revocation announces. Never returns.
-    pub async fn sweep(
-        self: Arc<Self>,
-        client: Client,
-        may_be_stored_into: impl Fn(NodeId) -> bool,
-    ) {
+    pub async fn sweep(self: Arc<Self>, client: Client) {
         loop {
             let asleep_at = now();
             tokio::time::sleep(SWEEP_EVERY).await;
@@ -160,12 +156,8 @@ impl Caches {
                 tokio::spawn(async move { caches.recall(recall).await });
             }
             let doubtful = self.ledger().sweep(woken_at);
-            for file @ (node, _) in doubtful {
-                tokio::spawn(self.clone().check_pages(
-                    client.clone(),
-                    file,
-                    may_be_stored_into(node),
-                ));
+            for file in doubtful {
+                tokio::spawn(self.clone().check_pages(client.clone(), file));
             }
             self.settle_sizes();
         }

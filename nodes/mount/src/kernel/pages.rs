@@ -10,6 +10,7 @@ use baton_kernel_cache::{MARGIN, Pages};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::Caches;
@@ -167,6 +168,47 @@ impl Caches {
         self.notify_of_pages(node, drop).await;
     }
 
+    /// Drops these pages and waits for their write-backs. The pool's threads may all be waiting for
+    /// pages whose fetches, through another mount, are waiting for this.
+    pub fn drop_pages_by_own_thread(
+        self: &Arc<Self>,
+        node: NodeId,
+        ranges: Vec<Range<u64>>,
+    ) -> oneshot::Receiver<()> {
+        let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
+        std::thread::spawn(move || {
+            caches.pages(node, Pages::start_notice);
+            let dropping =
+                (ranges == [ALL_PAGES]).then(|| caches.pages(node, |it| it.start_drop()));
+            ranges
+                .into_iter()
+                .for_each(|range| _ = caches.kernel.notify(Notice::Pages(node, range)));
+            dropping
+                .into_iter()
+                .for_each(|it| caches.pages(node, |pages| pages.end_drop(it, None)));
+            caches.pages(node, Pages::end_notice);
+            caches.write_backs.iter().for_each(|it| _ = it.wait_for(&[node].into()));
+            _ = says.send(());
+        });
+        is_done
+    }
+
+    /// Waits for the write-backs that an old kernel is holding back for a truncate, an `fsync` or a
+    /// `close`, although their pages have gone. It has a thread of its own, as the drop has.
+    pub async fn until_released_and_written_back(self: &Arc<Self>, node: NodeId) {
+        let Some(write_backs) = self.write_backs.clone() else { return };
+        let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
+        std::thread::spawn(move || {
+            caches.pages(node, Pages::start_notice);
+            // A holder that makes none of those requests is a write or a rename, which hold nothing back.
+            _ = write_backs.wait_for_release(node);
+            _ = write_backs.wait_for(&[node].into());
+            caches.pages(node, Pages::end_notice);
+            _ = says.send(());
+        });
+        _ = is_done.await;
+    }
+
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
@@ -178,21 +220,9 @@ impl Caches {
 
     /// A mapping never asks us anything, so we ask on its behalf, and drop the pages unless we hear
     /// that they are current. Without a lease that holds only until the next sweep.
-    /// Pages that `may_be_stored_into` ask for their capability again, if they had to do without.
-    pub(super) async fn check_pages(
-        self: Arc<Self>,
-        client: Client,
-        (node, id): (NodeId, Id),
-        may_be_stored_into: bool,
-    ) {
+    pub(super) async fn check_pages(self: Arc<Self>, client: Client, (node, id): (NodeId, Id)) {
         let Some(context) = self.ledger().begin(node, 0, now()) else { return };
-        let attr = timeout(MARGIN, async {
-            if may_be_stored_into {
-                client.prepare_to_map(id).await;
-            }
-            client.getattr_for_reading(id).await
-        })
-        .await;
+        let attr = timeout(MARGIN, client.getattr_for_reading(id)).await;
         let attr = attr.ok().and_then(|attr| attr.ok());
         let are_current = attr.as_ref().is_some_and(|attr| {
             let mut ledger = self.ledger();

@@ -138,8 +138,7 @@ impl FileSystem {
 
     /// Does the work that no request asks for. Never returns.
     pub async fn keep_house(self: Arc<Self>) {
-        let may_be_stored_into = |node| self.files.may_be_stored_into(node);
-        let sweep = self.caches.clone().sweep(self.client.clone(), may_be_stored_into);
+        let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.long_names.then(|| self.caches.clone().shed());
         let (locks, losses) = (self.locks.watch_for_abandoned_locks(), self.client.log_losses());
         tokio::join!(sweep, OptionFuture::from(shed), locks, losses);

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use baton_client::{Error, Generation, Stale, Storing, UpperCache};
+use baton_client::{Error, Generation, Stale, UpperCache};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Name};
 use futures::future::{BoxFuture, OptionFuture};
@@ -29,7 +29,7 @@ impl KernelCache {
 }
 
 impl UpperCache for KernelCache {
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>> {
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         let caches = self.caches.clone();
         let mut recall = caches.ledger().revoke(stale, now());
         let file_system = self.file_system.get().and_then(Weak::upgrade);
@@ -37,9 +37,16 @@ impl UpperCache for KernelCache {
         Box::pin(async move {
             // To drop it would call back into the client, which only the future may do.
             drop(file_system);
-            futures::join!(caches.recall(recall), OptionFuture::from(mappings))
-                .1
-                .unwrap_or_default()
+            futures::join!(caches.recall(recall), OptionFuture::from(mappings));
+        })
+    }
+
+    fn take_pages_back(&self, id: Id) -> BoxFuture<'static, ()> {
+        let file_system = self.file_system.get().and_then(Weak::upgrade);
+        let dropping = file_system.as_ref().map(|it| it.files.take_pages_back(id));
+        Box::pin(async move {
+            drop(file_system);
+            OptionFuture::from(dropping).await;
         })
     }
 

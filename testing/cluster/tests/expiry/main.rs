@@ -310,21 +310,48 @@ fn a_dirty_page_does_not_undo_what_another_mount_has_synced_beside_its_stores() 
         let [here, there] = [&farm.here, &farm.there].map(|it| it.join(is_frozen.to_string()));
         put(&there, b'0');
         assert_holds(&here, b'0');
-        // This gives the mount no claim, so it does not expire however long it is frozen.
         let mapping = Mapping::of(&read_write(&here));
-        [0, 2, 4000].into_iter().for_each(|at| mapping.store(at, b'A'));
+        [0, 2, 200, 4000].into_iter().for_each(|at| mapping.store(at, b'A'));
         let frozen = is_frozen.then(|| Frozen::new(&farm));
         let theirs = read_write(&there);
         theirs.write_all_at(&[b'B'; 3000], 100).unwrap();
         theirs.sync_all().unwrap();
         drop(frozen);
-        mapping.sync().unwrap();
 
         let mut expected = [b'0'; SIZE];
+        if is_frozen {
+            // The write has waited for the mount to expire.
+            assert_eio(mapping.sync());
+        } else {
+            mapping.sync().unwrap();
+            [0, 2, 4000].into_iter().for_each(|at| expected[at] = b'A');
+        }
         expected[100..3100].fill(b'B');
-        [0, 2, 4000].into_iter().for_each(|at| expected[at] = b'A');
         assert!(fs::read(&there).unwrap() == expected, "frozen: {is_frozen}");
     }
+}
+
+#[test]
+fn a_mount_that_is_frozen_for_less_than_a_write_lease_keeps_its_stores_and_undoes_nothing() {
+    let _turn = turn();
+    let lease = Duration::from_secs(1);
+    let cluster = Cluster::builder().leases(lease, lease * 600).start();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
+    put(&there, b'0');
+    let (mapping, theirs) = (Mapping::of(&read_write(&here)), read_write(&there));
+    [0, 200, 6000].into_iter().for_each(|at| mapping.store(at, b'A'));
+    cluster.pause("mount-0");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            theirs.write_all_at(&[b'B'; 3000], 100).unwrap();
+            [5000, SIZE as u64].into_iter().for_each(|len| theirs.set_len(len).unwrap());
+        });
+        std::thread::sleep(3 * lease);
+        cluster.resume("mount-0");
+    });
+    mapping.sync().unwrap();
+    let expected = [&b"A"[..], &[b'0'; 99], &[b'B'; 3000], &[b'0'; 1900], &[0; SIZE - 5000]];
+    assert!(fs::read(&there).unwrap() == expected.concat());
 }
 
 #[test]
@@ -434,7 +461,7 @@ fn on_a_full_store_a_rename_leaves_the_synced_file_and_the_draft_can_be_removed(
 }
 
 #[test]
-fn a_mapping_that_waits_for_a_dead_writer_holds_up_only_the_rename_of_its_own_directory() {
+fn a_mapping_that_waits_for_its_server_holds_up_only_the_rename_of_its_own_directory() {
     rename_beside_a_mapping_that_waits(|_| {});
 }
 
@@ -466,19 +493,21 @@ fn start_write_back(file: &File) {
 
 fn rename_beside_a_mapping_that_waits(after_the_store: impl FnOnce(&File)) {
     let _turn = turn();
-    // The write lease outlasts the test.
+    // The successor of the file's server changes nothing for a read lease, which outlasts the test.
     let cluster =
-        Cluster::builder().leases(Duration::from_secs(2), Duration::from_secs(600)).start();
-    let (dead, here) = (cluster.mount(0), cluster.mount(1));
-    ["other", "own"].into_iter().for_each(|dir| fs::create_dir(here.join(dir)).unwrap());
-    let theirs = read_write(&dead.join("own/cache"));
-    theirs.write_all_at(&[1; SIZE], 0).unwrap();
-    theirs.sync_all().unwrap();
-    theirs.write_all_at(&[2], 0).unwrap();
-    cluster.kill("mount-0");
+        Cluster::builder().leases(Duration::from_secs(48), Duration::from_secs(600)).start();
+    let here = cluster.mount(1);
+    cluster.baton(&["balancer", "off"]);
+    ["other", "own", "far"].into_iter().for_each(|dir| fs::create_dir(here.join(dir)).unwrap());
+    let far =
+        ["server-1", "server-2"].into_iter().find(|it| *it != cluster.server_of("/")).unwrap();
+    cluster.move_to("/far", far);
+    put(&here.join("far/cache"), 1);
+    fs::rename(here.join("far/cache"), here.join("own/cache")).unwrap();
     let ours = read_write(&here.join("own/cache"));
     let mapping = Mapping::of(&ours);
     mapping.store(1, 3);
+    cluster.pause(far);
     after_the_store(&ours);
 
     let (other, own) = std::thread::scope(|scope| {

@@ -178,14 +178,21 @@ fn a_write_that_waits_for_a_takeover_still_comes_after_the_stores() {
 }
 
 #[test]
-fn a_page_that_was_fetched_beside_a_silent_writer_is_ordered_again_once_that_has_woken() {
-    let farm = Farm::start();
+fn no_page_is_fetched_beside_a_silent_writer_and_stores_are_ordered_once_that_has_woken() {
+    let lease = Duration::from_secs(1);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 600).start());
     let [theirs, ours] = shared(&farm, PAGE);
+    theirs.write_all_at(b"buffered", 100).unwrap();
     let mapping = Mapping::of(&ours, PAGE);
     farm.cluster.pause("mount-0");
-    assert_eq!(mapping.load(0), 0);
-    farm.cluster.resume("mount-0");
-    std::thread::sleep(Duration::from_secs(1));
+    let loaded = std::thread::scope(|scope| {
+        let load = scope.spawn(|| mapping.load(100));
+        std::thread::sleep(3 * lease);
+        let has_waited = !load.is_finished();
+        farm.cluster.resume("mount-0");
+        (has_waited, load.join().unwrap())
+    });
+    assert_eq!(loaded, (true, b'b'));
     mapping.store_record(0);
     theirs.write_all_at(&WRITTEN, 0).unwrap();
     ours.sync_all().unwrap();
@@ -219,6 +226,74 @@ fn mounts_that_fault_store_and_write_without_pause_all_get_on_and_lose_nothing()
     files.iter().for_each(|file| file.sync_all().unwrap());
     assert!((0..PAGES).all(|page| record(&files[0], page)[..6] == [rounds as u8; 6]));
     assert!(began.elapsed() < lease / 4, "the syncs and reads took {:?}", began.elapsed());
+}
+
+#[test]
+fn stores_writes_and_truncates_of_two_mounts_take_effect_in_their_order() {
+    const LEN: usize = 3 * PAGE;
+    let (farm, mut seed) = (Farm::start(), 1u64);
+    let mut draw = |below: usize| {
+        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (seed >> 33) as usize % below
+    };
+    let (files, mut expected) = (shared(&farm, LEN), vec![0; LEN]);
+    let mappings = files.each_ref().map(|file| Mapping::of(file, LEN));
+    for round in 0..size(30) {
+        for _ in 0..10 {
+            let (mount, at, byte) = (draw(2), draw(3) * PAGE + draw(2), draw(256) as u8);
+            match draw(6) {
+                0..3 => mappings[mount].store(at, byte),
+                3..5 => files[mount].write_all_at(&[byte], at as u64).unwrap(),
+                _ => {
+                    [at, LEN].iter().for_each(|len| files[mount].set_len(*len as u64).unwrap());
+                    expected[at..].fill(0);
+                    continue;
+                }
+            }
+            expected[at] = byte;
+        }
+        files.iter().for_each(|file| file.sync_all().unwrap());
+        assert!(fs::read(farm.there.join("f")).unwrap() == expected, "round {round}");
+    }
+}
+
+/// Before Linux 6.6 a `write` of a whole page leaves that page in the cache, with no fetch.
+#[test]
+fn a_store_into_a_page_that_a_write_has_filled_undoes_no_later_write() {
+    let farm = Farm::start();
+    let [ours, theirs] = shared(&farm, 20 * PAGE);
+    let mapping = Mapping::of(&ours, 20 * PAGE);
+    for page in 0..20 {
+        theirs.write_all_at(b"it is a writer too", 100).unwrap();
+        ours.write_all_at(&[0; PAGE], (page * PAGE) as u64).unwrap();
+        mapping.store_record(page);
+        theirs.write_all_at(&WRITTEN, (page * PAGE) as u64).unwrap();
+    }
+    ours.sync_all().unwrap();
+    assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
+}
+
+/// A lease is so long here that any wait for one would show.
+#[test]
+fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on() {
+    const PAGES: usize = 8;
+    let lease = Duration::from_secs(60);
+    let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
+    farm.cluster.baton(&["balancer", "off"]);
+    let files = shared(&farm, (PAGES + 2) * PAGE);
+    let mappings = files.each_ref().map(|file| Mapping::of(file, (PAGES + 2) * PAGE));
+    in_parallel(4, |thread| {
+        for step in 0..5 * PAGES {
+            let (began, mount, at) = (Instant::now(), thread % 2, step % PAGES * PAGE);
+            match thread {
+                0..2 => mappings[mount].store(at + thread, step as u8),
+                _ if step % 4 == 0 => mappings[1 - mount].send(at, &mut &files[mount]).unwrap(),
+                _ => files[mount].write_all_at(&[1; PAGE + 100], at as u64).unwrap(),
+            }
+            assert!(began.elapsed() < lease / 4, "thread {thread} waited {:?}", began.elapsed());
+        }
+    });
+    files.iter().for_each(|file| file.sync_all().unwrap());
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use baton_client::{Leased, Stale, Storing, UpperCache};
+use baton_client::{Leased, Stale, UpperCache};
 use baton_protocol::{Entry, Id, Name, Tick};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -104,7 +104,7 @@ impl Drop for Changing {
 }
 
 impl UpperCache for Kernel {
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>> {
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
         let (kernel, delay) = (self.clone(), world().dice.spread(ms(1) / 50, ms(30)));
         let forgetting = sleep(delay).map(move |()| {
             trace!(kernel.pid.machine(), "kernel forgets {stale:?}");
@@ -114,7 +114,6 @@ impl UpperCache for Kernel {
                     Stale::Inode(id) => drop(kernel.state().attrs.remove(&id)),
                 }
             }
-            Vec::new()
         });
         forgetting.boxed()
     }

@@ -88,7 +88,12 @@ impl Rogue {
                 ToClient::FlushRequest { id, .. }
                     if self.is_obstinate && world().dice.chance(0.5) =>
                 {
-                    _ = (link.send)(ToShard::Keeping { id, is_full: true, end: u64::MAX })
+                    _ = (link.send)(ToShard::Keeping {
+                        id,
+                        is_full: true,
+                        end: u64::MAX,
+                        gives_way: true,
+                    })
                 }
                 ToClient::FlushRequest { id, nonce } if !self.is_obstinate => {
                     _ = (link.send)(ToShard::FlushDone { id, nonce })

@@ -360,6 +360,7 @@ fn a_write_back_is_kept_whatever_rights_its_client_has_and_whatever_the_store_re
             if is_shared {
                 theirs.write(0, "?".into()).await.and(mapped.write(0, "!".into()).await).unwrap();
             }
+            mapper.client.prepare_to_map(id).await.unwrap();
             let full = stage.cluster.fill_store(room);
             sleep(ms(200)).await;
             let len = if room == Room::OnlyToDelete { 8 } else { 4096 };
@@ -378,22 +379,21 @@ fn a_write_back_is_kept_whatever_rights_its_client_has_and_whatever_the_store_re
 }
 
 #[test]
-#[cfg(debug_assertions)]
 fn a_write_back_that_is_kept_while_no_log_can_be_written_is_passed_by_no_reader_or_writer() {
-    use baton_protocol::sabotage::Defence;
-
-    use crate::defences::needs;
-    needs(Defence::KeepersAreAsked, "is_refused", async |stage| {
+    tell(async |stage| {
         let (mapper, other) = (stage.cluster.client(), stage.cluster.client());
         let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
         let (mapped, theirs) =
             (mapper.client.open(id, Access::Write), other.client.open(id, Access::Write));
+        mapper.client.prepare_to_map(id).await.unwrap();
         assert!(theirs.read(0, 8).await.unwrap().is_empty());
         let full = stage.cluster.fill_store(Room::None);
         sleep(2 * READ_LEASE).await;
+        assert!(is_refused(other.client.prepare_to_map(id)).await);
         in_time(mapped.write_back_runs(0, &"stores".into(), &[const { 0..6 }])).await.unwrap();
         for _ in 0..3 {
             assert!(is_refused(theirs.read(0, 8)).await);
+            in_time(mapper.client.prepare_to_map(id)).await.unwrap();
             sleep(READ_LEASE).await;
         }
         full.heal();
@@ -408,22 +408,24 @@ fn a_write_back_that_is_kept_while_no_log_can_be_written_is_passed_by_no_reader_
 }
 
 #[test]
-fn the_write_backs_that_two_clients_keep_are_both_cut_off_and_neither_is_passed() {
+fn only_one_client_keeps_write_backs_and_they_are_cut_off_but_not_passed() {
     for no in EVERY_NO {
         tell(async move |stage| {
-            let [first, second, other] = [(); 3].map(|()| stage.cluster.client());
+            let [mapper, second, other] = [(); 3].map(|()| stage.cluster.client());
             let id = other.create(stage.shot, &name("index"), Kind::File).await.unwrap().id;
-            let [first, second, theirs] =
-                [&first, &second, &other].map(|it| it.client.open(id, Access::Write));
-            first.write(0, "1".into()).await.and(second.write(0, "2".into()).await).unwrap();
+            let [first, late, theirs] =
+                [&mapper, &second, &other].map(|it| it.client.open(id, Access::Write));
+            first.write(0, "1".into()).await.and(late.write(0, "2".into()).await).unwrap();
             let fault = no.begin(&stage);
             sleep(ms(200)).await;
             let len = if let No::RoomAtAll = no { 8 } else { 4096 };
-            for (file, at, fill) in [(&first, 0, b'A'), (&second, len, b'B')] {
+            for (at, fill) in [(0, b'A'), (len, b'B')] {
+                in_time(mapper.client.prepare_to_map(id)).await.unwrap();
                 let (page, all) = (vec![fill; len as usize].into(), at..at + len);
-                in_time(file.write_back_runs(at, &page, &[all])).await.unwrap();
+                in_time(first.write_back_runs(at, &page, &[all])).await.unwrap();
+                assert!(is_refused(second.client.prepare_to_map(id)).await);
             }
-            assert!(is_refused(first.read(len, 1)).await);
+            assert!(is_refused(late.read(len, 1)).await);
             let change = AttrChange { size: Some(len + 2), ..Default::default() };
             in_time(theirs.setattr(change)).await.unwrap();
 
@@ -431,7 +433,7 @@ fn the_write_backs_that_two_clients_keep_are_both_cut_off_and_neither_is_passed(
             while theirs.write(len, "T".into()).await.is_err() {
                 sleep(ms(10)).await;
             }
-            first.sync().await.and(second.sync().await).unwrap();
+            first.sync().await.and(late.sync().await).unwrap();
             assert_eq!(theirs.read(len - 1, 8).await.unwrap(), "ATB");
             // The history knows nothing of these bytes.
             other.truncate(id, 0).await.unwrap();
@@ -560,7 +562,7 @@ fn a_writer_that_wakes_fails_no_call_for_a_refusal_that_ended_while_it_was_froze
 }
 
 #[test]
-fn a_reader_does_not_wait_for_a_kept_write_back_that_waits_for_a_dead_writer() {
+fn a_reader_neither_misses_nor_waits_for_kept_stores_beside_a_dead_writer() {
     for read_after in (0..16).map(|it| ms(400) * it) {
         tell(async move |stage| {
             let [mapper, reader, dead] = [(); 3].map(|()| stage.cluster.client());
@@ -569,6 +571,7 @@ fn a_reader_does_not_wait_for_a_kept_write_back_that_waits_for_a_dead_writer() {
             buffered.write(0, "lost".into()).await.unwrap();
             stage.cluster.kill_client(&dead);
             let mapped = mapper.client.open(id, Access::Write);
+            mapper.client.prepare_to_map(id).await.unwrap();
             let full = stage.cluster.fill_store(Room::None);
             sleep(2 * READ_LEASE).await;
             let stores = "stores".into();
@@ -580,7 +583,10 @@ fn a_reader_does_not_wait_for_a_kept_write_back_that_waits_for_a_dead_writer() {
             // One read on a mount is several: its opening, its size and its bytes.
             let reads = async {
                 for _ in 0..4 {
-                    drop(theirs.read(0, 8).await);
+                    match theirs.read(0, 8).await {
+                        Ok(found) => assert_eq!(found, stores),
+                        Err(why) => assert!(why.is_refusal_by_the_store(), "{why}"),
+                    }
                 }
             };
             within(READ_LEASE, reads).await.expect("the reads are still waiting");

@@ -1,112 +1,107 @@
-//! One client stores into a mapping, while another writes the same bytes.
+//! Two clients store into a mapping, while another writes the same bytes.
 //!
 //! A store changes only the second half of a record, and by what it finds in the first. So if a write
 //! gets in between the fetch of the page and its write-back, the halves no longer match.
 
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use baton_client::{Access, File, Stale, Storing, UpperCache};
-use baton_protocol::{Id, Kind, Tick};
+use baton_client::{Access, File, Stale, UpperCache};
+use baton_protocol::{Id, Kind};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, ready};
+use futures::future::{BoxFuture, OptionFuture, join, join_all, ready};
 use parking_lot::Mutex;
 
 use super::Farm;
 use crate::nodes::{Actor, name};
-use crate::world::{Pid, ms, now, sleep, world};
+use crate::world::{ms, now, sleep, world};
 
 /// A store sets these bits of the second half.
 const STORED: u8 = 0xc0;
 
-/// A kernel that has one page of one file.
+/// A kernel that has one page of one file. It stores into it whatever has become of the leases.
 struct Mapping {
     this: Weak<Mapping>,
     id: Id,
-    owner: OnceLock<(Pid, Weak<File>)>,
     state: Mutex<State>,
-    /// No page is fetched while it is being written back.
-    page_lock: futures::lock::Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
-    page: Option<[u8; 2]>,
+    /// With the handle through which it was fetched.
+    page: Option<([u8; 2], Weak<File>)>,
     is_dirty: bool,
-    revocations: u64,
+    drops: u64,
     write_backs: usize,
-    /// When the lease ends that covers the page. Nothing is promised of a write-back that is later.
-    covered_until: Tick,
-    /// Whether the last write-back was. One that is in time mends what an earlier one has mixed.
-    was_late: bool,
-    late_ones: u64,
 }
 
 impl Mapping {
     /// Fetches the page if need be, and stores into it.
-    async fn store(&self, mapper: &Actor, file: &File) -> baton_client::Result<()> {
+    async fn store(&self, mapper: &Actor, file: &Arc<File>) -> baton_client::Result<()> {
         if self.state.lock().page.is_none() {
-            drop(self.page_lock.lock().await);
-            let began = self.state.lock().revocations;
-            mapper.client.prepare_to_map(self.id).await;
+            self.until_written_back().await;
+            let began = self.state.lock().drops;
+            mapper.client.prepare_to_map(self.id).await?;
             file.check_room_for_stores()?;
             let found = file.read(0, 2).await?;
             let mut state = self.state.lock();
-            if state.revocations != began || state.write_backs > 0 {
+            if state.drops != began {
                 return Ok(());
             }
-            (state.page, state.covered_until) = (found[..].try_into().ok(), Tick(0));
+            state.page = found[..].try_into().ok().map(|page| (page, Arc::downgrade(file)));
         }
-        let asked = mapper.pid.now().tick;
-        let valid_for = match file.is_cached() {
-            true => file.attr().now_or_never().and_then(Result::ok).map(|it| it.valid_for),
-            false => None,
-        };
         let state = &mut *self.state.lock();
-        match (&mut state.page, valid_for) {
-            (Some([first, second]), Some(valid_for)) => {
-                *second = *first | STORED;
-                state.is_dirty = true;
-                state.covered_until = state.covered_until.max(asked + valid_for);
-            }
-            _ if !state.is_dirty => state.page = None,
-            _ => {}
+        if let Some(([first, second], _)) = &mut state.page {
+            (*second, state.is_dirty) = (*first | STORED, true);
         }
         Ok(())
     }
 
-    async fn write_back(self: Arc<Self>, page: Option<[u8; 2]>, covered_until: Tick) {
-        let (pid, file) = self.owner.get().expect("it has had a page");
-        let _locked = self.page_lock.lock().await;
-        if let Some((page, file)) = page.zip(file.upgrade()) {
-            let delay = world().dice.spread(ms(1) / 50, ms(30));
-            sleep(delay).await;
-            drop(file.write_back_runs(0, &page.to_vec().into(), &[const { 1..2 }]).await);
-            let is_late = pid.now().tick >= covered_until;
-            world().trace.count(if is_late { "mapping: late" } else { "mapping: written back" });
-            let mut state = self.state.lock();
-            state.was_late = is_late;
-            state.late_ones += u64::from(is_late);
+    async fn until_written_back(&self) {
+        while self.state.lock().write_backs > 0 {
+            sleep(ms(5)).await;
         }
-        self.state.lock().write_backs -= 1;
+    }
+
+    /// Returns the write-back that the drop must wait for, if there is any.
+    fn drop_page(&self) -> Option<BoxFuture<'static, ()>> {
+        let (this, mut state) = (self.this.upgrade()?, self.state.lock());
+        state.drops += 1;
+        let dirty = state.page.take().filter(|_| std::mem::take(&mut state.is_dirty));
+        state.write_backs += usize::from(dirty.is_some());
+        let write_back = async move {
+            if let Some((page, file)) = dirty {
+                let delay = world().dice.spread(ms(1) / 50, ms(30));
+                sleep(delay).await;
+                if let Some(file) = file.upgrade() {
+                    let page = page.to_vec().into();
+                    let is_taken = file.write_back_runs(0, &page, &[const { 1..2 }]).await.is_ok();
+                    world().trace.count(if is_taken {
+                        "mapping: written back"
+                    } else {
+                        "mapping: refused"
+                    });
+                }
+                this.state.lock().write_backs -= 1;
+            }
+            this.until_written_back().await;
+        };
+        (state.write_backs > 0).then(|| write_back.boxed())
     }
 }
 
 impl UpperCache for Mapping {
-    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, Vec<Storing>> {
-        let (mut state, mut storing) = (self.state.lock(), Vec::new());
-        if stale.contains(&Stale::Inode(self.id)) {
-            state.revocations += 1;
-            let dirty = state.page.take().filter(|_| std::mem::take(&mut state.is_dirty));
-            if dirty.is_some() || state.write_backs > 0 {
-                state.write_backs += 1;
-                let this = self.this.upgrade().expect("it is in use");
-                let dropped = this.write_back(dirty, state.covered_until).boxed();
-                storing.push(Storing { file: self.id, dropped });
-            }
+    /// A dirty page stays for as long as it may.
+    fn forget(&self, stale: Vec<Stale>) -> BoxFuture<'static, ()> {
+        if stale.contains(&Stale::Inode(self.id)) && !self.state.lock().is_dirty {
+            drop(self.drop_page());
         }
-        ready(storing).boxed()
+        ready(()).boxed()
+    }
+
+    fn take_pages_back(&self, _: Id) -> BoxFuture<'static, ()> {
+        self.drop_page().unwrap_or_else(|| ready(()).boxed())
     }
 }
 
@@ -119,22 +114,27 @@ impl Farm {
         }
         let (founder, dir) = (cluster.client(), self.any_dir());
         let Ok(entry) = founder.create(dir, &name("mapped"), Kind::File).await else { return };
-        let (id, owner, state, page_lock) =
-            (entry.id, OnceLock::new(), Mutex::default(), Default::default());
-        let mapping =
-            Arc::new_cyclic(|this| Mapping { this: this.clone(), id, owner, state, page_lock });
-        let mapper = cluster.client_with(0, |options| options.upper_cache = Some(mapping.clone()));
+        let id = entry.id;
+        let mappers = [(); 2].map(|()| {
+            let mapping =
+                Arc::new_cyclic(|this| Mapping { this: this.clone(), id, state: Mutex::default() });
+            (cluster.client_with(0, |options| options.upper_cache = Some(mapping.clone())), mapping)
+        });
         let (writer, pause) = (cluster.client(), cluster.settings.leases.read / 4);
-        let mapped = Arc::new(mapper.client.open(id, Access::Write));
-        mapping.owner.get_or_init(|| (mapper.pid, Arc::downgrade(&mapped)));
-        let written = writer.client.open(id, Access::Write);
+        let mut written = writer.client.open(id, Access::Write);
 
-        let storing = async {
+        let storing = join_all(mappers.iter().map(async |(mapper, mapping)| {
+            let mut mapped = Arc::new(mapper.client.open(id, Access::Write));
             while now() < until {
-                drop(mapping.store(&mapper, &mapped).await);
+                drop(mapping.store(mapper, &mapped).await);
                 sleep(dice.spread(ms(1), pause)).await;
+                if mapped.check_generation().is_err() {
+                    // What is opened after an expiry has pages of its own.
+                    OptionFuture::from(mapping.drop_page()).await;
+                    mapped = Arc::new(mapper.client.open(id, Access::Write));
+                }
             }
-        };
+        }));
         let writing = async {
             for value in (1..!STORED).cycle().take_while(|_| now() < until) {
                 drop(written.write(0, vec![value; 2].into()).await);
@@ -142,24 +142,21 @@ impl Farm {
                 if dice.chance(0.2) {
                     cluster.wish(id.home(), self.any_shard());
                 }
-                let (was_late, late_ones) = {
-                    let state = mapping.state.lock();
-                    (state.was_late, state.late_ones)
-                };
+                if written.check_generation().is_err() {
+                    written = writer.client.open(id, Access::Write);
+                }
                 if dice.chance(0.3)
                     && let Ok(found) = written.read(0, 2).await
                     && let [first, second] = found[..]
                 {
-                    let state = mapping.state.lock();
-                    let is_excused =
-                        was_late || state.late_ones > late_ones || state.write_backs > 0;
-                    assert!(first == second & !STORED || is_excused, "a mixture: {found:?}");
+                    assert!(first == second & !STORED, "a mixture: {found:?}");
                 }
             }
         };
         join(storing, writing).await;
-        drop((mapped, written));
-        drop(join(mapper.client.sync_all(), writer.client.sync_all()).await);
+        drop(written);
+        let clients = mappers.iter().map(|(mapper, _)| mapper).chain([&writer]);
+        drop(join_all(clients.map(|it| it.client.sync_all())).await);
         // The history knows nothing of these bytes.
         while founder.truncate(id, 0).await.is_err() {
             sleep(pause).await;

@@ -1,0 +1,169 @@
+//! Pages that can be stored into are **lent** to the upper cache only under the right to buffer.
+//!
+//! A dirty page is then one more buffered write. The right is exclusive and logged, so no other client
+//! changes the file until it is released or has expired. It is released only after the pages have been
+//! taken back and their stores committed. After an expiry their write-backs are refused.
+//!
+//! A file that keeps its writes cannot release the right, so it **gives way** to a truncate instead.
+//! That would not cut a dirty page off. So it gives way only while no page is lent, and reconciles
+//! before it lends another, which ends the offer.
+
+use baton_protocol::message::Cap;
+use baton_protocol::sabotage::{Defence, is_off};
+use baton_protocol::{Id, Tick};
+
+use super::Files;
+use super::buffer::Waiter;
+use super::file::File;
+use crate::session::Session;
+use crate::{Answer, Effect, Error, Stale, Ticket};
+
+/// A loan lasts for at least this part of a read lease, since one instruction can need several pages.
+const LOANS_PER_LEASE: u32 = 128;
+
+/// What pages are borrowed for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Borrower {
+    /// It waits while pages are being taken back.
+    Fetch,
+    /// A write of pages that the upper cache has already. A take-back may be waiting for it, so it
+    /// joins even a loan that is ending. That lasts until the write has returned its pages too.
+    Write,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    None,
+    Out {
+        since: Tick,
+    },
+    /// The upper cache is dropping the pages.
+    Returning,
+}
+
+#[derive(Default)]
+pub(super) struct Loan {
+    stage: Stage,
+    /// The writes and the take-back that have yet to return their pages.
+    users: usize,
+    /// They are not jobs, because the write-backs for which they wait must pass them.
+    borrowers: Vec<(Ticket, Borrower)>,
+    /// The recalls to which the file will give way once it has its pages back.
+    pub after_return: Vec<Waiter>,
+    pub has_given_way: bool,
+}
+
+impl Loan {
+    pub fn has_pages(&self) -> bool {
+        self.stage != Stage::None
+    }
+
+    pub fn is_returning(&self) -> bool {
+        self.stage == Stage::Returning
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_pages() && self.users == 0 && self.borrowers.is_empty()
+    }
+}
+
+impl Files {
+    pub fn borrow_pages(&mut self, session: &mut Session, ticket: Ticket, id: Id, who: Borrower) {
+        self.entry(session, id);
+        session.requests.hurry(&mut session.turn, &mut session.links, id);
+        self.update(session, id, |file, _| {
+            file.loan.users += usize::from(who == Borrower::Write);
+            file.loan.borrowers.push((ticket, who));
+        });
+    }
+
+    pub fn is_taking_pages_back(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.loan.is_returning())
+    }
+
+    pub fn pages_returned(&mut self, session: &mut Session, id: Id) {
+        self.update(session, id, |file, session| {
+            file.loan.users -= 1;
+            if file.loan.is_returning() && file.loan.users == 0 {
+                file.loan.stage = Stage::None;
+                for waiter in std::mem::take(&mut file.loan.after_return) {
+                    file.flush_and_wait(session, waiter);
+                }
+            }
+        });
+    }
+
+    /// Pages can outlast our copy of the inode, which a change of our own gives up. So they are
+    /// dropped at each revocation, whatever is cached.
+    pub fn withdraw_mappings(&self, session: &mut Session, cap: Cap) {
+        let files = match cap {
+            Cap::Inode(id) => self.files.range(id..=id),
+            Cap::Home(_) => self.files.range(..),
+            Cap::Name(..) | Cap::Times(_) => return,
+        };
+        for (&id, _) in files.filter(|(id, it)| cap.covers_inode(**id) && !it.writers.is_empty()) {
+            if !session.cache.stale.contains(&Stale::Inode(id)) {
+                session.withdraw_from_upper_cache(id);
+            }
+        }
+    }
+}
+
+impl File {
+    /// Whether the right is to be released as soon as the pages are back.
+    fn is_wanted_back(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.recalled) && !self.is_kept()
+    }
+
+    pub fn advance_loan(&mut self, session: &mut Session) {
+        let has_right = self.keeps_its_buffer() && !self.is_abandoned && !self.writers.is_empty();
+        let may_lend = has_right && !self.is_wanted_back();
+        if let Stage::Out { since } = self.loan.stage {
+            let least = session.config.leases.read / LOANS_PER_LEASE;
+            let is_wanted = !may_lend || !self.loan.after_return.is_empty();
+            if !has_right || is_wanted && session.turn.reached(since + least) {
+                self.loan.stage = Stage::Returning;
+                self.loan.users += 1;
+                session.turn.effects.push(Effect::TakePagesBack(self.id));
+                if is_off(Defence::StoresGoFirst) {
+                    self.loan.stage = Stage::None;
+                }
+            }
+        }
+        if self.loan.borrowers.is_empty() {
+            return;
+        }
+        if !self.loan.has_pages() && may_lend && !self.may_be_cut_off() {
+            match self.loan.has_given_way {
+                true => self.reconcile_next(),
+                false => self.loan.stage = Stage::Out { since: session.turn.now },
+            }
+        }
+        let stage = self.loan.stage;
+        // Without a writer of this generation, no write-back would be accepted.
+        let needs_no_right = self.writers.is_empty();
+        let may_go = |(_, who): &mut (Ticket, Borrower)| match stage {
+            _ if needs_no_right => true,
+            Stage::None => false,
+            Stage::Out { .. } => true,
+            Stage::Returning => *who == Borrower::Write,
+        };
+        for (ticket, _) in self.loan.borrowers.extract_if(.., may_go) {
+            session.turn.done(ticket, Ok(Answer::at(0)));
+        }
+        let may_ask = self.change.is_none() && self.unregistered == 0 && !self.is_abandoned;
+        if may_ask && stage == Stage::None && !needs_no_right && !self.has_buffer() {
+            self.acquire_for_pages(session);
+        }
+    }
+
+    pub fn refuse_borrowers(&mut self, session: &mut Session, why: &Error) {
+        self.loan.borrowers.drain(..).for_each(|(it, _)| session.turn.done(it, Err(why.clone())));
+    }
+
+    /// Whether the next job is a write-back that others may be waiting for.
+    pub fn is_write_back_awaited(&self) -> bool {
+        self.loan.has_pages() && self.jobs.front().is_some_and(|job| job.is_write_back())
+    }
+}

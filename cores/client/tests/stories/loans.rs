@@ -1,0 +1,118 @@
+//! What a client says and does while its kernel has pages that can be stored into.
+
+use baton_client_core::{Access, Borrower, Handle, Ticket, Write};
+use baton_protocol::message::{Cap, Request, ToClient, ToShard};
+use baton_protocol::{Error, Flush, Op, Outcome, Release, Timestamp, Token};
+
+use crate::story::*;
+
+fn borrow(story: &mut Story, who: Borrower) -> Ticket {
+    story.begin(|core, ticket| core.borrow_pages(ticket, frame().id, who))
+}
+
+fn write_back(story: &mut Story, handle: Handle, at: u64) {
+    let runs = Write::Back(vec![(at, "store".into())]);
+    let write = story.begin(|core, ticket| core.write(ticket, handle, runs, Timestamp(1)));
+    assert_eq!(story.outcome(write), Some(Ok(at)));
+}
+
+fn is_taking_back(story: &mut Story) -> bool {
+    story.act(|core| core.is_taking_pages_back(frame().id))
+}
+
+fn give_back(story: &mut Story) {
+    story.act(|core| core.pages_returned(frame().id));
+}
+
+fn lent() -> (Story, Handle) {
+    let mut story = Story::with(|config| config.has_upper_cache = true);
+    story.learn(vec![frame_fact(0, 0)]);
+    let handle = story.act(|core| core.open(frame().id, Access::Write));
+    let (fetch, acquire) = (borrow(&mut story, Borrower::Fetch), story.request(A));
+    assert!(matches!(acquire.op, Op::Acquire { to_keep: true, .. }), "{acquire:?}");
+    assert_eq!(story.outcome(fetch), None, "no page is lent under a mere capability");
+    let held = Outcome::Held { token: Token(acquire.seq.0), grant: Some(BUFFERING) };
+    story.reply(A, &acquire, held, vec![frame_fact(0, 0)]);
+    assert_eq!(story.outcome(fetch), Some(Ok(0)));
+    story.said();
+    (story, handle)
+}
+
+fn recall(story: &mut Story) {
+    story.hear(A, ToClient::Recall { id: frame().id });
+    story.wait(50);
+    assert!(is_taking_back(story));
+}
+
+fn releases(request: &Request) -> bool {
+    matches!(request.op, Op::Release { .. } | Op::Flush(Flush { then: Some(Release::Buffer), .. }))
+}
+
+#[test]
+fn the_right_to_buffer_goes_only_with_the_last_store_and_fetches_wait_for_the_next() {
+    let (mut story, handle) = lent();
+    recall(&mut story);
+    let fetch = borrow(&mut story, Borrower::Fetch);
+    story.hear(A, ToClient::Revoke { number: 7, cap: Cap::Inode(frame().id) });
+    [0, 4096].into_iter().for_each(|at| write_back(&mut story, handle, at));
+    assert!(story.requests().is_empty());
+
+    give_back(&mut story);
+    let flush = story.request(A);
+    assert!(releases(&flush), "{flush:?}");
+    story.commit(&flush, 0, 4101, 1);
+    assert!(matches!(story.request(A).op, Op::Acquire { to_keep: true, .. }));
+    assert_eq!(story.outcome(fetch), None);
+}
+
+#[test]
+fn no_timer_gives_the_right_up_while_pages_are_out() {
+    let (mut story, _) = lent();
+    recall(&mut story);
+    for _ in 0..60 {
+        story.wait(1000);
+        for (_, request) in story.requests() {
+            assert!(!releases(&request), "{request:?}");
+            let token = request.op.token().expect("it renews its hold");
+            let held = Outcome::Held { token, grant: Some(BUFFERING) };
+            story.reply(A, &request, held, vec![frame_fact(0, 0)]);
+        }
+    }
+    give_back(&mut story);
+    assert!(releases(&story.request(A)));
+}
+
+#[test]
+fn a_write_that_has_filled_pages_joins_a_take_back_and_keeps_the_right_until_it_is_done() {
+    let (mut story, _) = lent();
+    recall(&mut story);
+    let write = borrow(&mut story, Borrower::Write);
+    assert_eq!(story.outcome(write), Some(Ok(0)));
+    give_back(&mut story);
+    assert!(story.requests().is_empty() && is_taking_back(&mut story));
+    give_back(&mut story);
+    assert!(releases(&story.request(A)));
+}
+
+#[test]
+fn kept_writes_give_way_to_a_truncate_only_between_loans() {
+    let ((mut story, handle), id) = (lent(), frame().id);
+    let keeping = |gives_way| (A, ToShard::Keeping { id, is_full: true, end: 5, gives_way });
+    write_back(&mut story, handle, 0);
+    story.hear(A, ToClient::FlushRequest { id, nonce: 1 });
+    let flush = story.request(A);
+    story.refuse(&flush, Error::NoSpace);
+    assert!(story.said().contains(&keeping(false)), "a reader does not disturb the mapping");
+    assert!(!is_taking_back(&mut story));
+
+    recall(&mut story);
+    assert!(!story.said().contains(&keeping(true)));
+    give_back(&mut story);
+    assert!(story.said().contains(&keeping(true)));
+
+    let (fetch, reconcile) = (borrow(&mut story, Borrower::Fetch), story.request(A));
+    assert!(matches!(reconcile.op, Op::Reconcile { .. }), "{reconcile:?}");
+    assert_eq!(story.outcome(fetch), None);
+    story.reply(A, &reconcile, Outcome::Truncated { size: 2 }, Vec::new());
+    assert_eq!(story.outcome(fetch), Some(Ok(0)));
+}

@@ -1,0 +1,27 @@
+# L1. An older store into a mapping undid a later synced write
+
+## How it showed
+One mount stored into a mapping. Later another wrote the same bytes and synced them, or truncated the file. Then the store was written back over that.
+Two mounts with stores in one file were enough, or 400 files at once, or one mount that stood still for a read lease, even a third that had only read.
+
+## Cause
+A page that could be stored into needed only a read capability. The shard waited for its stores as part of a revocation, which ends with the read lease, and let two storing mounts pass each other.
+
+## Fix
+Such a page is [lent only under the right to buffer](../../docs/protocol.md#mappings), which is exclusive and logged. The right is released after the pages have been dropped and their stores committed,
+or it expires, and then their write-backs are refused. `Op::Map`, `Op::Keep` and `ToShard::Storing` are gone, and with them every timer that ended a wait for stores.
+
+Three more ways led to the same loss.
+- Before Linux 6.6 a `write` fills pages without a fetch. It now takes the right first. It must not wait for a take-back, which may be waiting for its last page, so it joins the loan and drops its pages itself.
+- Before 6.16 the kernel can hold a write-back back after its page has gone. The take-back waits for the file's lock to pass.
+- A truncate overtakes kept writes, and would not have cut a dirty page off. It now does so only while their mount gives way, which it does only between loans.
+
+## Cost
+- The protocol has changed.
+- Linux does not say whether a page is loaded from or stored into. So any fetch of a file that the mount has open for reading and writing waits and fails as a write does: for a write lease beside a dead writer,
+  and with `SIGBUS` or an error while the right cannot be logged. A mount that is frozen with such pages holds writers up for a write lease, and expires.
+- Mounts that keep touching such pages of one file take turns. Before 6.6 that includes `read`. Since 6.6, a reader that opens the file beside such a descriptor bypasses the page cache instead.
+
+## Tests
+The cases of L1. The stories in `cores/client/tests/stories/loans.rs` and `cores/shard/tests/stories/mappings.rs`. The simulator has two mappers and no excuse for a mixture.
+Through mounts, `mappings::stores_writes_and_truncates_of_two_mounts_take_effect_in_their_order` and the two tests that follow it, and `a_mount_that_is_frozen_for_less_than_a_write_lease_keeps_its_stores_and_undoes_nothing`.
