@@ -194,6 +194,22 @@ impl Cluster {
         serde_json::from_value(self.json(&["status"])).unwrap()
     }
 
+    /// A gauge's sum over the shards, with all that they had answered before this call.
+    ///
+    /// A status shows each shard's last reading, which may be older than that. So this waits for
+    /// the next one, which it knows by the share of a processor that the shard has used.
+    #[track_caller]
+    pub fn gauge(&self, name: &str) -> u64 {
+        let shards = || self.status().servers.into_iter().flat_map(|server| server.shards);
+        let mut old: Vec<_> = shards().map(|shard| (shard.id, shard.busy)).collect();
+        eventually("every shard has a new reading", || {
+            let now: Vec<_> = shards().map(|shard| (shard.id, shard.busy)).collect();
+            old.retain(|reading| now.contains(reading));
+            old.is_empty()
+        });
+        shards().map(|shard| shard.gauges[name]).sum()
+    }
+
     /// The name of the server that serves a path.
     #[track_caller]
     pub fn server_of(&self, path: &str) -> String {

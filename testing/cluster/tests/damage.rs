@@ -51,10 +51,7 @@ fn a_lost_directory_object_fails_its_files_alone_loses_no_block_and_can_be_put_b
     ["shot/plate", "shot/matte"].iter().for_each(|file| write_synced(here.join(file), 7));
     let key = format!("dir/{}", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());
     let object = store.join(format!("{key}+"));
-    eventually("all is written back", || {
-        let shards = cluster.status().servers.into_iter().flat_map(|server| server.shards);
-        shards.map(|shard| shard.gauges["dirty_bytes"]).sum::<u64>() == 0
-    });
+    eventually("all is written back", || cluster.gauge("dirty_bytes") == 0);
     let reader = File::open(there.join("shot/plate")).unwrap();
     let mut writer = OpenOptions::new().append(true).open(here.join("shot/plate")).unwrap();
     writer.write_all(b"!").and_then(|()| writer.sync_all()).unwrap();

@@ -213,10 +213,7 @@ fn a_disk_that_turns_read_only_says_so_and_is_still_read() {
     fs::create_dir(cluster.mount(0).join("shot")).unwrap();
     publish(&cluster.mount(0).join("shot/plate"), &plate).unwrap();
     // The writer gives its hold back a moment after `close`, and that takes an append.
-    eventually("nobody holds the file", || {
-        let status = cluster.status();
-        status.servers.iter().flat_map(|it| &it.shards).all(|shard| shard.gauges["holds"] == 0)
-    });
+    eventually("nobody holds the file", || cluster.gauge("holds") == 0);
 
     remount("remount,ro");
     await_problem(&cluster, Kind::StoreRefuses);

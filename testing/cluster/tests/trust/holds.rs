@@ -261,9 +261,7 @@ fn holds_that_a_reader_leaves_to_expire_do_not_flood_the_servers_log() {
     eventually("the log says that it leaves lines out", || {
         cluster.log("server-0").contains("will be left out")
     });
-    eventually("the holds have expired", || {
-        cluster.status().servers[0].shards[0].gauges["holds"] == 0
-    });
+    eventually("the holds have expired", || cluster.gauge("holds") == 0);
     assert_eq!(cluster.log("server-0").matches("a write lease expired").count(), 1000);
 }
 
