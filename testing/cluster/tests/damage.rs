@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use baton_test_stores::Disk;
 use baton_testing::{Cluster, command, eventually, refusal, syncfs};
 
 const EIO: Option<i32> = Some(5);
@@ -44,9 +45,12 @@ fn damaged(cluster: &Cluster) -> Vec<String> {
 
 #[test]
 fn a_lost_directory_object_fails_its_files_alone_loses_no_block_and_can_be_put_back() {
-    let cluster = builder().start();
+    // The machine's disk may be nearly full, and that would be a problem too.
+    let disk = Disk::new(256);
+    let store = disk.path().join("store");
+    let cluster = builder().option("--store", store.to_str().unwrap()).start();
     cluster.baton(&["balancer", "off"]);
-    let (here, there, store) = (cluster.mount(0), cluster.mount(1), cluster.dir().join("store"));
+    let (here, there) = (cluster.mount(0), cluster.mount(1));
     fs::create_dir_all(here.join("shot/take")).unwrap();
     ["shot/plate", "shot/matte"].iter().for_each(|file| write_synced(here.join(file), 7));
     let key = format!("dir/{}", cluster.json(&["where", "/shot"])["id"].as_str().unwrap());

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use baton_testing::{Cluster, binary, command, eventually, refusal, syncfs};
+use baton_test_stores::Disk;
+use baton_testing::{Builder, Cluster, binary, command, eventually, refusal, syncfs};
 use serde_json::Value;
 
 /// Killed however the test ends.
@@ -42,10 +43,14 @@ fn on_a_terminal(cluster: &Cluster, arguments: &str) -> Command {
     script
 }
 
+/// The machine's own disk may be nearly full, which a cluster reports as a problem.
+fn on(disk: &Disk) -> Builder {
+    Cluster::builder().option("--store", disk.path().join("store").to_str().unwrap())
+}
+
 /// Every process serves metrics on a port of its own, and says which in its log.
-fn watched(servers: usize) -> Cluster {
-    let builder = Cluster::builder().servers(servers).env("BATON_METRICS", "127.0.0.1:0");
-    builder.env("BATON_LOG_FORMAT", "json").start()
+fn watched(builder: Builder) -> Cluster {
+    builder.env("BATON_METRICS", "127.0.0.1:0").env("BATON_LOG_FORMAT", "json").start()
 }
 
 /// The status and the body.
@@ -163,7 +168,7 @@ fn a_path_inside_a_mount_needs_no_cluster_option() {
 
 #[test]
 fn after_warm_a_mount_reads_a_shot_without_the_store() {
-    let cluster = watched(1);
+    let cluster = watched(Cluster::builder().servers(1));
     fs::create_dir_all(cluster.mount(0).join("shot/tex")).unwrap();
     let textures: Vec<_> = (0..20).map(|number| format!("shot/tex/{number}.tx")).collect();
     textures.iter().for_each(|it| fs::write(cluster.mount(0).join(it), vec![7; 1 << 20]).unwrap());
@@ -185,7 +190,7 @@ fn after_warm_a_mount_reads_a_shot_without_the_store() {
 
 #[test]
 fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
-    let cluster = watched(2);
+    let cluster = watched(Cluster::builder().servers(2));
     fs::create_dir(cluster.mount(0).join("shot")).unwrap();
     cluster.move_to("/shot", "server-1");
     let of_the_exporter = |name| metric(&cluster, "server-0", name);
@@ -220,7 +225,7 @@ fn servers_and_mounts_have_metrics_and_say_when_they_are_unwell() {
 
 #[test]
 fn a_server_that_waits_for_its_store_answers_for_its_health() {
-    let cluster = watched(1);
+    let cluster = watched(Cluster::builder().servers(1));
     let silent_store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", silent_store.local_addr().unwrap());
     let log = fs::File::create(cluster.dir().join("log/late.log")).unwrap();
@@ -237,7 +242,8 @@ fn a_server_that_waits_for_its_store_answers_for_its_health() {
 
 #[test]
 fn a_problem_shows_in_the_log_the_status_the_health_and_the_metrics() {
-    let cluster = watched(1);
+    let disk = Disk::new(256);
+    let cluster = watched(on(&disk).servers(1));
     let problems = || metric(&cluster, "server-0", "baton_problems{kind=\"lost_writes\"}");
     assert_eq!(problems(), 0.0);
     // The file is open in a child. If it were open in this process, every command that another test
@@ -262,9 +268,8 @@ fn a_problem_shows_in_the_log_the_status_the_health_and_the_metrics() {
 }
 
 /// A busy directory with a hostile name, a move of it, a slow client, and a dead server.
-fn eventful() -> (Cluster, Running) {
-    let cluster =
-        Cluster::builder().leases(Duration::from_secs(2), Duration::from_secs(20)).start();
+fn eventful(disk: &Disk) -> (Cluster, Running) {
+    let cluster = on(disk).leases(Duration::from_secs(2), Duration::from_secs(20)).start();
     let shot = "/<img src=x>";
     let local = |mount| cluster.mount(mount).join(&shot[1..]);
     fs::create_dir(local(0)).unwrap();
@@ -288,7 +293,8 @@ fn eventful() -> (Cluster, Running) {
 
 #[test]
 fn top_shows_what_is_going_on_and_quits_on_q() {
-    let (cluster, _load) = eventful();
+    let disk = Disk::new(256);
+    let (cluster, _load) = eventful(&disk);
     let snapshot = cluster.json(&["top"]);
     assert_eq!(snapshot["servers"][2]["state"], "down");
     assert_eq!(snapshot["slow_clients"][0]["name"], "mount-1");
@@ -308,7 +314,8 @@ fn top_shows_what_is_going_on_and_quits_on_q() {
 
 #[test]
 fn the_web_page_shows_it_too_in_a_real_browser() {
-    let (cluster, _load) = eventful();
+    let disk = Disk::new(256);
+    let (cluster, _load) = eventful(&disk);
     let (_web, url) = Running::until_it_speaks(cluster.command(&["web", "--listen=127.0.0.1:0"]));
     let page = || {
         let mut chromium = Command::new("timeout");
