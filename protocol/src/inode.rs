@@ -117,6 +117,32 @@ pub struct AttrChange {
     pub mtime: Option<Timestamp>,
     /// Set, or with `None` removed, in the same step: an ACL must change together with the mode.
     pub xattr: Option<(Bytes, Option<Bytes>, XattrMode)>,
+    pub presumed: Presumed,
+}
+
+/// What a client has relied on in allowing a change of attributes, or in working it out. Another may
+/// have changed that since, and the answer is then `Error::Raced`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presumed {
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    /// A mask, and the bits of the mode that it selects.
+    pub mode: (u16, u16),
+}
+
+impl Presumed {
+    pub fn holds_for(&self, inode: &Inode) -> bool {
+        let (mask, bits) = self.mode;
+        self.uid.is_none_or(|uid| uid == inode.uid)
+            && self.gid.is_none_or(|gid| gid == inode.gid)
+            && inode.mode & mask == bits
+    }
+
+    /// Also presumes that these bits of the mode stay as they are in `inode`.
+    pub fn keep_mode(&mut self, mask: u16, inode: &Inode) {
+        let mask = mask | self.mode.0;
+        self.mode = (mask, inode.mode & mask);
+    }
 }
 
 impl AttrChange {

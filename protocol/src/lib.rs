@@ -29,8 +29,8 @@ pub use error::Error;
 pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
 pub use inode::{
-    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, XATTR_BYTES_MAX,
-    XattrMode,
+    AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, Presumed,
+    XATTR_BYTES_MAX, XattrMode,
 };
 pub use layout::{BlockId, Extent, FILE_SIZE_MAX, Layout, NextBatch, Source, WINDOW};
 pub use lock::{Eviction, Lock, LockKind, LockMode};

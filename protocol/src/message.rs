@@ -116,6 +116,7 @@ impl Rights {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most messages are requests")]
 pub enum ToShard {
     Request(Request),
     /// Answered by `Renewed`, unless the shard can promise nothing just now.

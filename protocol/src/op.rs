@@ -256,7 +256,7 @@ pub struct AsyncCreate {
     pub token: Token,
     pub name: Name,
     pub new: NewInode,
-    /// One of the delegation's.
+    /// One of the delegation's, which no earlier create has had.
     pub ino: Ino,
     pub at: Timestamp,
     /// Also takes a hold on the file, with a delegation to buffer its attributes.
@@ -321,9 +321,9 @@ impl Delegation {
         Ino(self.first_ino.0 + index * u64::from(ShardId::LIMIT))
     }
 
-    pub fn has(&self, ino: Ino) -> bool {
+    pub fn index_of(&self, ino: Ino) -> Option<u16> {
         let index = ino.0.wrapping_sub(self.first_ino.0) / u64::from(ShardId::LIMIT);
-        index < Delegation::INOS && self.ino(index) == ino
+        (index < Delegation::INOS && self.ino(index) == ino).then_some(index as u16)
     }
 }
 

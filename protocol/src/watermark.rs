@@ -21,6 +21,8 @@ impl Watermark {
     /// A client sends no request further than this beyond the watermark that the link has carried.
     pub const LAG_MAX: u64 = 1024;
     pub const STRAGGLERS_MAX: usize = 1 << 16;
+    /// A shard always has room for this many, and passes no more on with a transaction's commands.
+    pub const FEW_STRAGGLERS: usize = 8;
 
     pub fn at(below: Seq) -> Watermark {
         Watermark { below, stragglers: Vec::new() }
@@ -35,6 +37,12 @@ impl Watermark {
         self.stragglers.first().map_or(self.below, |first| self.below.min(*first))
     }
 
+    /// One with no more than so many stragglers, which covers nothing that this one does not.
+    pub fn cut_to(&self, most: usize) -> Watermark {
+        let below = self.stragglers.get(most).map_or(self.below, |next| self.below.min(*next));
+        Watermark { below, stragglers: self.stragglers.iter().take(most).copied().collect() }
+    }
+
     pub fn is_well_formed(&self) -> bool {
         self.stragglers.len() <= Watermark::STRAGGLERS_MAX
             && self.stragglers.is_sorted_by(|a, b| a < b)
@@ -46,6 +54,7 @@ impl Watermark {
         self.stragglers.retain(|seq| !other.covers(*seq));
         self.stragglers
             .extend(other.stragglers.iter().filter(|seq| (below..other.below).contains(seq)));
+        self.stragglers.shrink_to_fit();
         self.below = below.max(other.below);
     }
 }
@@ -67,6 +76,9 @@ mod tests {
             let mut joined = a.clone();
             joined.join(b);
             assert!(joined.is_well_formed());
+            let cut = a.cut_to(2);
+            assert!(cut.stragglers.len() <= 2 && cut.floor() == a.floor());
+            assert!((0..6).map(Seq).all(|it| a.covers(it) || !cut.covers(it)));
             assert!((0..6).map(Seq).all(|it| joined.covers(it) == (a.covers(it) || b.covers(it))));
         }
     }

@@ -51,9 +51,13 @@ impl Learned {
     }
 }
 
-pub(crate) fn find_in_listing(listing: &Listing, name: &Name) -> Option<Entry> {
-    let at = listing.names.binary_search_by_key(&name.hashed(), |(name, _)| name.hashed()).ok()?;
-    let (found, entry) = &listing.names[at];
+pub(crate) fn listed_with_hash(listing: &Listing, hash: NameHash) -> Option<&(Name, Entry)> {
+    let at = listing.names.binary_search_by_key(&hash, |(name, _)| name.hashed()).ok()?;
+    Some(&listing.names[at])
+}
+
+fn find_in_listing(listing: &Listing, name: &Name) -> Option<Entry> {
+    let (found, entry) = listed_with_hash(listing, name.hashed())?;
     (found == name).then_some(*entry)
 }
 

@@ -1,6 +1,7 @@
 //! The shard itself. It owns the components, hands each input to the one that it concerns, and tries
 //! the work that they make ready. It decides nothing else.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::{Greeting, ToClient, ToShard};
@@ -24,6 +25,7 @@ use crate::quarantine::{CurrentTask, Task};
 use crate::requests::{Handler, Intake};
 use crate::resignation::Resignation;
 use crate::routing::Routing;
+use crate::sessions::RecordShares;
 use crate::storage::{Cache, Collector, IN_DOUBT, Loaded, Turn, WriteBack};
 use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, MaintenanceJob, Wait, Work};
@@ -127,6 +129,15 @@ impl Shard {
     /// Lets another thread see what the shard is working on.
     pub fn current_task(&self) -> CurrentTask {
         self.cx.quarantine.current()
+    }
+
+    /// Call it now and then with the credentials that can make no more links. What their sessions
+    /// have left behind then takes no more room.
+    pub fn forget_revoked(&mut self, revoked: &BTreeSet<u64>) {
+        if self.cx.is_serving() && !revoked.is_empty() {
+            self.clients.sessions.close_revoked(&mut self.cx, revoked);
+            self.cx.forget_revoked(revoked);
+        }
     }
 
     /// The tasks that have killed servers, which the shard will refuse untried.
@@ -257,7 +268,7 @@ impl Shard {
     }
 
     fn client_said(&mut self, link: LinkId, message: ToShard) {
-        let Shard { cx, clients, .. } = self;
+        let Shard { cx, clients, routing, .. } = self;
         let Some((id, client)) = clients.sessions.hear(cx, link) else { return };
         let (session, credential) = (client.session(), client.credential().unwrap_or_default());
         cx.io.counters.messages += 1;
@@ -277,15 +288,14 @@ impl Shard {
                 clients.callbacks.expect_hold(cx, id, (credential, session))
             }
             ToShard::CaughtUp { id, nonce } => clients.callbacks.caught_up(cx, id, session, nonce),
-            ToShard::Answered(watermark)
-                if watermark.is_well_formed()
-                    && clients.records.take_room_for(cx, credential, &watermark) =>
-            {
-                if clients.records.admits(cx, credential, session) {
-                    cx.advance_watermark(session, &watermark)
+            ToShard::Answered(watermark) => {
+                let shards = 1 + routing.peers().iter().filter(|it| **it != cx.config.id).count();
+                match clients.records.take_watermark(cx, (credential, session), &watermark, shards)
+                {
+                    Ok(is_whole) => client.set_watermark_cut(!is_whole),
+                    Err(_) => clients.sessions.close(cx, session),
                 }
             }
-            ToShard::Answered(_) => clients.sessions.close(cx, session),
             ToShard::Ack { bytes } => {
                 client.acknowledge(bytes);
                 cx.waiting.wake(Wait::Ack(id));
@@ -346,7 +356,8 @@ impl Shard {
             }
             Message::Offer { .. } if self.resignation != Resignation::None => {}
             Message::Offer { .. } if cx.state.hold_counts.total() >= cx.config.limits.holds => {}
-            Message::Offer { dir } => importer.offered(cx, routing, from, dir),
+            Message::Offer { records, .. } if !RecordShares::may_import(cx, records) => {}
+            Message::Offer { dir, .. } => importer.offered(cx, routing, from, dir),
             Message::Withdraw { dir } => importer.withdrawn(cx, routing, from, dir),
             Message::PrecopyChunk { dir, cursor, dirty } => {
                 importer.precopy(cx, routing, (from, dir), (cursor, dirty))
@@ -521,11 +532,11 @@ impl Shard {
             let tried = match &work {
                 _ if !has_room => Err(Wait::Untried),
                 Work::Request(admitted) => self.serve(admitted),
-                Work::Part(call, part) => self.transactions.participate(
+                Work::Part(txn, part) => self.transactions.participate(
                     &mut self.cx,
                     (&self.cache, &self.routing),
                     &mut self.clients,
-                    (*call, *part),
+                    (*txn, *part),
                 ),
                 Work::Maintenance(job) => self.do_job(*job),
             };

@@ -18,7 +18,7 @@ use crate::format::PageId;
 use crate::ids::{ClientId, Window};
 use crate::interface::LinkId;
 use crate::quarantine::{Action, Task};
-use crate::state::{Call, ServiceTime};
+use crate::state::{Call, ServiceTime, TxnId};
 
 /// How many pieces of parked work a turn tries again for no reason, unless the review is behind.
 const REVIEWED_PER_TURN: usize = 16;
@@ -73,7 +73,7 @@ impl From<Error> for Halt {
 
 pub enum Work {
     Request(Box<Admitted>),
-    Part(Call, u16),
+    Part(TxnId, u16),
     Maintenance(MaintenanceJob),
 }
 

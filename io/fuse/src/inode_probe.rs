@@ -106,6 +106,13 @@ impl Visited {
         Ok(Timespec { seconds: atime.tv_sec, nanos: atime.tv_nsec })
     }
 
+    /// The user and the group by which the kernel tests ownership.
+    pub fn believed_owner(&self) -> Result<(u32, u32), Errno> {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let believed = statx(&self.0, "", flags, StatxFlags::UID | StatxFlags::GID)?;
+        Ok((believed.stx_uid, believed.stx_gid))
+    }
+
     /// Makes the kernel ask us. Returns our answer, which it may have ignored.
     pub fn true_size(&self) -> Result<u64, Errno> {
         self.size(AtFlags::STATX_FORCE_SYNC)

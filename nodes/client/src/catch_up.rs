@@ -87,6 +87,18 @@ impl Client {
     pub async fn let_others_catch_up(&self, id: Id) -> Result<()> {
         self.driver().ask(Op::CatchUp { id }).await.map(drop)
     }
+
+    /// The same after a change of owner, which their kernels would not ask about either. The change
+    /// is in force whether they hear or not, and one of them may be waiting for a lock that our
+    /// caller has. So this waits only so long, and cannot fail.
+    pub async fn show_new_owner(&self, id: Id) {
+        let driver = self.driver();
+        // No other mount has opened a file whose changes are still being buffered.
+        if !self.has_delegation(id) {
+            let patience = driver.host.sleep(driver.host.leases().read / 2);
+            select(pin!(self.let_others_catch_up(id)), patience).await;
+        }
+    }
 }
 
 impl File {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use baton_protocol::{
-    AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, SessionId,
+    AttrChange, Entry, Error as Refusal, Id, Name, NameHash, Op, Outcome, Presumed, SessionId,
 };
 
 use crate::driver::Driver;
@@ -216,6 +216,8 @@ impl Client {
         self.check_permission(&op).await?;
         let at = self.driver().host.wall();
         if self.is_sure_of_permission(&op)
+            && (change.presumed == Presumed::default()
+                || self.cached_attr(id).is_some_and(|it| change.presumed.holds_for(&it.value)))
             && self.driver().with(|core| {
                 generation::check(core).is_ok() && core.set_attr_buffered(id, &change, at)
             })

@@ -60,6 +60,7 @@ pub use host::{Host, Link, Space, Upload, Uploaded, Uploading, UpperCache};
 pub use losses::Unstored;
 pub use names::{Created, RenameMode};
 pub use paths::Paths;
+pub use permission::User;
 pub use real::{ConnectError, RealHost};
 pub use write_back::LentPages;
 

@@ -294,6 +294,7 @@ impl Client {
     async fn change_names(&self, op: Op) -> Result<Answer> {
         self.check_permission(&op).await?;
         loop {
+            self.check_user(&op).await?;
             match self.driver().ask(op.clone()).await {
                 Err(Error::Refused(Refusal::Delegated)) => {}
                 outcome => return outcome,

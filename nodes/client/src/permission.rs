@@ -6,12 +6,24 @@
 use std::sync::Arc;
 
 use baton_protocol::permission::{Identities, Need};
-use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Op, Outcome};
+use baton_protocol::{ANCESTRY_MAX, Error as Refusal, Id, Inode, Op, Outcome};
 
 use crate::{Client, Error, File, Result};
 
 tokio::task_local! {
     static ACTING_AS: Option<Arc<Identities>>;
+    static USER: Option<Arc<dyn User>>;
+}
+
+/// The real user behind a call that removes or replaces a name. No shard knows that user, so each
+/// attempt is put to this, with the very inodes that its request names.
+pub trait User: Send + Sync {
+    /// Whether the directory's sticky bit holds for this user.
+    fn is_held_by(&self, dir: &Inode) -> bool;
+    /// Refuses to take this inode's name out of such a directory.
+    fn may_unname(&self, inode: &Inode) -> std::result::Result<(), Refusal>;
+    /// Refuses to give this directory another parent.
+    fn may_reparent(&self, dir: &Inode) -> std::result::Result<(), Refusal>;
 }
 
 fn of_the_call() -> Option<Arc<Identities>> {
@@ -31,6 +43,42 @@ impl Client {
         call: F,
     ) -> impl Future<Output = F::Output> {
         ACTING_AS.scope(who, call)
+    }
+
+    /// Runs `call` for this user, if it is to be held to any.
+    pub fn for_user<F: Future>(
+        user: Option<Arc<dyn User>>,
+        call: F,
+    ) -> impl Future<Output = F::Output> {
+        USER.scope(user, call)
+    }
+
+    /// Refuses an attempt to remove or rename what the call's [`User`] may not.
+    pub(crate) async fn check_user(&self, op: &Op) -> Result<()> {
+        let Some(user) = USER.try_with(Clone::clone).ok().flatten() else { return Ok(()) };
+        // Each with its directory, and whether it goes to another.
+        let leaving = match op {
+            Op::Unlink { dir, entry, .. } => vec![(*dir, *entry, false)],
+            Op::Rename(it) => {
+                let moves = it.from_dir != it.to_dir;
+                let replaced = it.replaced.map(|other| (it.to_dir, other, moves && it.exchange));
+                [(it.from_dir, it.entry, moves)].into_iter().chain(replaced).collect()
+            }
+            _ => return Ok(()),
+        };
+        let inode = async |id, if_gone: Refusal| match self.getattr(id).await {
+            Err(Error::Refused(Refusal::Stale)) => Err(Error::from(if_gone)),
+            attr => Ok(attr?.value),
+        };
+        for (dir, entry, moves) in leaving {
+            if user.is_held_by(&*inode(dir, Refusal::NotFound).await?) {
+                user.may_unname(&*inode(entry.id, Refusal::Raced).await?)?;
+            }
+            if moves && entry.id.is_directory() {
+                user.may_reparent(&*inode(entry.id, Refusal::Raced).await?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a call that is [acting as](Client::acting_as) somebody who lacks this permission.

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use baton_client::{Attr, Client, Leased};
+use baton_client::{Attr, Client, Error, Leased};
 use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime, Space};
 use baton_protocol::acl::{self, Acl};
-use baton_protocol::{AttrChange, Id, Inode, XattrMode};
+use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, XattrMode};
 use bytes::Bytes;
 
 use crate::caller::{self, Credentials};
 use crate::convert::{self, Result};
 use crate::kernel::Caches;
+use crate::owners::Standing;
 
 /// What `df -i` shows. Nothing limits or counts the files.
 const FILES: u64 = 1 << 40;
+const MODE: u16 = 0o7777;
 const SETID: u16 = acl::SETUID | acl::SETGID;
 /// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
 const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
@@ -29,6 +31,17 @@ async fn is_idle_chown(caller: Caller, inode: &Inode) -> Result<bool> {
     }
 }
 
+/// The kernel checks who may change these extended attributes, and nobody's right to any other.
+fn check_name(name: &[u8]) -> Result<()> {
+    let spaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+    let is_known = spaces.iter().any(|space| name.starts_with(space)) || is_acl(name);
+    if is_known { Ok(()) } else { Err(Errno::OPNOTSUPP.into()) }
+}
+
+fn is_acl(name: &[u8]) -> bool {
+    name == acl::ACCESS || name == acl::DEFAULT
+}
+
 #[derive(Clone)]
 pub struct Attrs {
     client: Client,
@@ -42,8 +55,34 @@ impl Attrs {
         Attrs { client, caches, denies_labels }
     }
 
-    /// The change that a `setattr` stands for, with all that follows from it.
-    pub async fn complete(&self, id: Id, caller: Caller, asked: &SetAttr) -> Result<AttrChange> {
+    /// Makes the change that a `setattr` stands for, with all that follows from it.
+    pub async fn set(
+        &self,
+        (node, id): (NodeId, Id),
+        caller: Caller,
+        asked: &SetAttr,
+    ) -> Result<Option<Leased<Attr>>> {
+        loop {
+            let (change, before) = self.complete((node, id), caller, asked).await?;
+            let Some(changed) = self.try_change(id, change).await? else { continue };
+            let has_changed_hands = before.is_some_and(|it| {
+                asked.uid.is_some_and(|uid| uid != it.uid)
+                    || asked.gid.is_some_and(|gid| gid != it.gid)
+            });
+            if has_changed_hands && !id.is_directory() {
+                self.client.show_new_owner(id).await;
+            }
+            return Ok(changed);
+        }
+    }
+
+    /// Also returns the attributes that the change was worked out from.
+    async fn complete(
+        &self,
+        (node, id): (NodeId, Id),
+        caller: Caller,
+        asked: &SetAttr,
+    ) -> Result<(AttrChange, Option<Attr>)> {
         let mut change = AttrChange {
             mode: asked.mode.map(convert::permissions),
             uid: asked.uid,
@@ -52,34 +91,66 @@ impl Attrs {
             atime: asked.atime.map(convert::timestamp),
             // A truncate raises mtime by itself, where our own clock might lower it.
             mtime: asked.mtime.filter(|_| asked.size.is_none()).map(convert::timestamp),
-            xattr: None,
+            ..AttrChange::default()
         };
         let is_empty = *asked == SetAttr::default() && !id.is_directory();
-        if change.mode.is_some() || asked.size.is_some() || asked.drop_setid || is_empty {
-            let inode = self.client.getattr(id).await?.value;
-            if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
-                let acl = acl.with_permissions(mode).beyond_the_mode();
-                change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));
-            }
-            let mode = change.mode.unwrap_or(inode.mode);
-            if mode & SETID != 0
-                && (asked.drop_setid || is_empty && is_idle_chown(caller, &inode).await?)
-            {
-                let less = Credentials::of(caller).without_setid(mode, inode.gid);
-                change.mode = change.mode.map(|_| less).or((less != mode).then_some(less));
-            }
-            let now = convert::timestamp(SetTime::Now);
-            if asked.size.is_some() && inode.mtime.0 > now.0 + CLOCKS_DIFFER_BY_NS {
-                change.mtime = Some(now);
-            }
+        let is_chown = asked.uid.is_some() || asked.gid.is_some();
+        let needs_the_inode = change.mode.is_some() || asked.size.is_some() || asked.drop_setid;
+        if !(needs_the_inode || is_empty || is_chown || caller.uid != 0) {
+            return Ok((change, None));
         }
-        Ok(change)
+        let inode = self.client.getattr(id).await?.value;
+        let standing = self.standing(node, caller, &inode);
+        standing.judge(asked, &mut change)?;
+        if let Some((mode, acl)) = change.mode.zip(Acl::of(&inode, acl::ACCESS)) {
+            let acl = acl.with_permissions(mode).beyond_the_mode();
+            change.xattr = Some((acl::ACCESS.into(), acl, XattrMode::Any));
+        }
+        if is_chown && change.mode.is_none() && !id.is_directory() {
+            // Otherwise the old owner could set a bit that the new one would keep.
+            change.presumed.keep_mode(SETID, &inode);
+        }
+        let mode = change.mode.unwrap_or(inode.mode);
+        if mode & SETID != 0
+            && (asked.drop_setid || is_empty && is_idle_chown(caller, &inode).await?)
+        {
+            let less = Credentials::of(caller).without_setid(mode, inode.gid);
+            if change.mode.is_none() && less != mode {
+                change.presumed.keep_mode(MODE, &inode);
+            }
+            change.mode = change.mode.map(|_| less).or((less != mode).then_some(less));
+        }
+        let now = convert::timestamp(SetTime::Now);
+        if asked.size.is_some() && inode.mtime.0 > now.0 + CLOCKS_DIFFER_BY_NS {
+            change.mtime = Some(now);
+        }
+        Ok((change, Some(inode)))
     }
 
-    pub async fn change(&self, id: Id, change: AttrChange) -> Result<Option<Leased<Attr>>> {
+    fn standing<'a>(&self, node: NodeId, caller: Caller, inode: &'a Inode) -> Standing<'a> {
+        Standing::new(caller, inode, self.caches.ledger().knows_the_owner(node, inode))
+    }
+
+    /// `None` if what the change has presumed holds no more, so that it must be worked out again.
+    async fn try_change(&self, id: Id, change: AttrChange) -> Result<Option<Option<Leased<Attr>>>> {
         let node = self.caches.ledger().node(id).ok_or(Errno::STALE)?;
         let _changing = self.caches.changing(node).await;
-        Ok(self.client.setattr(id, change).await?)
+        match self.client.setattr(id, change).await {
+            Err(Error::Refused(Refusal::Raced)) => Ok(None),
+            changed => Ok(Some(changed?)),
+        }
+    }
+
+    /// Makes the change that `draft` works out from the current attributes, if there is any.
+    async fn change(
+        &self,
+        id: Id,
+        draft: impl Fn(&Inode) -> Result<Option<AttrChange>>,
+    ) -> Result<()> {
+        while let Some(change) = draft(&self.client.getattr(id).await?.value)?
+            && self.try_change(id, change).await?.is_none()
+        {}
+        Ok(())
     }
 
     /// The answer to a change that was made, to a file that was gone by the time that we heard so. On
@@ -93,17 +164,18 @@ impl Attrs {
     /// The caller is changing the file's bytes, which takes its setuid and setgid bits away unless
     /// the caller is privileged. The kernel says that only of a `write`.
     pub async fn drop_setid(&self, id: Id, caller: Caller, is_unprivileged: bool) -> Result<()> {
-        let inode = self.client.getattr(id).await?.value;
-        if inode.mode & SETID == 0 {
-            return Ok(());
-        }
-        let mut credentials = Credentials::of(caller);
-        credentials.keeps_setid &= !is_unprivileged;
-        let mode = credentials.without_setid(inode.mode, inode.gid);
-        if mode != inode.mode && !credentials.keeps_setid {
-            self.change(id, AttrChange { mode: Some(mode), ..AttrChange::default() }).await?;
-        }
-        Ok(())
+        let draft = |inode: &Inode| {
+            if inode.mode & SETID == 0 {
+                return Ok(None);
+            }
+            let mut credentials = Credentials::of(caller);
+            credentials.keeps_setid &= !is_unprivileged;
+            let mode = credentials.without_setid(inode.mode, inode.gid);
+            let mut change = AttrChange { mode: Some(mode), ..AttrChange::default() };
+            change.presumed.keep_mode(MODE, inode);
+            Ok((mode != inode.mode && !credentials.keeps_setid).then_some(change))
+        };
+        self.change(id, draft).await
     }
 
     pub async fn get_xattr(&self, id: Id, name: &[u8]) -> Result<Bytes> {
@@ -127,40 +199,67 @@ impl Attrs {
 
     pub async fn set_xattr(
         &self,
-        id: Id,
-        name: Bytes,
-        value: Bytes,
+        (node, id): (NodeId, Id),
+        caller: Caller,
+        (name, value): (Bytes, Bytes),
         flags: i32,
         drop_setgid: bool,
     ) -> Result<()> {
-        let mut change = AttrChange::default();
-        if name == acl::ACCESS {
-            let acl = Acl::parse(&value).ok_or(Errno::INVAL)?;
-            let kept = if drop_setgid { 0o7000 & !acl::SETGID } else { 0o7000 };
-            change.mode =
-                Some(self.client.getattr(id).await?.value.mode & kept | acl.permissions());
-            change.xattr = Some((name, acl.beyond_the_mode(), XattrMode::Any));
-        } else {
-            // The kernel checks who may set these, and nobody's right to set any other.
-            let spaces: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", acl::DEFAULT];
-            if !spaces.iter().any(|space| name.starts_with(space)) {
-                return Err(Errno::OPNOTSUPP.into());
-            }
+        if name != acl::ACCESS {
             let mode = match flags {
                 libc::XATTR_CREATE => XattrMode::MustBeNew,
                 libc::XATTR_REPLACE => XattrMode::MustExist,
                 _ => XattrMode::Any,
             };
-            change.xattr = Some((name, Some(value), mode));
+            return self.change_xattr((node, id), caller, (name, Some(value), mode)).await;
         }
-        self.change(id, change).await.map(drop)
+        let acl = Acl::parse(&value).ok_or(Errno::INVAL)?;
+        let (permissions, value) = (acl.permissions(), acl.beyond_the_mode());
+        let kept = if drop_setgid { 0o7000 & !acl::SETGID } else { 0o7000 };
+        let draft = |inode: &Inode| {
+            let mode = Some(inode.mode & kept | permissions);
+            let xattr = Some((name.clone(), value.clone(), XattrMode::Any));
+            let mut change = AttrChange { mode, xattr, ..AttrChange::default() };
+            let standing = self.standing(node, caller, inode);
+            standing.require_owner(&mut change.presumed)?;
+            standing.limit_setgid(&mut change);
+            change.presumed.keep_mode(kept, inode);
+            Ok(Some(change))
+        };
+        self.change(id, draft).await
     }
 
-    pub async fn remove_xattr(&self, id: Id, name: Bytes) -> Result<()> {
-        let is_acl = name == acl::ACCESS || name == acl::DEFAULT;
-        let mode = if is_acl { XattrMode::Any } else { XattrMode::MustExist };
-        let change = AttrChange { xattr: Some((name, None, mode)), ..AttrChange::default() };
-        self.change(id, change).await.map(drop)
+    pub async fn remove_xattr(
+        &self,
+        file: (NodeId, Id),
+        caller: Caller,
+        name: Bytes,
+    ) -> Result<()> {
+        let mode = if is_acl(&name) { XattrMode::Any } else { XattrMode::MustExist };
+        self.change_xattr(file, caller, (name, None, mode)).await
+    }
+
+    async fn change_xattr(
+        &self,
+        (node, id): (NodeId, Id),
+        caller: Caller,
+        xattr: (Bytes, Option<Bytes>, XattrMode),
+    ) -> Result<()> {
+        let name = xattr.0.clone();
+        check_name(&name)?;
+        let change = AttrChange { xattr: Some(xattr), ..AttrChange::default() };
+        if !(is_acl(&name) || id.is_directory() && name.starts_with(b"user.")) {
+            return self.try_change(id, change).await.map(drop);
+        }
+        let draft = |inode: &Inode| {
+            let (standing, mut change) = (self.standing(node, caller, inode), change.clone());
+            match is_acl(&name) {
+                true => standing.require_owner(&mut change.presumed)?,
+                false => standing.judge_user_attribute(&mut change.presumed)?,
+            }
+            Ok(Some(change))
+        };
+        self.change(id, draft).await
     }
 
     pub async fn statfs(&self) -> Result<Space> {

@@ -14,6 +14,7 @@
 //! | `files` | open files, and the stores into their mappings |
 //! | `squash` | whom a caller counts as, when the credential may not act as root |
 //! | `attrs` | what a change of attributes implies, and extended attributes |
+//! | `owners` | the tests of ownership that the kernel may have made with old attributes |
 //! | `kernel` | carrying out the rules of `baton-kernel-cache` for what the kernel may keep |
 //! | `caller` | the signals that reach waiting threads, and what `/proc` adds to a request |
 //! | `options`, `file_handles` | the choices of whoever mounts, and the inodes that only a file handle still names |
@@ -33,6 +34,7 @@ mod lacks;
 mod locks;
 mod names;
 mod options;
+mod owners;
 mod serve;
 mod squash;
 mod threads;

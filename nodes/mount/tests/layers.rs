@@ -7,7 +7,7 @@ fn imports_run_one_way() {
     #[rustfmt::skip]
     let lowest_first = [
         "convert", "handles", "threads", "lacks", "file_handles", "options", "caller", "kernel",
-        "attrs", "squash", "files", "locks", "names", "expiry", "serve",
+        "owners", "attrs", "squash", "files", "locks", "names", "expiry", "serve",
     ];
     Sources::read(env!("CARGO_MANIFEST_DIR")).assert_layers(&lowest_first);
 }

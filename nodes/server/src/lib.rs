@@ -38,6 +38,7 @@ use baton_gateway::Gateway;
 pub use baton_gateway::Limits as GatewayLimits;
 use baton_net::admin::{ServerStatus, Space};
 use baton_net::problems::Problems;
+use baton_net::security::Gate;
 use baton_net::{Cluster, Dialer, clock};
 use baton_protocol::permission::PermitKey;
 use baton_protocol::witness::WitnessId;
@@ -102,6 +103,7 @@ struct Node {
     /// The same store, for its figures.
     counted: Arc<Counted>,
     gateway: Arc<Gateway>,
+    gate: Arc<Gate>,
     /// Also holds this server's view of the cluster.
     dialer: Dialer,
     roster: tokio::sync::watch::Sender<Roster>,
@@ -165,6 +167,7 @@ impl Server {
             memory,
             seats: memory.seats(),
             permit_key,
+            gate: gate.clone(),
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),
             store,

@@ -34,12 +34,16 @@ struct Arguments {
     /// Let clients reach the store only through gateways, which have faults and small limits.
     #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage"])]
     gateways: bool,
+    /// Give clients root-squashed credentials.
+    #[arg(long, conflicts_with_all = ["buffer_names", "digest", "damage", "gateways"])]
+    squashed: bool,
 }
 
-async fn workload(Arguments { buffer_names, damage, gateways, .. }: Arguments) {
+async fn workload(Arguments { buffer_names, damage, gateways, squashed, .. }: Arguments) {
     match (damage, gateways) {
         (true, _) => workload::damage::run().await,
         (_, true) => workload::run_through_gateways().await,
+        _ if squashed => workload::run_squashed().await,
         _ => workload::run(buffer_names).await,
     }
 }
@@ -103,6 +107,8 @@ fn campaign(arguments: &Arguments) -> bool {
             " --damage"
         } else if gateways {
             " --gateways"
+        } else if arguments.squashed {
+            " --squashed"
         } else {
             ""
         };

@@ -8,7 +8,7 @@ use baton_protocol::message::{Cap, Listing};
 use baton_protocol::{Entry, Id, Kind, Layout, Name, NameHash, Tick};
 
 use super::Sponsor;
-use crate::answer::{find_in_listing, listed_after};
+use crate::answer::{listed_after, listed_with_hash};
 use crate::extents::{self, KnownLayout};
 use crate::write_lease::NEVER;
 use crate::{Attr, DirPage, Stale};
@@ -21,7 +21,8 @@ pub(super) struct Home {
     pub sponsor: Sponsor,
     pub used: Tick,
     listing: Option<Arc<Listing>>,
-    /// These override the listing. `None` is a gap that a revocation has made in it.
+    /// These override the listing. `None` is a gap that a revocation has made in it. A name is here as
+    /// absent only while no other has its hash.
     names: BTreeMap<NameHash, Option<CachedName>>,
     inodes: BTreeMap<Id, Option<CachedInode>>,
     /// Small files whose data was asked for one by one, since it was last asked for all of them.
@@ -77,7 +78,12 @@ impl Home {
             cached.told |= tell;
             return Some((cached.entry, false));
         }
-        let entry = find_in_listing(self.listing.as_ref()?, name);
+        // Anybody can find a name with the hash of another, whose place it must not take.
+        let listed = listed_with_hash(self.listing.as_ref()?, name.hashed());
+        if listed.is_some_and(|(other, _)| other != name) {
+            return None;
+        }
+        let entry = listed.map(|(_, entry)| *entry);
         if tell {
             let cached = CachedName { name: name.clone(), entry, told: true };
             self.names.insert(name.hashed(), Some(cached));
@@ -149,10 +155,15 @@ impl Home {
         Some(DirPage { names, more: true })
     }
 
-    pub fn learn_name(&mut self, name: &Name, entry: Option<Entry>) {
+    /// Returns another name with the same hash that the upper cache must drop, since no revocation
+    /// would reach it any more.
+    #[must_use]
+    pub fn learn_name(&mut self, name: &Name, entry: Option<Entry>) -> Option<Name> {
         let slot = self.names.entry(name.hashed()).or_default();
-        let told = slot.as_ref().is_some_and(|cached| cached.told);
+        let told_of = slot.take().filter(|cached| cached.told).map(|cached| cached.name);
+        let told = told_of.as_ref() == Some(name);
         *slot = Some(CachedName { name: name.clone(), entry, told });
+        told_of.filter(|_| !told)
     }
 
     pub fn learn_inode(&mut self, id: Id, attr: &Attr, layout: Option<&Layout>, times: Tick) {

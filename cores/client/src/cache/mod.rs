@@ -155,7 +155,8 @@ impl Cache {
             Learned::Name { dir, name, entry, granted: true }
                 if takes(Cap::Name(*dir, name.hashed())) =>
             {
-                self.sponsored(now, source.link, *dir, 1).learn_name(name, *entry);
+                let twin = self.sponsored(now, source.link, *dir, 1).learn_name(name, *entry);
+                self.stale.extend(twin.map(|twin| Stale::Name(*dir, twin)));
             }
             Learned::Inode { id, attr, layout, granted: true, times_granted }
                 if takes(Cap::Inode(*id)) =>
@@ -191,7 +192,7 @@ impl Cache {
     /// Enters a file that we have created under a delegation, before the shard has heard of it.
     pub fn bear(&mut self, dir: Id, name: &Name, entry: Entry, attr: Attr) {
         let home = self.homes.get_mut(&dir).expect("the name was cached as absent");
-        home.learn_name(name, Some(entry));
+        self.stale.extend(home.learn_name(name, Some(entry)).map(|twin| Stale::Name(dir, twin)));
         home.learn_inode(entry.id, &attr, None, NEVER);
         if let Some(parent) = home.inode(dir).map(|it| Arc::make_mut(&mut it.attr)) {
             parent.mtime = parent.mtime.raised_to(attr.mtime);

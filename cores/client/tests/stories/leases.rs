@@ -1,6 +1,7 @@
 use baton_client_core::{Access, Stale};
-use baton_protocol::message::{Cap, ToClient, ToShard};
-use baton_protocol::{NameHash, Op, Outcome};
+use baton_protocol::codec::encode;
+use baton_protocol::message::{Cap, Fact, Listing, ToClient, ToShard};
+use baton_protocol::{Name, NameHash, Op, Outcome};
 
 use crate::story::*;
 
@@ -152,4 +153,54 @@ fn a_stall_costs_no_cache_but_a_link_that_stays_mute_is_replaced_before_holds_ca
         story.renew(A);
         assert_eq!(story.cached("frame"), cached);
     }
+}
+
+/// Two names with one hash. XXH3 is easy to solve for 9 to 16 bytes if the first word is a certain one.
+fn twins() -> [Name; 2] {
+    const FLIP: [u64; 2] = [0x6782737BEA4239B9, 0xAF56BC3B0996523A];
+    let real = b"frame-0003.exr";
+    let word = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().unwrap());
+    let (low, high) = (word(&real[..8]) ^ FLIP[0], word(&real[6..]) ^ FLIP[1]);
+    let product = u128::from(low) * u128::from(high);
+    let folded = product as u64 ^ (product >> 64) as u64;
+    let mixed = [14, low.swap_bytes(), high, folded].into_iter().fold(0, u64::wrapping_add);
+    let twin = [FLIP[0], (mixed - 16) ^ FLIP[1]].map(u64::to_le_bytes).concat();
+    let twins = [Name::new(real).unwrap(), Name::new(twin).unwrap()];
+    assert_eq!(twins[0].hashed(), twins[1].hashed());
+    twins
+}
+
+#[test]
+fn a_name_with_the_hash_of_another_does_not_hide_it_from_a_listing() {
+    let (mut story, [real, twin]) = (Story::with(|it| it.has_upper_cache = true), twins());
+    let listing = Listing { names: vec![(real.clone(), frame())], files: Vec::new() };
+    story.learn(vec![Fact::Listing {
+        dir: shot(),
+        listing: encode(&listing).into(),
+        granted: true,
+    }]);
+    story.act(|core| core.cached_name(shot(), &twin));
+    let page = story.act(|core| core.cached_page(shot(), NameHash(0))).unwrap();
+    assert_eq!(page.names, [(real, frame())]);
+}
+
+#[test]
+fn a_name_with_the_hash_of_another_does_not_keep_it_in_the_upper_cache() {
+    let (mut story, twins) = (Story::with(|it| it.has_upper_cache = true), twins());
+    for name in twins.clone() {
+        story.learn(vec![Fact::Name {
+            dir: shot(),
+            name: name.clone(),
+            entry: None,
+            granted: true,
+        }]);
+        assert!(story.act(|core| core.cached_name(shot(), &name)).is_some());
+    }
+    story.hear(A, ToClient::Revoke { number: 7, cap: Cap::Name(shot(), twins[0].hashed()) });
+    for (number, _) in story.forgets.clone() {
+        assert!(!story.said().contains(&(A, ToShard::Revoked { number: 7 })));
+        story.act(|core| core.forgotten(number));
+    }
+    let forgotten = Vec::from_iter(story.forgets.drain(..).flat_map(|(_, stale)| stale));
+    assert_eq!(forgotten, twins.map(|name| Stale::Name(shot(), name)));
 }

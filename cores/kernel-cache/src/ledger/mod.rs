@@ -68,6 +68,8 @@ struct Node {
     acl: Option<Bytes>,
     /// Mode, user and group, as last told.
     ownership: (u16, u32, u32),
+    /// The kernel has been told of another user or group, or of other setuid, setgid or sticky bits.
+    has_changed_hands: bool,
     is_unleased: bool,
     /// Changes of our own during which the kernel must keep asking for the attributes.
     attrs_withheld: u32,
@@ -95,6 +97,7 @@ impl Node {
             revoked_attrs_until: Tick(0),
             acl: acl::xattr(inode, acl::ACCESS).cloned(),
             ownership: (inode.mode, inode.uid, inode.gid),
+            has_changed_hands: false,
             is_unleased: false,
             attrs_withheld: 0,
             changes_elsewhere: 0,
@@ -104,6 +107,11 @@ impl Node {
             pages: Pages::new(inode),
             users: Users::default(),
         }
+    }
+
+    fn has_the_owner_of(&self, inode: &Inode) -> bool {
+        let (mode, uid, gid) = self.ownership;
+        (uid, gid) == (inode.uid, inode.gid) && (mode ^ inode.mode) & 0o7000 == 0
     }
 
     fn recall_inode(&mut self, node: NodeId, recall: &mut Recall) {
@@ -239,6 +247,12 @@ impl Ledger {
         (node.0 > STAND_INS).then(|| self.node(self.id(node)?)).flatten()
     }
 
+    /// Whether the kernel's tests of ownership are sure to have used these attributes. It makes those
+    /// with what it remembers, however old, and may have ignored what it was told last.
+    pub fn knows_the_owner(&self, node: NodeId, inode: &Inode) -> bool {
+        self.nodes.get(&node).is_some_and(|it| !it.has_changed_hands && it.has_the_owner_of(inode))
+    }
+
     /// Enough of what the kernel was last told for it to do no harm if it is told again.
     pub fn as_last_told(&self, node: NodeId) -> Option<Inode> {
         let Node { kind, ownership: (mode, uid, gid), pages, .. } = self.nodes.get(&node)?;
@@ -344,6 +358,7 @@ impl Ledger {
         let is_old_or_twin = self.is_old_or_twin(node);
         let known = self.nodes.get_mut(&node).expect("it has an id");
         let acl = acl::xattr(inode, acl::ACCESS);
+        known.has_changed_hands |= !known.has_the_owner_of(inode);
         known.ownership = (inode.mode, inode.uid, inode.gid);
         known.is_unleased = valid_for.is_zero();
         if getattr {

@@ -1,6 +1,7 @@
 //! All that happens to the logged state without an edit. Each method says why a successor that
 //! replays the log, and so misses it, comes to no harm.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use baton_protocol::{BlockId, Id, SessionId, Watermark};
@@ -18,6 +19,16 @@ impl Context {
     /// Drops the completion records whose answers the client has. A successor only keeps more.
     pub fn advance_watermark(&mut self, session: SessionId, answered: &Watermark) {
         self.state.0.own.session(session).advance(answered, self.served);
+    }
+
+    /// Notes whose share the session counts against, unless it has one. A successor notes it again.
+    pub fn charge_session(&mut self, session: SessionId, credential: u64) {
+        self.state.0.own.session(session).credential.get_or_insert(credential);
+    }
+
+    /// Drops what is remembered for clients that can never come back. A successor only keeps more.
+    pub fn forget_revoked(&mut self, revoked: &BTreeSet<u64>) {
+        self.state.0.own.forget_revoked(revoked);
     }
 
     /// Drops dirty keys that are in pages now, as they were at `as_of`. A successor writes them again.

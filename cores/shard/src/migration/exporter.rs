@@ -30,6 +30,10 @@ const SHORT_BUNDLES: u32 = 2;
 /// The dirty bytes that fit in one message between shards, with room for the rest of a bundle.
 const BUNDLE_DIRTY_MAX: usize = 56 << 20;
 
+/// The same for sessions, holds and the rest of what is logged. Only capabilities come on top, and a
+/// message between shards has room for all that a shard can have of those.
+const BUNDLE_REST_MAX: usize = 192 << 20;
+
 enum Export {
     /// The importer has not answered yet.
     Offered(Offer),
@@ -121,7 +125,7 @@ impl Exporter {
             && self.moves.values().filter_map(Export::offer).all(|offer| offer.dir != dir)
         {
             self.moves.insert(to, Export::Offered(Offer { dir, made: cx.now() }));
-            cx.io.tell(to, Message::Offer { dir });
+            tell_offer(cx, dir, to);
             // Starts any read that the move needs while the offer is on its way.
             may_part_from_birthplace(cx, cache, dir);
         }
@@ -169,29 +173,40 @@ impl Exporter {
         let Offer { dir, made } = export.offer()?;
         let waited = cx.now() - made;
         if waited > cx.timing().offer_life() || !may_export(cx, cache, dir, to) {
-            self.moves.remove(&to);
-            cx.io.report(Event::MoveDropped { dir, to });
-            cx.io.tell(to, Message::Withdraw { dir });
+            self.drop_offer(cx, dir, to);
             return None;
         }
         let Export::Accepted(_, series) = export else {
-            cx.io.tell(to, Message::Offer { dir });
+            tell_offer(cx, dir, to);
             return None;
         };
         if !may_part_from_birthplace(cx, cache, dir) {
             return None;
         }
         let region = cx.state.ownership.region(dir);
-        if waited > cx.timing().precopy_limit()
-            || series.is_none() && cx.state.own.dirty.bytes_in(&region) <= light_bytes(cx)
-        {
-            return Some(region);
+        let is_due = waited > cx.timing().precopy_limit()
+            || series.is_none() && cx.state.own.dirty.bytes_in(&region) <= light_bytes(cx);
+        if !is_due {
+            let series = series.get_or_insert_with(|| {
+                self.series_begun += 1;
+                Series::new((cx.log.term, self.series_begun))
+            });
+            if !series.send_chunk(cx, to, &region) {
+                return None;
+            }
         }
-        let series = series.get_or_insert_with(|| {
-            self.series_begun += 1;
-            Series::new((cx.log.term, self.series_begun))
-        });
-        series.send_chunk(cx, to, &region).then_some(region)
+        // A move that is committed can only roll forward, so its bundle must be sure to arrive.
+        if cx.state.own.encoded_len_of(&region) > BUNDLE_REST_MAX {
+            self.drop_offer(cx, dir, to);
+            return None;
+        }
+        Some(region)
+    }
+
+    fn drop_offer(&mut self, cx: &mut Context, dir: Id, to: ShardId) {
+        self.moves.remove(&to);
+        cx.io.report(Event::MoveDropped { dir, to });
+        cx.io.tell(to, Message::Withdraw { dir });
     }
 
     /// The commit point: the shard stops serving the region, and the move can only roll forward.
@@ -295,6 +310,11 @@ impl Exporter {
             }
         }
     }
+}
+
+fn tell_offer(cx: &mut Context, dir: Id, to: ShardId) {
+    let records = cx.state.own.weight_of_sessions();
+    cx.io.tell(to, Message::Offer { dir, records });
 }
 
 fn may_export(cx: &Context, cache: &Cache, dir: Id, to: ShardId) -> bool {

@@ -93,6 +93,9 @@ impl Draft<'_> {
 
     pub fn set_attr(&mut self, id: Id, change: &AttrChange) -> Result<Written, Halt> {
         let mut inode = self.inode(id)?;
+        if !change.presumed.holds_for(&inode) {
+            return Err(Error::Raced.into());
+        }
         let mut written = Written::default();
         if let Some(size) = change.size {
             match inode.kind {

@@ -29,6 +29,8 @@ pub enum Message {
     },
     Offer {
         dir: Id,
+        /// What the exporter's sessions weigh. Every move carries them all.
+        records: usize,
     },
     Accept {
         dir: Id,

@@ -3,7 +3,7 @@
 use baton_protocol::{Error, Id, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Call, Step};
+use crate::state::{Call, Step, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -14,9 +14,13 @@ pub enum Phase {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TxnCommand {
+    pub txn: TxnId,
     pub coordinator: Id,
     pub call: Call,
+    pub credential: u64,
     pub part: u16,
+    /// The part changes nothing, so it does no harm if it is carried out twice, and needs no record.
+    pub only_checks: bool,
     pub answered: Watermark,
     pub phase: Phase,
 }
@@ -26,6 +30,7 @@ pub enum TxnMessage {
     Command(TxnCommand),
     /// With `goes_on`, the next part needs no command of its own.
     Prepared {
+        txn: TxnId,
         call: Call,
         part: u16,
         by: Id,
@@ -33,6 +38,7 @@ pub enum TxnMessage {
         goes_on: bool,
     },
     Finished {
+        txn: TxnId,
         call: Call,
         part: u16,
     },

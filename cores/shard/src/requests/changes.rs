@@ -33,6 +33,15 @@ impl Handler<'_> {
                 return Err(Wait::File(id).into());
             }
             Progress::New if admitted.request.is_withdrawn() => self.cx.may_change()?,
+            Progress::Hoarding
+                if self
+                    .clients
+                    .sessions
+                    .get(admitted.client)
+                    .is_some_and(|it| it.is_watermark_cut()) =>
+            {
+                return Err(Wait::Share.into());
+            }
             Progress::Hoarding => return Err(Error::TooLarge.into()),
             Progress::New
                 if u64::from(age) > SESSION_MEMORY.as_secs() / 2 && op.token().is_none() =>
@@ -41,7 +50,7 @@ impl Handler<'_> {
             }
             Progress::New => self.cx.may_change()?,
         }
-        if !self.clients.records.has_room(self.cx, admitted.owner(), &admitted.request) {
+        if !self.clients.records.has_room(self.cx, admitted.owner(), (call.seq, answered_below)) {
             return Err(Wait::Share.into());
         }
         let vouched = self.check_deadline(admitted);
@@ -75,6 +84,7 @@ impl Handler<'_> {
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });
+        self.cx.charge_session(call.session, admitted.rights.credential);
         if matches!(op, Op::Flush(_) | Op::SetAttr { change: AttrChange { size: Some(_), .. }, .. })
         {
             self.clients.sessions.contents_changed(self.cx, id);

@@ -39,7 +39,7 @@ impl Intake {
         let heard = cx.served();
         // Even a repeat of a request that is waiting shows that the holder is alive.
         if let Some(token) = request.op.token() {
-            clients.liveness.renew(cx, target, session, token, heard);
+            clients.liveness.renew(cx, target, (rights.credential, session), token, heard);
         }
         if !client.begin_request(&request, &mut cx.io) {
             return;

@@ -26,7 +26,12 @@ use crate::txn::Transactions;
 use crate::waiting::{Admitted, Halt, Wait};
 
 impl Admitted {
-    fn is_allowed(&self) -> Result<(), Error> {
+    fn is_allowed(&self, cx: &Context) -> Result<(), Error> {
+        // No honest session changes its credential, and no right may outlive the one that got it.
+        let hold = cx.state.own.holds.get(&(self.request.op.target(), self.session));
+        if hold.is_some_and(|hold| hold.credential != self.rights.credential) {
+            return Err(Error::Denied);
+        }
         match self.request.op.properties().needs {
             Needs::Admin if !self.rights.admin => Err(Error::Denied),
             Needs::Write if !self.rights.write => Err(Error::ReadOnly),
@@ -122,12 +127,12 @@ impl Handler<'_> {
             self.clients.liveness.renew(
                 self.cx,
                 op.target(),
-                admitted.session,
+                admitted.owner(),
                 token,
                 admitted.heard,
             );
         }
-        let answer = match admitted.is_allowed() {
+        let answer = match admitted.is_allowed(self.cx) {
             Err(error) => Err(error.into()),
             Ok(()) if op.is_change() => self.change(admitted),
             Ok(()) if is_refused => self.read_while_refused(admitted),
@@ -157,7 +162,7 @@ impl Handler<'_> {
         let hold = self.cx.state.own.holds.get(&(id, session));
         let is_open = !id.is_directory()
             && (hold.is_some_and(|hold| hold.grant.is_some())
-                || permit.is_some_and(|permit| key.verifies(permit, session, id)));
+                || permit.is_some_and(|permit| key.verifies(permit, admitted.owner(), id)));
         match self.draft().judge(op, who, is_open) {
             // This is how a change of names reports that its directory is gone.
             Err(Halt::Refuse(Error::Stale)) if op.changes_names() => Err(Error::NotFound.into()),

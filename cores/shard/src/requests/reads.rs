@@ -33,7 +33,7 @@ impl Handler<'_> {
             },
             Op::OpenForWriting { id } => {
                 self.judge(admitted)?;
-                Outcome::Permitted(self.cx.config.permit_key.sign(session, id))
+                Outcome::Permitted(self.cx.config.permit_key.sign(admitted.owner(), id))
             }
             Op::Sync { .. } => Outcome::Done,
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,

@@ -42,6 +42,8 @@ pub struct ClientSession {
     pub(super) window: FlowWindow,
     /// The last deadline that its present link has carried.
     pub(super) deadline: Option<Deadline>,
+    /// The shard has had no room for all of the client's last watermark.
+    is_watermark_cut: bool,
     /// Replies that wait for the log, each with the last edit that it depends on.
     pub(super) parked: Vec<((Keeper, Lsn), Reply)>,
     pub(super) early: EarlyReplies,
@@ -64,6 +66,7 @@ impl ClientSession {
             exported_to: Vec::new(),
             window: FlowWindow::default(),
             deadline: None,
+            is_watermark_cut: false,
             parked: Vec::new(),
             early: EarlyReplies::default(),
             requests: 0,
@@ -92,6 +95,15 @@ impl ClientSession {
             Some(_) if self.window.has(seq) => Ok(()),
             _ => Err(Error::Overdue),
         }
+    }
+
+    pub fn set_watermark_cut(&mut self, is_cut: bool) {
+        self.is_watermark_cut = is_cut;
+    }
+
+    /// If so, it is not the client's fault that its records pile up.
+    pub fn is_watermark_cut(&self) -> bool {
+        self.is_watermark_cut
     }
 
     pub fn name(&self) -> &str {

@@ -158,6 +158,13 @@ impl Sessions {
         }
     }
 
+    pub fn close_revoked(&mut self, cx: &mut Context, revoked: &BTreeSet<u64>) {
+        let all = self.all.values().filter(|it| revoked.contains(&it.rights.credential));
+        for session in Vec::from_iter(all.map(ClientSession::session)) {
+            self.close(cx, session);
+        }
+    }
+
     pub fn close_all(&mut self, cx: &mut Context) {
         for link in self.by_link.keys().copied().collect::<Vec<_>>() {
             cx.io.effects.push(Effect::Close(link));

@@ -1,21 +1,19 @@
-//! Each credential's share of the completion records.
+//! Each credential's share of the completion records, and of the watermarks' stragglers.
 //!
 //! One session's records are bounded, but sessions cost nothing to make and are remembered for an
 //! hour. So they are counted by credential now and then, which costs a request nothing.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::message::Request;
-use baton_protocol::{Holdings, SessionId, Watermark};
+use baton_protocol::{Error, Holdings, Seq, SessionId, Watermark};
 
 use super::Sessions;
 use crate::context::Context;
+use crate::state::{Call, FEW_RECORDS, STRAGGLERS_PER_RECORD};
 
-/// A session may always have this many records, and weighs as much as they do.
-const FEW: usize = 8;
-
-/// This many stragglers of a watermark weigh as much as a record.
-const STRAGGLERS_PER_RECORD: usize = 8;
+/// The most stragglers of all shards together, beyond the few that any session may have. Every move
+/// carries every watermark, so any one shard may come to have them all.
+const STRAGGLERS_MAX: usize = 1 << 22;
 
 /// As they were last counted.
 #[derive(Default)]
@@ -24,41 +22,113 @@ pub struct RecordShares {
     records: Holdings,
     /// What the sessions weigh.
     sessions: Holdings,
+    stragglers: Holdings,
+}
+
+/// For all credentials together.
+fn limit(cx: &Context) -> usize {
+    2 * cx.config.limits.records
+}
+
+fn beyond_the_few(watermark: &Watermark) -> usize {
+    watermark.stragglers.len().saturating_sub(Watermark::FEW_STRAGGLERS)
+}
+
+/// A session stays with its first credential. Otherwise a thief with two could keep one's share empty.
+fn payer(cx: &Context, (credential, session): (u64, SessionId)) -> u64 {
+    cx.state.own.sessions.get(&session).and_then(|it| it.credential).unwrap_or(credential)
+}
+
+/// Moves can bring a credential more than its share. That must not take the others' shares, so each
+/// counts only for as much as it could have taken here.
+fn within_shares(amounts: impl Iterator<Item = (usize, u64)>, limit: usize) -> Holdings {
+    let (mut amounts, mut holdings) = (Vec::from_iter(amounts), Holdings::default());
+    amounts.sort_unstable();
+    for (amount, credential) in amounts {
+        let free = limit.saturating_sub(holdings.total());
+        let share = limit.div_ceil(2).min(free.div_ceil(4) * 3).max(1);
+        holdings.take(credential, amount.min(share));
+    }
+    holdings
 }
 
 impl RecordShares {
     pub fn count(&mut self, cx: &mut Context, sessions: &Sessions) {
-        *self = RecordShares::default();
+        self.stragglers = Holdings::default();
         let mut counts = BTreeMap::<u64, (usize, usize)>::new();
         for (id, session) in &mut cx.clocks_mut().sessions {
             if session.credential.is_none() {
                 session.credential = sessions.of(*id).and_then(|client| client.credential());
             }
-            let (sessions, records) =
-                counts.entry(session.credential.unwrap_or_default()).or_default();
-            *sessions += FEW;
-            *records += session.completed.len();
-            *records += session.answered.stragglers.capacity() / STRAGGLERS_PER_RECORD;
+            let credential = session.credential.unwrap_or_default();
+            let (sessions, records) = counts.entry(credential).or_default();
+            *sessions += FEW_RECORDS;
+            *records += session.weight();
+            self.stragglers.take(credential, beyond_the_few(&session.answered));
         }
-        for (credential, (sessions, records)) in counts {
-            self.sessions.take(credential, sessions);
-            self.records.take(credential, records.max(sessions));
-        }
+        let each = || counts.iter().map(|(credential, counts)| (*counts, *credential));
+        self.sessions = within_shares(each().map(|((it, _), of)| (it, of)), limit(cx));
+        self.records = within_shares(each().map(|((a, b), of)| (a.max(b), of)), limit(cx));
     }
 
-    /// Whether there is room for the watermark. A long one is counted at once.
-    pub fn take_room_for(&mut self, cx: &Context, credential: u64, watermark: &Watermark) -> bool {
-        let weight = watermark.stragglers.len() / STRAGGLERS_PER_RECORD;
-        let has_room = self.records.has_room(credential, 2 * cx.config.limits.records);
-        if has_room && weight > FEW {
-            self.records.take(credential, weight);
+    /// Whether there is room for a move from a shard whose sessions weigh so much. Most sessions are
+    /// known to both, so this refuses no move between two shards that are within their own limits.
+    pub fn may_import(cx: &Context, records: usize) -> bool {
+        cx.state.own.weight_of_sessions().saturating_add(records) <= 2 * limit(cx)
+    }
+
+    /// Takes a client's watermark, or as much of it as there is room for among so many shards. Returns
+    /// whether that was all. A long one is counted at once.
+    pub fn take_watermark(
+        &mut self,
+        cx: &mut Context,
+        owner @ (_, session): (u64, SessionId),
+        watermark: &Watermark,
+        shards: usize,
+    ) -> Result<bool, Error> {
+        let (credential, known) = (payer(cx, owner), cx.state.own.sessions.get(&session));
+        let had = known.map_or(0, |it| it.answered.stragglers.len());
+        let free = had.max(Watermark::FEW_STRAGGLERS);
+        let growth = watermark.stragglers.len().saturating_sub(free);
+        let weight = watermark.stragglers.len().saturating_sub(had) / STRAGGLERS_PER_RECORD;
+        if !watermark.is_well_formed()
+            || weight > FEW_RECORDS && !self.records.has_room(credential, limit(cx))
+        {
+            return Err(Error::TooLarge);
         }
-        has_room || weight <= FEW
+        if !self.admits(cx, owner) {
+            return Ok(true);
+        }
+        let most = STRAGGLERS_MAX.min(limit(cx).saturating_mul(STRAGGLERS_PER_RECORD)) / shards;
+        let is_whole = growth == 0 || self.stragglers.has_room(credential, most);
+        if is_whole {
+            self.stragglers.take(credential, growth);
+            self.records.take(credential, weight);
+            cx.advance_watermark(session, watermark);
+        } else {
+            cx.advance_watermark(session, &watermark.cut_to(free));
+        }
+        cx.charge_session(session, credential);
+        Ok(is_whole)
+    }
+
+    /// Takes the watermark that has come with a command of the call's transaction. Returns whether a
+    /// part of that may be given a record.
+    pub fn hear_of(
+        &self,
+        cx: &mut Context,
+        (credential, call): (u64, Call),
+        answered: &Watermark,
+    ) -> bool {
+        if cx.state.own.sessions.contains_key(&call.session) {
+            cx.advance_watermark(call.session, answered);
+        }
+        self.has_room(cx, (credential, call.session), (call.seq, answered.floor()))
     }
 
     /// Whether the shard remembers the session, or has room to.
-    pub fn admits(&self, cx: &Context, credential: u64, session: SessionId) -> bool {
-        self.sessions.has_room(credential, 2 * cx.config.limits.records)
+    fn admits(&self, cx: &Context, (credential, session): (u64, SessionId)) -> bool {
+        self.sessions.has_room(credential, limit(cx))
             || cx.state.own.sessions.contains_key(&session)
     }
 
@@ -67,17 +137,18 @@ impl RecordShares {
     pub fn has_room(
         &self,
         cx: &Context,
-        (credential, session): (u64, SessionId),
-        &Request { seq, answered_below, .. }: &Request,
+        owner @ (_, session): (u64, SessionId),
+        (seq, answered_below): (Seq, Seq),
     ) -> bool {
-        if self.records.has_room(credential, 2 * cx.config.limits.records) {
+        if self.records.has_room(payer(cx, owner), limit(cx)) {
             return true;
         }
         let Some(known) = cx.state.own.sessions.get(&session) else {
-            return self.admits(cx, credential, session);
+            return self.admits(cx, owner);
         };
-        known.completed.len() < FEW
+        let oldest = known.completed.keys().next().map(|(oldest, _)| *oldest);
+        known.completed.len() < FEW_RECORDS
             || seq <= answered_below
-            || known.completed.keys().next().is_some_and(|(oldest, _)| *oldest < answered_below)
+            || oldest.is_some_and(|oldest| oldest < answered_below)
     }
 }

@@ -1,16 +1,22 @@
 //! Exactly once: what a shard remembers of each session's changes, until the client has its answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_protocol::codec::encoded_len;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error, Id, Outcome, Region, Seq, SessionId, Timestamp, Watermark};
 use serde::{Deserialize, Serialize};
 
-use super::{ServiceTime, SubtreeState};
+use super::{ServiceTime, SubtreeState, TxnId};
 
 /// A client that keeps to [`Watermark::LAG_MAX`] is never refused for this.
 const RECORDS_MAX: u64 = 8 * Watermark::LAG_MAX;
+
+/// A session may always have this many records, and weighs as much as they do.
+pub const FEW_RECORDS: usize = 8;
+/// This many stragglers of a watermark weigh as much as a record.
+pub const STRAGGLERS_PER_RECORD: usize = 8;
 
 /// Names one change that one client has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,7 +26,7 @@ pub struct Call {
 }
 
 /// Which share of a call a completion record is for: the whole, or one part of its transaction.
-pub type Part = Option<u16>;
+pub type Part = Option<(TxnId, u16)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Completion {
@@ -36,8 +42,10 @@ pub struct Session {
     pub heard: ServiceTime,
     /// When an operator last ordered its eviction. Each of its new links is told.
     pub evicted: Option<Timestamp>,
-    /// Whose share its records count against. It is not logged, and is noted soon after they are made.
+    /// Whose share its records count against. It is not logged, and is noted as they are made.
     pub credential: Option<u64>,
+    /// Some part of one of its transactions has been given a record.
+    pub has_had_parts: bool,
 }
 
 /// What is known of a call here.
@@ -72,10 +80,24 @@ impl Session {
         Session { completed: leaving.collect(), answered: self.answered.clone(), ..*self }
     }
 
+    /// No less than the encoding of what [`Session::split_off`] would take out, with its session's id.
+    pub fn encoded_len_of(&self, region: &Region) -> usize {
+        const OTHER_FIELDS_MAX: usize = 64;
+        let leaving = self.completed.iter().filter(|(_, done)| region.contains(&done.id));
+        let records: usize = leaving.map(|record| encoded_len(&record)).sum();
+        records + encoded_len(&self.answered) + OTHER_FIELDS_MAX
+    }
+
+    /// Its records, and its stragglers counted as records.
+    pub fn weight(&self) -> usize {
+        self.completed.len() + self.answered.stragglers.len() / STRAGGLERS_PER_RECORD
+    }
+
     pub fn absorb(&mut self, arriving: Session) {
         self.advance(&arriving.answered, arriving.heard);
         self.evicted = self.evicted.max(arriving.evicted);
         self.credential = self.credential.or(arriving.credential);
+        self.has_had_parts |= arriving.has_had_parts;
         self.completed.extend(arriving.completed);
         self.free_records();
     }
@@ -86,9 +108,28 @@ impl SubtreeState {
         self.sessions.entry(id).or_default()
     }
 
-    /// Which of the session's calls its client is known to have had answers to.
+    /// Some of the session's calls that its client is known to have had answers to. It is short
+    /// whatever the client has said, and leaves out none unless there are many stragglers.
     pub fn watermark(&self, id: SessionId) -> Watermark {
-        self.sessions.get(&id).map(|it| it.answered.clone()).unwrap_or_default()
+        let session = self.sessions.get(&id);
+        session.map(|it| it.answered.cut_to(Watermark::FEW_STRAGGLERS)).unwrap_or_default()
+    }
+
+    /// What all the sessions weigh, in records.
+    pub fn weight_of_sessions(&self) -> usize {
+        self.sessions.values().map(|session| session.weight().max(FEW_RECORDS)).sum()
+    }
+
+    /// Nothing more can come from the sessions of these credentials, but a stray command of one of
+    /// their transactions can. So those that it could be for are kept, with every call answered.
+    pub fn forget_revoked(&mut self, revoked: &BTreeSet<u64>) {
+        self.sessions.retain(|_, session| {
+            let is_revoked = session.credential.is_some_and(|it| revoked.contains(&it));
+            if is_revoked {
+                session.advance(&Watermark::at(Seq(u64::MAX)), session.heard);
+            }
+            !is_revoked || session.has_had_parts
+        });
     }
 
     /// `answered_below` is the watermark that came with the call.

@@ -20,6 +20,8 @@ pub struct Hold {
     pub locks: Vec<Lock>,
     /// Blocks with lower numbers can no longer be committed.
     pub next_block: u64,
+    /// A bit for each inode number of its delegation that has been used.
+    pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
     /// The hold is honoured no more. It loses its grant as soon as the shard may change things, and
@@ -37,6 +39,7 @@ impl Hold {
             grant: None,
             locks: Vec::new(),
             next_block: 0,
+            used_inos: Vec::new(),
             heard: ServiceTime::default(),
             is_evicted: false,
             truncated_to: None,
@@ -44,7 +47,7 @@ impl Hold {
     }
 
     pub(super) fn without_locks(&self) -> Hold {
-        Hold { locks: Vec::new(), ..*self }
+        Hold { locks: Vec::new(), used_inos: self.used_inos.clone(), ..*self }
     }
 
     pub fn renew(&mut self, heard: ServiceTime) {
@@ -111,6 +114,18 @@ impl Hold {
 
     pub fn allow_async_creates(&mut self, delegation: Delegation) {
         self.grant = Some(Grant { size: 0, buffer: true, delegation: Some(delegation) });
+        self.used_inos.clear();
+    }
+
+    /// Whether the inode number with this place in the delegation has been used.
+    pub fn has_used(&self, index: u16) -> bool {
+        self.used_inos.get(usize::from(index / 8)).is_some_and(|it| it >> (index % 8) & 1 == 1)
+    }
+
+    pub(super) fn mark_used(&mut self, index: u16) {
+        let byte = usize::from(index / 8);
+        self.used_inos.resize(self.used_inos.len().max(byte + 1), 0);
+        self.used_inos[byte] |= 1 << (index % 8);
     }
 }
 

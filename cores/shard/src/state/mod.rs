@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_protocol::codec::encoded_len;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{
     BlockId, Id, Lock, MoveId, Region, Seq, SessionId, ShardId, Tick, Timestamp, Watermark,
@@ -28,7 +29,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::backlog::{Backlog, BlockCheck, Cut, Layers};
-pub use self::completions::{Call, Completion, Progress, SESSION_MEMORY};
+pub use self::completions::{
+    Call, Completion, FEW_RECORDS, Progress, SESSION_MEMORY, STRAGGLERS_PER_RECORD,
+};
 use self::completions::{Part, Session};
 pub use self::dirty::Dirty;
 pub use self::hold::Hold;
@@ -38,7 +41,7 @@ use self::precopy::PrecopyBuffer;
 pub use self::precopy::PrecopyCursor;
 use self::terms::Terms;
 pub use self::terms::{NUMBERS_AT_RISK, WitnessPair};
-pub use self::txn::{Intent, Step, Transaction};
+pub use self::txn::{Intent, Step, Transaction, TxnId};
 pub use self::undo::Undo;
 use crate::format::{Key, Stored, are_counts};
 
@@ -129,6 +132,12 @@ pub enum Edit {
         session: SessionId,
         lock: Lock,
     },
+    /// The inode number with this place in the session's delegation of `id` has been used.
+    InoUsed {
+        id: Id,
+        session: SessionId,
+        index: u16,
+    },
 }
 
 impl Edit {
@@ -140,6 +149,7 @@ impl Edit {
             | Edit::Hold { .. }
             | Edit::NextBlock { .. }
             | Edit::Lock { .. }
+            | Edit::InoUsed { .. }
             | Edit::Completed { .. }
             | Edit::Orphan { .. }
             | Edit::Backlog { .. }
@@ -272,6 +282,9 @@ impl State {
             Edit::NextBlock { id, session, number } => {
                 own.holds.entry((id, session)).and_modify(|hold| hold.next_block = number);
             }
+            Edit::InoUsed { id, session, index } => {
+                own.holds.entry((id, session)).and_modify(|hold| hold.mark_used(index));
+            }
             Edit::Evict(session, ordered) => {
                 let record = own.session(session);
                 (record.evicted, record.heard) = (Some(ordered), now);
@@ -280,6 +293,7 @@ impl State {
             }
             Edit::Completed { call, part, answered_below, record } => {
                 let session = own.session(call.session);
+                session.has_had_parts |= part.is_some();
                 session.completed.insert((call.seq, part), record);
                 session.advance(&Watermark::at(answered_below), now);
             }
@@ -396,6 +410,17 @@ impl SubtreeState {
     pub fn bytes(&self) -> usize {
         let records = self.sessions.values().map(|session| session.completed.len()).sum::<usize>();
         self.dirty.bytes() + 64 * (records + self.holds.len() + self.orphans.len())
+    }
+
+    /// The most that a move of the region would carry besides dirty keys. Clients decide much of it.
+    pub fn encoded_len_of(&self, region: &Region) -> usize {
+        let sessions = self.sessions.values().map(|session| session.encoded_len_of(region));
+        let holds = self.holds.iter().filter(|((id, _), _)| region.contains(id));
+        let orphans = self.orphans.iter().filter(|(id, _)| region.contains(id));
+        sessions.sum::<usize>()
+            + holds.map(|hold| encoded_len(&hold)).sum::<usize>()
+            + orphans.map(|orphan| encoded_len(&orphan)).sum::<usize>()
+            + encoded_len(&(&self.backlogs, &self.transactions, &self.intents))
     }
 
     /// Renewals are not logged, so after a replay every one of these clocks must start afresh.

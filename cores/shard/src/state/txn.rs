@@ -7,8 +7,16 @@ use baton_protocol::permission::{Identities, Need};
 use baton_protocol::{Entry, Error, Id, Name};
 use serde::{Deserialize, Serialize};
 
+/// Names one transaction for ever. Its call does not, since a client can give two calls one number.
+/// So its coordinator draws this from among its inode numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TxnId(pub u64);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
+    pub txn: TxnId,
+    /// Whose share the records of its parts count against.
+    pub credential: u64,
     /// The steps to take on each id, in the order in which they are prepared.
     pub parts: Vec<(Id, Vec<Step>)>,
     /// `None` until every part is prepared, or one has refused.
@@ -18,6 +26,7 @@ pub struct Transaction {
 /// A prepared part of a transaction. It hides what its steps will change until the verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
+    pub txn: TxnId,
     pub steps: Vec<Step>,
     /// The id whose owner coordinates the transaction.
     pub coordinator: Id,

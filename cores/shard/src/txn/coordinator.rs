@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_protocol::{Error, Id, Outcome, Region, Tick, Watermark};
+use baton_protocol::{Error, Id, Ino, Outcome, Region, Tick, Watermark};
 
 use super::mailbox::Mailbox;
 use crate::context::Context;
@@ -13,7 +13,7 @@ use crate::namespace::Plan;
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::routing::Routing;
 use crate::shared_map::SharedMap;
-use crate::state::{Call, Completion, Edit, ServiceTime, Step, Transaction};
+use crate::state::{Call, Completion, Edit, ServiceTime, Step, Transaction, TxnId};
 use crate::waiting::Wait;
 
 /// A command to prepare brings so many of the next parts, in case the same shard owns them.
@@ -57,9 +57,12 @@ impl Coordinator {
         cx: &mut Context,
         mailbox: &mut Mailbox,
         (id, call): (Id, Call),
+        credential: u64,
         parts: Vec<(Id, Vec<Step>)>,
     ) {
-        let transaction = Transaction { parts, verdict: None };
+        cx.draw_inos(1);
+        let txn = TxnId(Ino::drawn(cx.config.id, cx.state.inos_drawn).0);
+        let transaction = Transaction { txn, credential, parts, verdict: None };
         cx.log(Edit::Transaction { id, call, transaction: Some(transaction) });
         self.send_commands(cx, mailbox, (id, call));
     }
@@ -116,7 +119,8 @@ impl Coordinator {
         mailbox: &mut Mailbox,
         (coordinator, call): (Id, Call),
     ) {
-        let Transaction { parts, verdict } = &cx.state.own.transactions[&(coordinator, call)];
+        let &Transaction { txn, credential, ref parts, verdict } =
+            &cx.state.own.transactions[&(coordinator, call)];
         let round = self.rounds.entry((coordinator, call)).or_insert_with(|| Round::new(cx));
         round.resend_at = cx.now() + cx.timing().txn_resend();
         let pending = (0..).zip(parts).filter(|(part, _)| !round.acknowledged.contains(part));
@@ -128,7 +132,17 @@ impl Coordinator {
                 Some(Err(_)) => Phase::Abort,
             };
             let answered = cx.state.own.watermark(call.session);
-            let command = TxnCommand { coordinator, call, part, answered, phase };
+            let only_checks = steps.iter().all(|step| step.ends(*id).is_none());
+            let command = TxnCommand {
+                txn,
+                coordinator,
+                call,
+                credential,
+                part,
+                only_checks,
+                answered,
+                phase,
+            };
             mailbox.post(cx, cx.txn_barrier(), *id, TxnMessage::Command(command));
         }
     }
@@ -139,15 +153,24 @@ impl Coordinator {
         cx: &mut Context,
         mailbox: &mut Mailbox,
         key @ (id, call): (Id, Call),
-        (part, by): (u16, Id),
+        (txn, part, by): (TxnId, u16, Id),
         vote: Result<(), Error>,
         goes_on: bool,
     ) {
-        let Some(transaction) = cx.state.own.transactions.get(&key) else {
+        let Some(transaction) = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn)
+        else {
             // Only a stray command can have prepared a part of a transaction that is over.
             if vote.is_ok() {
-                let (answered, phase) = (Watermark::default(), Phase::Abort);
-                let abort = TxnCommand { coordinator: id, call, part, answered, phase };
+                let abort = TxnCommand {
+                    txn,
+                    coordinator: id,
+                    call,
+                    credential: 0,
+                    part,
+                    only_checks: true,
+                    answered: Watermark::default(),
+                    phase: Phase::Abort,
+                };
                 mailbox.post(cx, cx.log.latest, by, TxnMessage::Command(abort));
             }
             return;
@@ -167,9 +190,16 @@ impl Coordinator {
 
     /// A part has carried out the verdict. The client hears only after the last, so its watermark
     /// cannot pass a part that is unfinished.
-    pub fn finished(&mut self, cx: &mut Context, key @ (id, call): (Id, Call), part: u16) {
-        let transaction = cx.state.own.transactions.get(&key);
-        let Some(&Transaction { ref parts, verdict: Some(verdict) }) = transaction else { return };
+    pub fn finished(
+        &mut self,
+        cx: &mut Context,
+        key @ (id, call): (Id, Call),
+        (txn, part): (TxnId, u16),
+    ) {
+        let transaction = cx.state.own.transactions.get(&key).filter(|it| it.txn == txn);
+        let Some(&Transaction { ref parts, verdict: Some(verdict), .. }) = transaction else {
+            return;
+        };
         let round = self.rounds.entry(key).or_insert_with(|| Round::new(cx));
         if !round.acknowledged.insert(part) || round.acknowledged.len() != parts.len() {
             return;
@@ -222,22 +252,23 @@ mod tests {
             std::iter::from_fn(|| mailbox.next_local()).map(command).collect()
         };
         let plan = [(Id::ROOT, Vec::new()), (directory(), Vec::new())].into();
-        coordinator.begin(&mut cx, &mut mailbox, key, plan);
+        coordinator.begin(&mut cx, &mut mailbox, key, 0, plan);
+        let txn = cx.state.own.transactions[&key].txn;
         assert_eq!(commands(&mut mailbox), [(0, false)]);
-        coordinator.prepared(&mut cx, &mut mailbox, key, (0, Id::ROOT), Ok(()), false);
+        coordinator.prepared(&mut cx, &mut mailbox, key, (txn, 0, Id::ROOT), Ok(()), false);
         assert_eq!(commands(&mut mailbox), [(1, false)]);
         coordinator.prepared(
             &mut cx,
             &mut mailbox,
             key,
-            (1, directory()),
+            (txn, 1, directory()),
             Err(Error::Raced),
             false,
         );
         assert_eq!(commands(&mut mailbox), [(0, true), (1, true)]);
 
         for (part, left) in [(0, 1), (0, 1), (1, 0)] {
-            coordinator.finished(&mut cx, key, part);
+            coordinator.finished(&mut cx, key, (txn, part));
             coordinator.check_invariants(&cx);
             assert_eq!(cx.state.own.transactions.len(), left);
         }

@@ -30,7 +30,7 @@ use crate::namespace::{Plan, trial};
 use crate::peer::TxnMessage;
 use crate::routing::Routing;
 use crate::sessions::Sessions;
-use crate::state::Call;
+use crate::state::TxnId;
 use crate::storage::Cache;
 use crate::waiting::{Admitted, Wait};
 
@@ -51,10 +51,17 @@ impl Transactions {
         let (call, request) = (admitted.call(), &admitted.request);
         self.coordinator.charge((request.op.target(), call), admitted.rights.credential, &plan)?;
         cx.advance_watermark(call.session, &Watermark::at(request.answered_below.min(call.seq)));
+        cx.charge_session(call.session, admitted.rights.credential);
         // A client that may act as root could as well remove whatever it hides.
         let trial = admitted.rights.confined_to.as_ref().and_then(|_| trial(&request.op, &plan));
         let parts = trial.into_iter().chain(plan).collect();
-        self.coordinator.begin(cx, &mut self.mailbox, (request.op.target(), call), parts);
+        self.coordinator.begin(
+            cx,
+            &mut self.mailbox,
+            (request.op.target(), call),
+            admitted.rights.credential,
+            parts,
+        );
         Ok(())
     }
 
@@ -70,7 +77,7 @@ impl Transactions {
         match message {
             _ if !cx.owns(to) => self.mailbox.forward(cx, routing, to, message, hops),
             TxnMessage::Command(command) => self.participant.take_command(cx, to, command),
-            TxnMessage::Prepared { call, part, by, vote, goes_on } => {
+            TxnMessage::Prepared { txn, call, part, by, vote, goes_on } => {
                 // The votes may have taken longer than the client's write lease. If it is alive and
                 // merely has not followed a move or a takeover yet, it will try again.
                 let is_abandoned = cx.state.own.transactions.contains_key(&(to, call))
@@ -83,12 +90,14 @@ impl Transactions {
                     cx,
                     &mut self.mailbox,
                     (to, call),
-                    (part, by),
+                    (txn, part, by),
                     vote,
                     goes_on,
                 );
             }
-            TxnMessage::Finished { call, part } => self.coordinator.finished(cx, (to, call), part),
+            TxnMessage::Finished { txn, call, part } => {
+                self.coordinator.finished(cx, (to, call), (txn, part))
+            }
         }
     }
 
@@ -115,7 +124,7 @@ impl Transactions {
         cx: &mut Context,
         around: (&Cache, &Routing),
         clients: &mut Clients,
-        part: (Call, u16),
+        part: (TxnId, u16),
     ) -> Result<(), Wait> {
         self.participant.participate(cx, around, clients, &mut self.mailbox, part)
     }

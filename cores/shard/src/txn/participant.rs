@@ -14,7 +14,7 @@ use crate::namespace::{Change, Draft};
 use crate::peer::{Phase, TxnCommand, TxnMessage};
 use crate::quarantine::{Action, Task};
 use crate::routing::Routing;
-use crate::state::{Call, Completion, Edit, Intent, Progress, Step};
+use crate::state::{Call, Completion, Edit, Intent, Progress, Step, TxnId};
 use crate::storage::Cache;
 use crate::waiting::{Halt, Wait, Work};
 
@@ -23,8 +23,8 @@ const COMMANDS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Participant {
-    /// The commands that are being carried out, by call and part, each with the id that it is for.
-    commands: BTreeMap<(Call, u16), (Id, TxnCommand)>,
+    /// The commands that are being carried out, by transaction and part, each with the id that it is for.
+    commands: BTreeMap<(TxnId, u16), (Id, TxnCommand)>,
     /// The intents that the last round of repeated votes saw too.
     lingering: BTreeSet<(Id, Call)>,
 }
@@ -32,7 +32,7 @@ pub struct Participant {
 impl Participant {
     /// Queues a command for [`Participant::participate`]. A verdict replaces a command to prepare.
     pub fn take_command(&mut self, cx: &mut Context, id: Id, command: TxnCommand) {
-        let (key, has_room) = ((command.call, command.part), self.commands.len() < COMMANDS_MAX);
+        let (key, has_room) = ((command.txn, command.part), self.commands.len() < COMMANDS_MAX);
         match self.commands.get_mut(&key) {
             Some(_) if matches!(command.phase, Phase::Prepare { .. }) => {}
             Some(waiting) => *waiting = (id, command),
@@ -51,22 +51,28 @@ impl Participant {
         (cache, routing): (&Cache, &Routing),
         clients: &mut Clients,
         mailbox: &mut Mailbox,
-        (call, part): (Call, u16),
+        (txn, part): (TxnId, u16),
     ) -> Result<(), Wait> {
-        let Some((id, command)) = self.commands.get(&(call, part)).cloned() else {
+        let Some((id, command)) = self.commands.get(&(txn, part)).cloned() else {
             return Ok(());
         };
         if cx.owns(id) {
-            cx.advance_watermark(call.session, &command.answered);
+            let call = command.call;
+            let has_room =
+                clients.records.hear_of(cx, (command.credential, call), &command.answered);
             // A client can raise its watermark too soon. That must neither strand an intent, nor
             // leave the coordinator without a vote.
-            let progress = cx.state.own.progress(call, Some(part), call.seq);
+            let progress = cx.state.own.progress(call, Some((txn, part)), call.seq);
             let is_over =
                 !matches!(progress, Progress::New) && intent_of(cx, id, &command).is_none();
-            let vote = |vote, goes_on| TxnMessage::Prepared { call, part, by: id, vote, goes_on };
+            let vote =
+                |vote, goes_on| TxnMessage::Prepared { txn, call, part, by: id, vote, goes_on };
             let txn_message = match &command.phase {
                 Phase::Prepare { .. } if is_over => vote(Err(Error::Forgotten), false),
-                _ if is_over => TxnMessage::Finished { call, part },
+                _ if is_over => TxnMessage::Finished { txn, call, part },
+                Phase::Prepare { .. } if !has_room && intent_of(cx, id, &command).is_none() => {
+                    vote(Err(Error::Raced), false)
+                }
                 Phase::Prepare { steps, .. } if lets_settle(cx, routing, (id, call), steps) => {
                     return Err(Wait::File(id));
                 }
@@ -82,20 +88,21 @@ impl Participant {
                         Err(Halt::Wait(wait)) => return Err(wait),
                     }
                 }
-                Phase::Commit | Phase::Abort => match self.finish(cx, cache, clients, id, &command)
-                {
-                    Ok(()) => TxnMessage::Finished { call, part },
-                    // Only damage or the quarantine can refuse now, and the verdict stands until that ends.
-                    Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
-                    Err(Halt::Wait(wait)) => return Err(wait),
-                },
+                Phase::Commit | Phase::Abort => {
+                    match self.finish(cx, cache, clients, (id, &command), has_room) {
+                        Ok(()) => TxnMessage::Finished { txn, call, part },
+                        // Only damage or the quarantine can refuse now, and the verdict stands until that ends.
+                        Err(Halt::Refuse(_)) => return Err(Wait::File(id)),
+                        Err(Halt::Wait(wait)) => return Err(wait),
+                    }
+                }
             };
             mailbox.post(cx, cx.log.latest, command.coordinator, txn_message);
         } else {
             // The command may have come from this shard itself, and then nothing behind it is durable yet.
             mailbox.post(cx, cx.log.latest, id, TxnMessage::Command(command));
         }
-        self.commands.remove(&(call, part));
+        self.commands.remove(&(txn, part));
         Ok(())
     }
 
@@ -114,10 +121,10 @@ impl Participant {
         cx: &mut Context,
         cache: &Cache,
         clients: &mut Clients,
-        id: Id,
-        command: &TxnCommand,
+        (id, command): (Id, &TxnCommand),
+        has_room: bool,
     ) -> Result<(), Halt> {
-        let (call, part, answered_below) = (command.call, command.part, command.answered.floor());
+        let (call, answered_below) = (command.call, command.answered.floor());
         cx.quarantine.begin(Task::for_call(Action::Finish, id, call))?;
         cx.may_change()?;
         let mut draft = Draft::of(cx, cache);
@@ -126,12 +133,20 @@ impl Participant {
         if command.phase == Phase::Commit {
             intent.iter().flat_map(|it| &it.steps).try_for_each(|step| draft.step(id, step))?;
         }
-        // A record is made even for a part that was never prepared: a stray command to prepare it may yet arrive.
-        let record = Completion { id, outcome: Ok(Outcome::Done) };
         let mut change = draft.change;
         change.edits.extend(intent.map(|_| Edit::Intent { id, call, intent: None }));
-        change.edits.push(Edit::Completed { call, part: Some(part), answered_below, record });
+        // A stray command to prepare a part may yet arrive. That must not have it committed twice. If
+        // it was never prepared, the record only saves the wait for another abort.
+        let is_recorded = !command.only_checks && (intent.is_some() || has_room);
+        if is_recorded {
+            let part = Some((command.txn, command.part));
+            let record = Completion { id, outcome: Ok(Outcome::Done) };
+            change.edits.push(Edit::Completed { call, part, answered_below, record });
+        }
         clients.revoke_and_log(cx, change, call.session, |_| None)?;
+        if is_recorded {
+            cx.charge_session(call.session, command.credential);
+        }
         self.lingering.remove(&(id, call));
         if command.phase == Phase::Abort && cx.owns(command.coordinator) {
             cx.raise_read_barrier();
@@ -154,11 +169,11 @@ impl Participant {
     /// Any client can have any directory held still, by saying that it lies above its own. So such an
     /// intent takes back its consent if it has lingered, and a change is waiting for the directory.
     pub fn repeat_votes(&mut self, cx: &Context, clients: &Clients, mailbox: &mut Mailbox) {
-        for (&(by, call), &Intent { coordinator, part, ref steps }) in &cx.state.own.intents {
+        for (&(by, call), &Intent { txn, coordinator, part, ref steps }) in &cx.state.own.intents {
             if !self.lingering.insert((by, call)) {
                 let gives_way = is_in_the_way(cx, clients, by, steps);
                 let vote = if gives_way { Err(Error::Raced) } else { Ok(()) };
-                let vote = TxnMessage::Prepared { call, part, by, vote, goes_on: false };
+                let vote = TxnMessage::Prepared { txn, call, part, by, vote, goes_on: false };
                 mailbox.post(cx, cx.txn_barrier(), coordinator, vote);
             }
         }
@@ -182,7 +197,8 @@ pub fn refusal_of_verdicts(cx: &Context, routing: &Routing, id: Id) -> Option<St
 
 /// A trial has the id of a later part, whose intent it must leave alone.
 fn intent_of<'a>(cx: &'a Context, id: Id, command: &TxnCommand) -> Option<&'a Intent> {
-    cx.state.own.intents.get(&(id, command.call)).filter(|it| it.part == command.part)
+    let intent = cx.state.own.intents.get(&(id, command.call));
+    intent.filter(|it| (it.txn, it.part) == (command.txn, command.part))
 }
 
 /// Whether the steps hold still a directory for which a change is waiting.
@@ -215,9 +231,12 @@ fn prepare(
     steps: &[Step],
 ) -> Result<(), Halt> {
     cx.quarantine.begin(Task::for_call(Action::Prepare, id, command.call))?;
-    let TxnCommand { coordinator, call, part, .. } = *command;
-    if cx.state.own.intents.contains_key(&(id, call)) {
-        return Ok(());
+    let TxnCommand { txn, coordinator, call, part, .. } = *command;
+    match cx.state.own.intents.get(&(id, call)) {
+        Some(intent) if intent.txn == txn => return Ok(()),
+        // Another transaction has the same call. Its intent says nothing about these steps.
+        Some(_) => return Err(Error::Raced.into()),
+        None => {}
     }
     cx.may_change()?;
     // Any number may hold a directory still at once, so they could keep a change of it waiting for ever.
@@ -241,7 +260,7 @@ fn prepare(
     ends.retain(|cap| !matches!(cap, Cap::Times(_)));
     // A recall can take a write lease, and the earlier parts' intents would stay all that time.
     clients.recall_directories(cx, &ends, call.session).map_err(|_| Error::Delegated)?;
-    let intent = Intent { steps: steps.to_vec(), coordinator, part };
+    let intent = Intent { txn, steps: steps.to_vec(), coordinator, part };
     let edits = vec![Edit::Intent { id, call, intent: Some(intent) }];
     Ok(clients.commit(cx, Change { edits, ends, ..Change::default() }, call.session, |_| None)?)
 }

@@ -8,7 +8,7 @@ use baton_protocol::{
 use crate::context::Context;
 use crate::format::Key;
 use crate::namespace::Draft;
-use crate::state::Hold;
+use crate::state::{Edit, Hold};
 use crate::waiting::Halt;
 
 impl Draft<'_> {
@@ -39,9 +39,11 @@ impl Draft<'_> {
         token: Token,
     ) -> Result<(Entry, Option<Grant>), Halt> {
         let AsyncCreate { dir, ref name, ref new, ino, at, write, .. } = *create;
-        let delegation = self.hold(dir, session, create.token)?.delegation();
-        let delegation =
-            delegation.filter(|it| dir.is_directory() && it.has(ino)).ok_or(Error::Invalid)?;
+        let hold = self.hold(dir, session, create.token)?;
+        let delegation = hold.delegation().filter(|_| dir.is_directory()).ok_or(Error::Invalid)?;
+        // A file that has had the number may be gone by now, or be on its way to being freed.
+        let index = delegation.index_of(ino).filter(|it| !hold.has_used(*it));
+        let index = index.ok_or(Error::Invalid)?;
         let is_plain = new.kind == Kind::File || new.kind == Kind::Symlink && !write;
         if !is_plain || self.get::<Inode>(dir, Key::inode(dir.file(ino)))?.is_some() {
             return Err(Error::Invalid.into());
@@ -49,6 +51,7 @@ impl Draft<'_> {
         // The file's creator has shown these times already.
         self.wall = at;
         let entry = self.create(dir, name, new, ino)?;
+        self.change.edits.push(Edit::InoUsed { id: dir, session, index });
         let mut hold = Hold::new(token);
         if write {
             hold.allow(0, true);

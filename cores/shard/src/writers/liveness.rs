@@ -72,13 +72,12 @@ impl Liveness {
         &mut self,
         cx: &mut Context,
         id: Id,
-        session: SessionId,
+        (credential, session): (u64, SessionId),
         token: Token,
         served: ServiceTime,
     ) {
-        if let Some(hold) =
-            cx.clocks_mut().holds.get_mut(&(id, session)).filter(|it| it.token == token)
-        {
+        let hold = cx.clocks_mut().holds.get_mut(&(id, session));
+        if let Some(hold) = hold.filter(|it| (it.token, it.credential) == (token, credential)) {
             hold.renew(served);
         }
     }
@@ -95,6 +94,7 @@ impl Liveness {
         for key @ (_, session) in holds {
             if let Some(client) = sessions.of(*session).filter(|it| it.is_crowded())
                 && let Some(hold) = cx.clocks_mut().holds.get_mut(key)
+                && client.credential() == Some(hold.credential)
                 && served.since(hold.heard) > age
             {
                 hold.renew(client.heard());
@@ -224,7 +224,7 @@ mod tests {
 
         for (token, has_expired) in [(Token(2), true), (Token(1), false)] {
             let served = cx.served();
-            liveness.renew(&mut cx, id, WRITER, token, served);
+            liveness.renew(&mut cx, id, (0, WRITER), token, served);
             assert_eq!(liveness.has_expired(&cx, id, WRITER), has_expired);
         }
     }

@@ -4,6 +4,7 @@ mod budget;
 mod checkpoints;
 mod damage;
 mod flow;
+mod forgeries;
 mod handoff;
 mod hostile;
 mod leases;

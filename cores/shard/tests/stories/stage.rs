@@ -40,6 +40,8 @@ pub struct Stage {
     pub behind: Vec<Client>,
     /// The first message of each kind that one shard has sent to another.
     pub overheard: BTreeMap<&'static str, PeerMessage>,
+    /// The length of the longest of each kind, and of all together.
+    pub peer_bytes: BTreeMap<&'static str, (usize, usize)>,
     pub limits: Limits,
     /// Any other client has all of them.
     pub rights: BTreeMap<Client, Rights>,
@@ -136,6 +138,9 @@ impl Stage {
             }
             Effect::Peer { to, message } => {
                 self.overheard.entry(message.kind()).or_insert_with(|| message.clone());
+                let (longest, all) = self.peer_bytes.entry(message.kind()).or_default();
+                let bytes = codec::encoded_len(&message);
+                (*longest, *all) = (bytes.max(*longest), *all + bytes);
                 let host = self.starts.iter().rposition(|(id, _)| *id == to);
                 let host = host.filter(|_| self.losing != Some(message.kind()));
                 let input = Input::Peer { from: self.starts[at].0, message };
@@ -211,6 +216,10 @@ impl Stage {
 
     pub fn check_invariants(&self, at: usize) {
         self.starts[at].1.check_invariants();
+    }
+
+    pub fn revoke(&mut self, at: usize, credential: u64) {
+        self.starts[at].1.forget_revoked(&[credential].into());
     }
 
     pub fn set_room(&mut self, at: usize, room: u64) {

@@ -63,6 +63,11 @@ impl Gate {
         });
     }
 
+    /// The credentials whose connections carry nothing, and never will again.
+    pub fn revoked(&self) -> BTreeSet<u64> {
+        self.known.lock().revoked.clone()
+    }
+
     /// Tells a caller that it refuses why. The caller can make this wait, so give it a deadline.
     pub async fn accept(&self, stream: TcpStream) -> Result<Arrival, Error> {
         let mut socket = Socket::accepted(stream)?;

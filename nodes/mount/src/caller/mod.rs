@@ -5,6 +5,7 @@
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
 mod descriptor;
+mod powers;
 mod signals;
 pub mod stacks;
 
@@ -19,6 +20,7 @@ use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
+pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 use crate::threads::Pool;
 

@@ -208,6 +208,7 @@ impl Files {
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
     pub async fn catch_up(&self, node: NodeId, id: Id) {
         if let Ok(attr) = self.client.getattr(id).await {
+            self.caches.show_owner(node, &attr.value).await;
             self.caches.show_file(node, &attr.value).await;
         }
         if self.any_of(node, OpenFile::is_writable) {

@@ -23,8 +23,7 @@ impl Files {
         asked: SetAttr,
     ) -> Result<Leased<Attr>> {
         let change = async || {
-            let change = self.attrs.complete(id, caller, &asked).await?;
-            let changed = self.attrs.change(id, change).await?;
+            let changed = self.attrs.set((node, id), caller, &asked).await?;
             changed.map_or_else(|| self.attrs.of_a_removed_file(node, &asked), Ok)
         };
         let Some(size) = asked.size else {

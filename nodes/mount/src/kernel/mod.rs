@@ -18,7 +18,7 @@ use baton_client::Client;
 use baton_fuse::{Errno, InodeProbe, Kernel, NodeId, Notice, Session, SideDoor, WriteBacks};
 use baton_kernel_cache::{Ledger, MARGIN, NAME_LEASE, Recall, duties};
 use baton_net::clock::tick as now;
-use baton_protocol::Id;
+use baton_protocol::{Id, Inode};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
@@ -33,6 +33,8 @@ use crate::threads::Pool;
 
 /// How long we wait for a kernel lock whose holder may itself be waiting for us.
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+/// Each fails only if something else touches the inode at that very time.
+const OWNER_ATTEMPTS: usize = 16;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// With long names the kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
@@ -100,6 +102,24 @@ impl Caches {
     /// Returns whether the kernel has the inode.
     pub fn forget_attrs(&self, node: NodeId) -> bool {
         self.kernel.notify(Notice::Attributes(node))
+    }
+
+    /// The kernel tests ownership without asking us, and would refuse a file's new owner. No notice
+    /// changes what it remembers, so we have it ask until we see that it has listened.
+    pub async fn show_owner(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        if self.ledger().knows_the_owner(node, inode) {
+            return;
+        }
+        let (caches, owner) = (self.clone(), (inode.uid, inode.gid));
+        let show = move || {
+            let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
+            for _ in 0..OWNER_ATTEMPTS {
+                file.believed_owner().ok().filter(|believed| *believed != owner)?;
+                file.true_size().ok()?;
+            }
+            Some(())
+        };
+        let _ = Pool::Requests.run(show).await;
     }
 
     /// Nobody revokes our own change from us, and others may see it before the kernel hears that

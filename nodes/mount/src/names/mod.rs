@@ -23,6 +23,7 @@ use crate::convert::{Failure, Result};
 use crate::files::{Files, OpenFile};
 use crate::handles::Handles;
 use crate::kernel::Caches;
+use crate::owners::Standing;
 
 /// A name whose inode vanishes under us this often in a row is reported as stale.
 const LOOKUP_ATTEMPTS: usize = 16;
@@ -248,9 +249,16 @@ impl Names {
         Ok((found, open))
     }
 
-    pub async fn link(&self, dir: Id, name: Name, target: NodeId) -> Result<Found> {
+    pub async fn link(
+        &self,
+        (dir, caller): (Id, Caller),
+        name: Name,
+        target: NodeId,
+    ) -> Result<Found> {
         let id = self.caches.id(target)?;
         let inode = self.client.getattr(id).await?.value;
+        let is_tested = self.caches.ledger().knows_the_owner(target, &inode);
+        Standing::new(caller, &inode, is_tested).judge_link()?;
         let entry = Entry { id, ino: inode.ino, kind: inode.kind };
         self.files.collect_stores_of(entry, &mut self.files.mapped_for_writing()).await?;
         let created = self.client.link(dir, &name, entry).await.map_err(in_directory)?;

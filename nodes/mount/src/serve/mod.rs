@@ -36,6 +36,7 @@ use crate::kernel::Caches;
 use crate::locks::Locks;
 use crate::names::Names;
 use crate::options::Options;
+use crate::owners::for_user;
 use crate::squash::Squash;
 
 /// A long name lasts only while the client caches it. A listed file that is in use counts four times.
@@ -305,12 +306,15 @@ impl FileSystem {
                     names.create((id, caller), name(it)?, new(mode, 0), umask, flags).await?;
                 Ok(Answer::Created(found, open))
             }
-            Link { name: it, target } => names.link(id, name(it)?, target).await.map(Answer::Made),
-            Unlink { name: it } => done(client.unlink(id, &name(it)?).await),
-            RemoveDir { name: it } => done(client.rmdir(id, &name(it)?).await),
+            Link { name: it, target } => {
+                names.link((id, caller), name(it)?, target).await.map(Answer::Made)
+            }
+            Unlink { name: it } => done(for_user(caller, client.unlink(id, &name(it)?)).await),
+            RemoveDir { name: it } => done(for_user(caller, client.rmdir(id, &name(it)?)).await),
             Rename { name: it, to_dir, to_name, flags } => {
                 let places = [(node, name(it)?), (to_dir, name(to_name)?)];
-                done(names.rename(changing.as_ref().ok_or(Errno::INVAL)?, places, flags).await)
+                let rename = names.rename(changing.as_ref().ok_or(Errno::INVAL)?, places, flags);
+                done(for_user(caller, rename).await)
             }
             OpenDir => {
                 client.check_access(id, Need::Read).await?;
@@ -339,9 +343,9 @@ impl FileSystem {
             }
             ListXattr { size } => Answer::fitted(attrs.list_xattrs(id, caller).await?, size),
             SetXattr { name, value, flags, drop_setgid } => {
-                done(attrs.set_xattr(id, name, value, flags, drop_setgid).await)
+                done(attrs.set_xattr((node, id), caller, (name, value), flags, drop_setgid).await)
             }
-            RemoveXattr { name } => done(attrs.remove_xattr(id, name).await),
+            RemoveXattr { name } => done(attrs.remove_xattr((node, id), caller, name).await),
             StatFs => attrs.statfs().await.map(Answer::Space),
             SyncFs => {
                 files.collect_stores_for_sync().await?;

@@ -1,5 +1,6 @@
 //! What somebody who has taken over one render node tries to do to the film's data.
 
+mod forgeries;
 mod holds;
 
 use std::fs::{self, File};

@@ -18,6 +18,9 @@ use crate::history::{Ask, Attr, Call, Cell, Handle, NEVER, Stamp, Told};
 use crate::trace;
 use crate::world::{Machine, Pid, Task, moment, world};
 
+/// The user and the first group of what a squashed client makes. The history has that group as 0.
+const SQUASHED: u32 = u32::MAX;
+
 type Result<T> = std::result::Result<T, Error>;
 
 /// A call made from the test's own task goes on while the client is paused: to freeze a call with
@@ -159,6 +162,7 @@ impl Actor {
             }
             let Leased { value, valid_for } = self.client.stat(file).await?;
             let Inode { size, mtime, gid, nlink, parent, .. } = *value;
+            let gid = if gid == SQUASHED { 0 } else { gid };
             let value = Attr { size: self.cells_in(size), mtime, gid, nlink, parent };
             self.kernel
                 .iter()
@@ -168,15 +172,20 @@ impl Actor {
         self.record(Ask::Stat { file }, call, |attr| Told::Attr(*attr)).await
     }
 
+    fn new_inode(&self, kind: Kind, mode: u16) -> NewInode {
+        let id = if self.cluster.settings.squashed { SQUASHED } else { 0 };
+        NewInode { kind, mode, uid: id, gid: id, ..NewInode::default() }
+    }
+
     pub async fn create(&self, dir: Id, name: &Name, kind: Kind) -> Result<Entry> {
-        let new = NewInode { kind, mode: 0o755, ..NewInode::default() };
+        let new = self.new_inode(kind, 0o755);
         let ask = Ask::Create { dir, name: name.clone(), directory: kind == Kind::Directory };
         let call = async { Ok(self.client.create(dir, name, new).await?.entry.value) };
         self.record(ask, call, |entry| Told::Entry(Some(*entry))).await
     }
 
     pub async fn create_open(&self, dir: Id, name: &Name) -> Result<Opened> {
-        let new = NewInode { mode: 0o644, ..NewInode::default() };
+        let new = self.new_inode(Kind::File, 0o644);
         let ask = Ask::Create { dir, name: name.clone(), directory: false };
         let call = self.client.create_open(dir, name, new);
         let (_, file) =

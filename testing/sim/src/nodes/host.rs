@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Host, Link, Space, Upload, Uploaded, Uploading};
+use baton_protocol::message::Rights;
 use baton_protocol::store::{StoreError, StoreOp, StoreResult};
 use baton_protocol::{Leases, SessionId, ShardId, Tick, Timestamp};
 use futures::channel::{mpsc, oneshot};
@@ -19,6 +20,7 @@ pub struct SimulatedHost {
     pid: Pid,
     leases: Leases,
     has_witnesses: bool,
+    rights: Rights,
     /// `None` if it has keys to the store.
     routes: Option<Arc<KeylessRoutes>>,
     /// The cluster is not `Send`, so a task of the client's dials on its behalf.
@@ -34,6 +36,7 @@ impl SimulatedHost {
     pub fn start(cluster: &Cluster, number: usize, pid: Pid) -> Arc<SimulatedHost> {
         let (dials, mut wanted) = mpsc::unbounded::<(ShardId, oneshot::Sender<Link>)>();
         let Settings { leases, witnesses: has_witnesses, .. } = cluster.settings;
+        let rights = cluster.rights_of(number);
         let (routes, cluster) = (KeylessRoutes::start(cluster, number, pid), cluster.clone());
         pid.detach(async move {
             while let Some((shard, answer)) = wanted.next().await {
@@ -45,7 +48,7 @@ impl SimulatedHost {
                 });
             }
         });
-        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, routes, dials })
+        Arc::new(SimulatedHost { number, pid, leases, has_witnesses, rights, routes, dials })
     }
 }
 
@@ -72,6 +75,10 @@ impl Host for SimulatedHost {
 
     fn has_witnesses(&self) -> bool {
         self.has_witnesses
+    }
+
+    fn rights(&self) -> Rights {
+        self.rights.clone()
     }
 
     fn checks_invariants(&self) -> bool {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use baton_client::Link;
-use baton_protocol::message::{Reply, Rights, ToClient, ToShard};
+use baton_protocol::message::{Reply, ToClient, ToShard};
 use baton_protocol::witness::LogMark;
 use baton_protocol::{Op, ShardId};
 use baton_shard::{Input, LinkId};
@@ -105,7 +105,7 @@ fn record_early_answers(
 fn connect(cluster: &Cluster, client: usize, pid: Pid, host: &Running) -> Link {
     let (shard, link) = (host.id, LinkId(cluster.serial().into()));
     trace!(pid.machine(), "linked to s{shard} on {:?} as {link:?}", host.pid.machine());
-    let (name, rights) = (format!("c{client}"), Rights::ALL);
+    let (name, rights) = (format!("c{client}"), cluster.rights_of(client));
     host.tell(Input::Linked { link, session: session_of(client), name, rights });
 
     let upstream = Upstream(host.inbox.clone(), link);

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 pub use actor::{Actor, Opened, name};
 use baton_client::{BlockCache, Options};
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Rights, ToShard};
+use baton_protocol::permission::Identities;
 use baton_protocol::{Id, Leases, ShardId, Timestamp};
 use baton_shard::{Effect, Event, Input, Limits};
 pub use gateway::Gateways;
@@ -43,6 +44,8 @@ pub struct Settings {
     pub buffer_names: bool,
     /// Shards answer early, once two other servers hold their edits.
     pub witnesses: bool,
+    /// Clients share three root-squashed credentials, after a first that has given them the root.
+    pub squashed: bool,
     pub cached_facts: usize,
     pub dirty_bytes: usize,
     pub inline_bytes: usize,
@@ -62,6 +65,7 @@ impl Default for Settings {
             cell: 8,
             buffer_names: false,
             witnesses: false,
+            squashed: false,
             cached_facts,
             dirty_bytes,
             inline_bytes: 64,
@@ -162,6 +166,19 @@ impl Cluster {
             self.history.borrow_mut().wait_for_store.insert(number);
         }
         Actor::start(self, number, drift, options)
+    }
+
+    /// Any client may be the one that orders a move or sweeps.
+    pub fn rights_of(&self, client: usize) -> Rights {
+        let credential = 1 + client as u64 % 3;
+        match self.settings.squashed && client > 0 {
+            true => Rights {
+                credential,
+                admin: true,
+                ..Rights::confined_to(Identities::all_but_root())
+            },
+            false => Rights::ALL,
+        }
     }
 
     pub fn clients(&self) -> impl Iterator<Item = Machine> + use<> {

@@ -7,7 +7,7 @@ mod gateways;
 
 use std::time::Duration;
 
-use baton_protocol::Leases;
+use baton_protocol::{AttrChange, Id, Leases};
 use baton_shard::Limits;
 
 use crate::nodes::{Cluster, Settings};
@@ -52,6 +52,7 @@ fn settings(buffer_names: bool) -> Settings {
         cell,
         buffer_names,
         witnesses: world().seed % 2 == 1,
+        squashed: false,
         cached_facts: dice.pick(&[8, 40, 10_000, 10_000]),
         dirty_bytes: dice.pick(&[16 * cell as usize, 1 << 20]),
         inline_bytes: dice.pick(&[0, 24, 16 << 10]),
@@ -68,18 +69,23 @@ fn fair_weather() -> Weather {
 
 /// With `buffer_names`, clients buffer creates and attributes, and unpack small trees.
 pub async fn run(buffer_names: bool) {
-    run_with(buffer_names, false).await;
+    run_with(buffer_names, false, false).await;
+}
+
+/// Clients may not act as root, so shards judge every change. Every other pair of seeds buffers names.
+pub async fn run_squashed() {
+    run_with(world().seed % 4 >= 2, false, true).await;
 }
 
 /// Clients have no keys to the store. Every other pair of seeds buffers names.
 pub async fn run_through_gateways() {
-    run_with(world().seed % 4 >= 2, true).await;
+    run_with(world().seed % 4 >= 2, true, false).await;
 }
 
-async fn run_with(buffer_names: bool, has_gateways: bool) {
+async fn run_with(buffer_names: bool, has_gateways: bool, squashed: bool) {
     let world = world();
     world.limit_steps(STEPS_MAX);
-    let (dice, settings) = (&world.dice, settings(buffer_names));
+    let (dice, settings) = (&world.dice, Settings { squashed, ..settings(buffer_names) });
     world.net.weather.set(Weather { lossy: dice.pick(&[0.0, 0.0, 0.03]), ..fair_weather() });
     world.store.weather.set(fair_weather());
     world.store.etags.set(dice.chance(0.3));
@@ -91,6 +97,12 @@ async fn run_with(buffer_names: bool, has_gateways: bool) {
     let step = net.longest() + store.longest() + cluster.settings.busy;
     cluster.history.borrow_mut().prompt = (net.lossy == 0.0).then_some(ms(200) + 60 * step);
     let workload = async {
+        if squashed {
+            let root = cluster.client();
+            let change = AttrChange { uid: Some(1), ..AttrChange::default() };
+            root.client.setattr(Id::ROOT, change).await.expect("no fault has begun");
+            root.client.shutdown().await.expect("no fault has begun");
+        }
         match (is_chase, has_gateways) {
             (true, _) => chase::run(&cluster).await,
             (_, true) => gateways::run(&cluster).await,

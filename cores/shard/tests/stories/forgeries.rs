@@ -1,0 +1,266 @@
+//! Clients that use a number twice, come back with another credential, or leave much behind.
+
+use std::time::Duration;
+
+use baton_protocol::message::{Request, Rights, ToClient, ToShard};
+use baton_protocol::permission::Identities;
+use baton_protocol::*;
+use baton_shard::Limits;
+
+use crate::stage::*;
+
+const HONEST: Client = Client(1);
+const DEAF: Client = Client(2);
+const THIEF: Client = Client(100);
+const STOLEN: u64 = 7;
+const MOMENT: Duration = Duration::from_millis(500);
+
+fn squashed(credential: u64) -> Rights {
+    Rights { credential, ..Rights::confined_to(Identities::all_but_root()) }
+}
+
+/// The clients from 100 on share a stolen credential.
+fn with_thieves(limits: Limits) -> Stage {
+    let mut stage = Stage::with(limits);
+    stage.rights.extend((100..1000).map(|it| (Client(it), squashed(STOLEN))));
+    stage
+}
+
+fn made(stage: &mut Stage, dir: Id, called: &str, kind: Kind, mode: u16) -> Entry {
+    let entry = stage.make(A, dir, called, kind);
+    stage.call_once(A, chmod(entry.id, mode)).outcome.unwrap();
+    entry
+}
+
+fn numbered(seq: u64, op: Op) -> Request {
+    Request { seq: Seq(seq), answered_below: Seq(0), age: 0, handled: Vec::new(), permit: None, op }
+}
+
+fn rename(from: (Id, &str), entry: Entry, to: (Id, &str)) -> Rename {
+    Rename::plain((from.0, name(from.1)), entry, (to.0, name(to.1)))
+}
+
+fn long_watermark(stragglers: u64) -> ToShard {
+    let below = Seq((1 << 63) + stragglers);
+    ToShard::Answered(Watermark { below, stragglers: (1 << 63..below.0).map(Seq).collect() })
+}
+
+#[test]
+fn a_transaction_cannot_skip_a_part_by_having_the_number_of_another() {
+    let mut stage = with_thieves(Limits::default());
+    let film = made(&mut stage, Id::ROOT, "film", Kind::Directory, 0o700).id;
+    let victim = made(&mut stage, film, "final", Kind::File, 0o600);
+    let [second, target, first] =
+        ["a", "b", "c"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let [bait, moved] = [second, first].map(|it| made(&mut stage, it, "x", Kind::File, 0o666));
+    // The victim's part comes after the trial of the name that is said to lead to it.
+    stage.hand_over(film, A, B);
+    stage.hand_over(first, A, B);
+
+    stage.call(DEAF, B, Op::GetAttr { id: moved.id, whole: false });
+    let lawful = rename((first, "x"), moved, (target, "x"));
+    let lawful = numbered(5, Op::Rename(Box::new(lawful)));
+    stage.send(THIEF, B, ToShard::Request(lawful.clone()));
+    stage.pass(MOMENT);
+    let forged = Rename { replaced: Some(victim), ..rename((second, "x"), bait, (target, "y")) };
+    let forged = numbered(5, Op::Rename(Box::new(forged)));
+    stage.send(THIEF, A, ToShard::Request(forged.clone()));
+
+    let outcome = stage.await_reply(THIEF, A, &forged).0.outcome;
+    assert_eq!(stage.inode(B, victim.id).unwrap().nlink, 1);
+    assert_eq!(outcome, Err(Error::Raced));
+    assert_eq!(stage.await_reply(THIEF, B, &lawful).0.outcome, Ok(Outcome::Done));
+    assert_eq!(stage.names(A, target), ["x"]);
+}
+
+#[test]
+fn no_inode_number_of_a_delegation_is_used_twice_even_after_a_takeover_or_a_move() {
+    let mut stage = Stage::new();
+    let reply = stage.call(THIEF, A, create(Id::ROOT, "job", Kind::Directory, true));
+    let Ok(Outcome::Created { entry: job, grant }) = reply.outcome else { panic!("{reply:?}") };
+    let (dir, token, delegation) = (job.id, Token(reply.seq.0), grant.unwrap().delegation.unwrap());
+    let register = |text, index, write| {
+        let (name, new, ino) = (name(text), NewInode::default(), delegation.ino(index));
+        Op::Register(Box::new(AsyncCreate { dir, token, name, new, ino, at: Timestamp(1), write }))
+    };
+    let reply = stage.call(THIEF, A, register("first", 9, true));
+    let (hold, entry) = (Token(reply.seq.0), created(reply));
+    stage.call(THIEF, A, Op::Unlink { dir, name: name("first"), entry }).outcome.unwrap();
+    let freed = stage.call(THIEF, A, Op::Reconcile { id: entry.id, token: hold, is_closed: true });
+    assert_eq!(freed.outcome, Ok(Outcome::Removed));
+
+    assert_eq!(stage.call(THIEF, A, register("again", 9, false)).outcome, Err(Error::Invalid));
+    let successor = stage.start(ShardId(0));
+    let again = stage.call(THIEF, successor, register("again", 9, false));
+    assert_eq!(again.outcome, Err(Error::Invalid));
+    stage.pass(LEASES.read);
+    stage.hand_over(dir, successor, B);
+    assert_eq!(stage.call(THIEF, B, register("again", 9, false)).outcome, Err(Error::Invalid));
+    assert!(stage.call(THIEF, B, register("earlier", 8, false)).outcome.is_ok());
+}
+
+#[test]
+fn neither_a_permit_nor_a_hold_serves_another_credential() {
+    let mut stage = with_thieves(Limits::default());
+    let [opened, held] = ["a", "b"].map(|it| made(&mut stage, Id::ROOT, it, Kind::File, 0o666).id);
+    let write = |id| Op::Acquire { id, token: None, write_to: Some(1), to_keep: false };
+    let permit = stage.call(THIEF, A, Op::OpenForWriting { id: opened }).outcome;
+    let Ok(Outcome::Permitted(permit)) = permit else { panic!("{permit:?}") };
+    let token = Token(stage.call(THIEF, A, write(held)).seq.0);
+    [opened, held].into_iter().for_each(|id| _ = stage.call_once(A, chmod(id, 0o444)));
+
+    stage.break_link(THIEF, A);
+    stage.rights.insert(THIEF, squashed(STOLEN + 1));
+    stage.permit = Some(permit);
+    let spoil = Op::Flush(flush(held, token, vec![Extent::inline(0, "spoilt".into())]));
+    for op in [write(opened), write(held), spoil] {
+        assert!(stage.call(THIEF, A, op.clone()).outcome.is_err(), "{op:?}");
+    }
+    for _ in 0..LEASES.write.as_secs() + 2 {
+        stage.call(THIEF, A, Op::RenewHold { id: held, token });
+        stage.pass(Duration::from_secs(1));
+    }
+    assert_eq!(stage.status(A).holds, 0);
+}
+
+#[test]
+fn a_change_of_attributes_is_refused_once_what_it_presumes_has_changed() {
+    let mut stage = Stage::new();
+    let id = made(&mut stage, Id::ROOT, "tool", Kind::File, 0o755).id;
+    let attempts = [
+        (Presumed { uid: Some(5), ..Presumed::default() }, Err(Error::Raced)),
+        (Presumed { gid: Some(5), ..Presumed::default() }, Err(Error::Raced)),
+        (Presumed { mode: (0o6000, 0o4000), ..Presumed::default() }, Err(Error::Raced)),
+        (Presumed { uid: Some(0), gid: Some(0), mode: (0o7777, 0o755) }, Ok(Outcome::Done)),
+    ];
+    for (presumed, outcome) in attempts {
+        let change = AttrChange { mode: Some(0o4755), presumed, ..AttrChange::default() };
+        assert_eq!(stage.call_once(A, Op::SetAttr { id, change }).outcome, outcome);
+    }
+}
+
+/// Moves the directory, and returns the length of its bundle.
+fn bundle(stage: &mut Stage, dir: Id, (from, to): (usize, usize)) -> usize {
+    stage.peer_bytes.clear();
+    stage.hand_over(dir, from, to);
+    stage.pass(MOMENT);
+    assert!(stage.inode(to, dir).is_ok());
+    stage.peer_bytes["bundle"].0
+}
+
+#[test]
+fn long_watermarks_leave_a_bundle_small_and_go_with_their_credential() {
+    let mut stage = with_thieves(Limits::default());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    for (client, shard) in (100..300).map(Client).zip([A, B].into_iter().cycle()) {
+        stage.send(client, shard, long_watermark(Watermark::STRAGGLERS_MAX as u64));
+    }
+    for way in [(A, B), (B, A)] {
+        let bytes = bundle(&mut stage, shot, way);
+        assert!(bytes < 32 << 20, "{bytes}");
+    }
+    [A, B].into_iter().for_each(|at| stage.revoke(at, STOLEN));
+    let bytes = bundle(&mut stage, shot, (A, B));
+    assert!(bytes < 1000, "{bytes}");
+}
+
+#[test]
+fn a_client_whose_watermark_has_no_room_waits_and_is_not_refused() {
+    let mut stage = with_thieves(Limits::default());
+    let id = made(&mut stage, Id::ROOT, "frame", Kind::File, 0o666).id;
+    (101..200).for_each(|it| stage.send(Client(it), A, long_watermark(60_000)));
+    // It shares the credential, and its first hundred changes are waiting for a shard that is away.
+    let watermark = |below, stragglers| {
+        let stragglers = (0..stragglers).map(Seq).collect();
+        ToShard::Answered(Watermark { below: Seq(below), stragglers })
+    };
+    let change = |seq| numbered(seq, Op::Release { id, token: Token(0), release: Release::Hold });
+    let is_waiting = |seq: &u64| {
+        if seq % Watermark::LAG_MAX == 100 {
+            stage.send(THIEF, A, watermark(*seq, 100));
+        }
+        stage.send(THIEF, A, ToShard::Request(change(*seq)));
+        let reply = stage.reply(THIEF, A, &change(*seq));
+        reply.inspect(|it| assert_eq!(it.outcome, Err(Error::Expired))).is_none()
+    };
+    let waiting = (100..10_000).find(is_waiting).unwrap();
+    let parked = ToClient::Parked { seq: Seq(waiting), kept: false };
+    assert!(stage.take(THIEF, A, |it| (*it == parked).then_some(())).is_some());
+
+    stage.send(THIEF, A, watermark(waiting, 0));
+    stage.send(THIEF, A, ToShard::Request(change(waiting)));
+    assert_eq!(stage.reply(THIEF, A, &change(waiting)).unwrap().outcome, Err(Error::Expired));
+}
+
+#[test]
+fn a_session_is_held_to_the_share_of_its_first_credential() {
+    let mut stage = with_thieves(Limits { records: 160, ..Limits::default() });
+    let id = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    let is_made = |stage: &mut Stage| {
+        let change = Op::Release { id, token: Token(0), release: Release::Hold };
+        let request = stage.ask(THIEF, A, change);
+        stage.pass(LEASES.read / 4);
+        stage.reply(THIEF, A, &request).is_some()
+    };
+    assert!(is_made(&mut stage));
+    stage.break_link(THIEF, A);
+    stage.rights.insert(THIEF, squashed(STOLEN + 1));
+    assert_eq!((1..200).filter(|_| is_made(&mut stage)).count(), 159);
+}
+
+/// A lawful rename at A, whose ancestry goes on to name directories of B's that do not exist.
+fn with_invented_ancestors(stage: &mut Stage, count: u64) -> (Id, Op) {
+    let film = made(stage, Id::ROOT, "film", Kind::Directory, 0o700).id;
+    let [from, to] = ["from", "to"].map(|it| made(stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let moved = made(stage, from, "moved", Kind::Directory, 0o777);
+    stage.hand_over(film, A, B);
+    let absent = (100..100 + count).map(|serial| (film.subdirectory(serial, Ino(1)), film));
+    let ancestry = absent.chain([(from, Id::ROOT), (to, Id::ROOT)]).collect();
+    (film, Op::Rename(Box::new(Rename { ancestry, ..rename((from, "moved"), moved, (to, "x")) })))
+}
+
+#[test]
+fn a_verdict_does_not_carry_a_long_watermark_to_every_part() {
+    let mut stage = with_thieves(Limits::default());
+    let (_, rename) = with_invented_ancestors(&mut stage, 100);
+    stage.send(THIEF, A, long_watermark(Watermark::STRAGGLERS_MAX as u64));
+    let request = numbered(u64::MAX - 1, rename);
+    stage.send(THIEF, A, ToShard::Request(request.clone()));
+    assert_eq!(stage.await_reply(THIEF, A, &request).0.outcome, Err(Error::Raced));
+    let (_, bytes) = stage.peer_bytes["order"];
+    assert!(bytes < 100_000, "{bytes}");
+}
+
+#[test]
+fn the_ancestors_of_a_rename_leave_no_records() {
+    let mut stage = with_thieves(Limits::default());
+    let (film, rename) = with_invented_ancestors(&mut stage, 1000);
+    for _ in 0..5 {
+        assert_eq!(stage.call(THIEF, A, rename.clone()).outcome, Err(Error::Raced));
+    }
+    let bytes = bundle(&mut stage, film, (B, A));
+    assert!(bytes < 1000, "{bytes}");
+}
+
+#[test]
+fn the_records_of_parts_count_against_their_credential_at_a_shard_that_it_has_no_link_to() {
+    let mut stage = with_thieves(Limits { records: 80, ..Limits::default() });
+    let [own, film] =
+        ["own", "film"].map(|it| made(&mut stage, Id::ROOT, it, Kind::Directory, 0o777).id);
+    let entry = made(&mut stage, film, "frame", Kind::File, 0o666);
+    stage.hand_over(film, A, B);
+    let mut is_linked = |client, seq: u64| {
+        let op = Op::Link { dir: own, name: name(&seq.to_string()), entry };
+        let request = numbered(seq, op);
+        stage.send(client, A, ToShard::Request(request.clone()));
+        let outcome = stage.await_reply(client, A, &request).0.outcome;
+        // Only the coordinator hears that the answer has come, and a straggler keeps the floor low.
+        let stragglers = (0..20).map(Seq).collect();
+        stage.send(client, A, ToShard::Answered(Watermark { below: Seq(seq + 1), stragglers }));
+        stage.pass(LEASES.read / 4);
+        outcome.is_ok()
+    };
+    let linked = (100..300).filter(|seq| is_linked(THIEF, *seq)).count();
+    assert!((70..=80).contains(&linked), "{linked}");
+    assert!(is_linked(HONEST, 300));
+}

@@ -1,0 +1,17 @@
+# S5: a rename replaced another user's file in a sticky directory
+
+## How it showed
+One user renamed onto a name that another, on another mount, had just created with `O_EXCL` and synced. The rename replaced that file.
+
+## Cause
+The kernel judged the entry that it had looked up, or its absence. The client looked again, and replaced or removed whatever was there by then. No server knows the real user.
+
+## Fix
+Every attempt of a removal or a rename is put to the caller's own user, with the inodes that its request names: the sticky bit for both names, and the right to write a directory that gets another parent.
+The request fails if a name leads elsewhere by the time that it arrives.
+
+## Cost
+A user other than root needs the attributes of the directories for each attempt, and in a sticky one those of the file. The kernel has just asked for them, so they are usually cached.
+
+## Tests
+The case `rename_replaces_anothers_file_in_a_sticky_folder`.

@@ -1,0 +1,126 @@
+//! Holds a caller to a file's current owner, group and sticky bit.
+//!
+//! The kernel asks for fresh attributes before it checks a mode, but tests ownership with whatever it
+//! remembers. So where another mount may have changed that, we make the test again. The change then
+//! goes with what the test has [presumed](Presumed), so that no `chown` can come in between.
+
+use std::sync::Arc;
+
+use baton_client::{Client, User};
+use baton_fuse::{Caller, Errno, SetAttr, SetTime};
+use baton_protocol::acl::{SETGID, SETUID, STICKY};
+use baton_protocol::{AttrChange, Error as Refusal, Inode, Kind, Presumed};
+
+use crate::caller::{Power, Powers, links_are_protected};
+use crate::convert::Result;
+
+/// One caller's standing with one inode.
+pub struct Standing<'a> {
+    caller: Caller,
+    powers: Powers,
+    inode: &'a Inode,
+    /// The kernel has made its tests with these very attributes.
+    is_tested: bool,
+}
+
+impl<'a> Standing<'a> {
+    pub fn new(caller: Caller, inode: &'a Inode, is_tested: bool) -> Standing<'a> {
+        Standing { caller, powers: Powers::of(caller), inode, is_tested }
+    }
+
+    fn require(&self, test: impl FnOnce(&Powers) -> bool) -> Result<()> {
+        if self.is_tested || test(&self.powers) { Ok(()) } else { Err(Errno::PERM.into()) }
+    }
+
+    pub fn presume_owner(&self, presumed: &mut Presumed) {
+        presumed.uid = Some(self.inode.uid).filter(|_| self.caller.uid != 0);
+    }
+
+    pub fn require_owner(&self, presumed: &mut Presumed) -> Result<()> {
+        self.presume_owner(presumed);
+        self.require(|it| it.owns(self.inode))
+    }
+
+    /// Judges what was asked for, and takes a setgid bit out of `change` if the caller may not give it.
+    pub fn judge(&self, asked: &SetAttr, change: &mut AttrChange) -> Result<()> {
+        let (inode, is_owner) = (self.inode, self.caller.uid == self.inode.uid);
+        if asked.uid.is_some() || asked.gid.is_some() {
+            self.presume_owner(&mut change.presumed);
+            let is_kept = asked.gid == Some(inode.gid) && self.caller.uid != 0;
+            change.presumed.gid = asked.gid.filter(|_| is_kept);
+            self.require(|it| {
+                let may_give = |gid| gid == inode.gid || it.is_in(gid) != Some(false);
+                is_owner
+                    && asked.uid.is_none_or(|uid| uid == inode.uid)
+                    && asked.gid.is_none_or(may_give)
+                    || it.has(Power::Chown, inode)
+            })?;
+        }
+        if asked.mode.is_some() {
+            self.require_owner(&mut change.presumed)?;
+            self.limit_setgid(change);
+        }
+        let times = [asked.atime, asked.mtime].into_iter().flatten();
+        let mut times = times.filter(|_| asked.size.is_none()).peekable();
+        if times.peek().is_some() {
+            let is_touch = times.all(|time| matches!(time, SetTime::Now));
+            match self.require_owner(&mut change.presumed) {
+                Err(_) if is_touch && self.powers.may_have(0o2, inode) => {}
+                Err(_) if is_touch => return Err(Errno::ACCESS.into()),
+                owns => owns?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Only a member of the file's group can give it a mode with the setgid bit.
+    pub fn limit_setgid(&self, change: &mut AttrChange) {
+        let Some(mode) = change.mode.as_mut().filter(|mode| **mode & SETGID != 0) else { return };
+        let group = change.gid.unwrap_or(self.inode.gid);
+        if change.gid.is_none() && self.caller.uid != 0 {
+            change.presumed.gid = Some(group);
+        }
+        let may =
+            |it: &Powers| it.is_in(group) != Some(false) || it.has(Power::KeepSetid, self.inode);
+        if self.require(may).is_err() {
+            *mode &= !SETGID;
+        }
+    }
+
+    /// The extended attributes of a sticky directory are for its owner.
+    pub fn judge_user_attribute(&self, presumed: &mut Presumed) -> Result<()> {
+        let is_sticky = self.inode.kind == Kind::Directory && self.inode.mode & STICKY != 0;
+        if is_sticky { self.require_owner(presumed) } else { Ok(()) }
+    }
+
+    /// The rule of `fs.protected_hardlinks`.
+    pub fn judge_link(&self) -> Result<()> {
+        let Inode { kind, mode, .. } = *self.inode;
+        let is_plain = kind == Kind::File && mode & SETUID == 0 && !mode & (SETGID | 0o010) != 0;
+        self.require(|it| {
+            it.owns(self.inode)
+                || is_plain && it.may_have(0o6, self.inode)
+                || !links_are_protected()
+        })
+    }
+}
+
+/// Runs a removal or a rename. The kernel has judged the inodes that it found, but by the time of an
+/// attempt the names may lead to others.
+pub fn for_user<F: Future>(caller: Caller, call: F) -> impl Future<Output = F::Output> {
+    Client::for_user((caller.uid != 0).then(|| Arc::new(Powers::of(caller)) as _), call)
+}
+
+impl User for Powers {
+    fn is_held_by(&self, dir: &Inode) -> bool {
+        dir.mode & STICKY != 0 && !self.is_user(dir.uid)
+    }
+
+    fn may_unname(&self, inode: &Inode) -> std::result::Result<(), Refusal> {
+        if self.owns(inode) { Ok(()) } else { Err(Refusal::Denied) }
+    }
+
+    fn may_reparent(&self, dir: &Inode) -> std::result::Result<(), Refusal> {
+        if self.may_have(0o2, dir) { Ok(()) } else { Err(Refusal::NoAccess) }
+    }
+}
