@@ -347,7 +347,9 @@ impl FailoverMonitor {
     }
 
     fn prevails(&self) -> bool {
-        self.peers.is_majority(self.now) || self.store_heartbeats.prevails(&self.camp())
+        self.peers.is_majority(self.now)
+            || !self.peers.knows_of_a_majority(self.now)
+                && self.store_heartbeats.prevails(&self.camp())
     }
 
     /// Why this server should run a shard that it does not.
@@ -375,10 +377,11 @@ impl FailoverMonitor {
             return trouble.filter(|_| self.prevails());
         }
         // Without the host's help it is a takeover like any other, and the writers who have waited
-        // out the last one get their turn first.
+        // out the last one get their turn first. A majority would only take it back from a minority.
         let settled = self.fit_since.is_some_and(|since| now - since >= SETTLE)
             && (self.peers.ally(now, ward.host.server).is_some()
-                || now - ward.since >= self.config.leases.read + SETTLE);
+                || self.peers.is_majority(now)
+                    && now - ward.since >= self.config.leases.read + SETTLE);
         match shard {
             _ if !settled => None,
             _ if shard == me => Some(Reason::Own),

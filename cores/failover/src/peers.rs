@@ -102,6 +102,11 @@ impl Peers {
         2 * (self.allies(now).count() + 1) > self.peers.len() + 1
     }
 
+    /// Whether an ally is in touch with most of the cluster.
+    pub fn knows_of_a_majority(&self, now: Tick) -> bool {
+        self.allies(now).any(|(_, ally)| 2 * ally.camp.len() > self.peers.len() + 1)
+    }
+
     /// Whether any server has missed a few heartbeats, or says that it has missed ours.
     pub fn is_anyone_late(&self, now: Tick) -> bool {
         self.peers.values().any(|peer| peer.in_touch_until - now < SILENCE / 2)

@@ -362,3 +362,29 @@ fn a_crowded_host_is_relieved_only_once_its_new_shards_have_caught_up() {
     farm.run(8.0);
     assert_eq!(farm.hosts(), [0, 1, 1, 0, 0]);
 }
+
+#[test]
+fn a_server_that_reaches_only_one_peer_loses_its_shard_once() {
+    for ally in 0..4 {
+        let mut farm = Farm::of(5);
+        farm.separate(&[4], &Vec::from_iter((0..4).filter(|it| *it != ally)));
+        farm.run(60.0);
+        assert_eq!(farm.takeovers, 1, "with server {ally} as its ally");
+    }
+}
+
+#[test]
+fn shards_come_to_rest_whichever_cables_between_five_servers_are_broken() {
+    let cables = Vec::from_iter((0..5).flat_map(|a| (0..a).map(move |b| (a, b))));
+    let mut restless = Vec::new();
+    for broken in 0..1 << cables.len() {
+        let mut farm = Farm::of(5);
+        let cut = cables.iter().enumerate().filter(|(cable, _)| broken >> cable & 1 == 1);
+        cut.for_each(|(_, &(a, b))| farm.separate(&[a], &[b]));
+        farm.run(25.0);
+        let before = farm.takeovers;
+        farm.run(15.0);
+        restless.extend((farm.takeovers > before).then_some((farm.takeovers, farm.cut)));
+    }
+    assert!(restless.is_empty(), "{} of them, such as {:?}", restless.len(), restless[0]);
+}
