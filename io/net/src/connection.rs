@@ -153,7 +153,8 @@ impl Connection {
                 return go_on_later(cx);
             }
             let piece = &unsent[..unsent.len().min(allowed)];
-            let written = ready!(transport.as_mut().poll_write(cx, piece))?;
+            let written = ready!(transport.as_mut().poll_write(cx, piece))
+                .inspect_err(|error| self.silence.iter().for_each(|it| it.failed(error)))?;
             if written == 0 {
                 return Poll::Ready(Err(Error::Closed));
             }
@@ -198,7 +199,8 @@ impl Connection {
             let mut scratch = [MaybeUninit::uninit(); SCRATCH];
             let mut read = ReadBuf::uninit(&mut scratch);
             let transport = self.transport.as_mut().ok_or(Error::Closed)?;
-            ready!(Pin::new(transport).poll_read(cx, &mut read))?;
+            ready!(Pin::new(transport).poll_read(cx, &mut read))
+                .inspect_err(|error| self.silence.iter().for_each(|it| it.failed(error)))?;
             if read.filled().is_empty() {
                 return Poll::Ready(Err(Error::Closed));
             }

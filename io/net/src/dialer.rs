@@ -1,7 +1,9 @@
 //! Finds the server that runs a shard, and keeps finding it as servers come and go.
 
+mod ways;
+
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,14 +12,14 @@ use baton_protocol::{SessionId, ShardId, Tick};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
+use self::ways::Ways;
 use crate::greeting::{self, Hello, Purpose, Welcome};
 use crate::security::{Credential, SessionSecret};
-use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock};
+use crate::{Cluster, Connection, Error, Receiver, Sender, Server, clock, names};
 
 /// How long one dial goes on trying.
 const DIAL: Duration = Duration::from_secs(5);
@@ -31,6 +33,9 @@ const SURVEY_GAP: Duration = Duration::from_millis(50);
 /// How long a server has to answer a survey before another is asked too.
 const HEDGE: Duration = Duration::from_millis(100);
 const SURVEY: Duration = Duration::from_secs(3);
+/// A client asks for news about this often even if all is well. Otherwise every server could have
+/// moved to a new address by the time that it has a reason to ask.
+const SURVEY_EVERY: Duration = Duration::from_secs(4);
 /// A shard that has said nothing for this long, though spoken to, may have a new host.
 const SUSPICIOUS: Duration = Duration::from_millis(300);
 /// Not every message is answered, so suspicion must end.
@@ -49,6 +54,7 @@ struct Shared {
     revoked: SetOnce<()>,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<Path, Links>>,
+    ways: Mutex<Ways>,
     sessions: Mutex<BTreeMap<SessionId, SessionSecret>>,
     surveys: watch::Sender<Surveys>,
     /// Surveys run here. A caller's runtime may end first, as a shard's does, and a survey that
@@ -67,12 +73,16 @@ struct Path {
     shard: ShardId,
     /// The server in between, if the host could not be reached.
     relay: Option<ShardId>,
+    /// Its links are between shards, and get no answers. So their silence means nothing.
+    is_one_way: bool,
 }
 
 #[derive(Default)]
 struct Links {
     silence: Arc<Silence>,
     by_term: Vec<(u64, Weak<Mutex<Connection>>)>,
+    /// Until then its silence is no reason to try it with large packets again.
+    tested_until: Tick,
 }
 
 /// When this process first and last spoke to a shard since it last heard from it.
@@ -80,6 +90,8 @@ struct Links {
 pub(crate) struct Silence {
     first: AtomicU64,
     last: AtomicU64,
+    /// A connection was made, and then what we sent did not arrive.
+    has_timed_out: AtomicBool,
 }
 
 impl Silence {
@@ -93,9 +105,13 @@ impl Silence {
         self.first.store(0, Relaxed);
     }
 
-    fn is_suspicious(&self, now: Tick) -> bool {
+    pub fn failed(&self, error: &std::io::Error) {
+        self.has_timed_out.fetch_or(error.kind() == std::io::ErrorKind::TimedOut, Relaxed);
+    }
+
+    fn has_lasted(&self, time: Duration, now: Tick) -> bool {
         let (first, last) = (self.first.load(Relaxed), self.last.load(Relaxed));
-        first != 0 && now - Tick(first) > SUSPICIOUS && now - Tick(last) < SUSPICION
+        first != 0 && now - Tick(first) > time && now - Tick(last) < SUSPICION
     }
 }
 
@@ -117,17 +133,23 @@ impl Dialer {
 
     /// For a server, which learns of the cluster from the store.
     pub fn knowing(cluster: Cluster, seeds: &[String], credential: Option<Credential>) -> Dialer {
+        prepare_names(&cluster);
         let shared = Arc::new(Shared {
             seeds: seeds.to_vec(),
             credential,
             revoked: SetOnce::new(),
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
+            ways: Mutex::default(),
             sessions: Mutex::default(),
             surveys: watch::Sender::default(),
             runtime: Handle::current(),
         });
         tokio::spawn(watch_for_silence(Arc::downgrade(&shared)));
+        tokio::spawn(ways::patrol(Arc::downgrade(&shared)));
+        if !seeds.is_empty() {
+            tokio::spawn(follow_roster(Arc::downgrade(&shared)));
+        }
         Dialer(shared)
     }
 
@@ -180,15 +202,13 @@ impl Dialer {
         shard: ShardId,
         purpose: Purpose,
     ) -> Result<(Sender<Out>, Receiver<In>), Error> {
-        let (mut connection, term, relay) =
+        let (mut connection, term, path) =
             timeout(DIAL, Box::pin(self.find(shard, &purpose))).await??;
         let mut links = self.0.links.lock();
-        let links = links.entry(Path { shard, relay }).or_default();
-        if let Purpose::Link { .. } = purpose {
-            // The shard owes us its greeting, so it is suspect even if we say nothing.
-            links.silence.sent();
-            connection.silence = Some(links.silence.clone());
-        }
+        let links = links.entry(path).or_default();
+        // The shard owes us its greeting, so it is suspect even if we say nothing.
+        links.silence.sent();
+        connection.silence = Some(links.silence.clone());
         let (sender, receiver) = connection.limit(MESSAGE_MAX).split();
         if links.by_term.len() == links.by_term.capacity() {
             links.by_term.retain(|(_, link)| link.strong_count() > 0);
@@ -207,7 +227,7 @@ impl Dialer {
 
     /// The same, for a gateway too.
     pub async fn call_at(&self, address: &str, purpose: Purpose) -> Result<Connection, Error> {
-        let stream = timeout(CONNECT, TcpStream::connect(address)).await??;
+        let stream = timeout(CONNECT, names::connect(address)).await??;
         match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
             _ => Err(Error::Junk),
@@ -220,6 +240,9 @@ impl Dialer {
         let before = self.cluster();
         let mut after = Cluster::clone(&before);
         after.merge(news);
+        if after.revision > before.revision {
+            prepare_names(&after);
+        }
         for (&Path { shard, .. }, links) in links.iter_mut() {
             let is_new_term = after.term_of(shard) > before.term_of(shard);
             let has_new_claimant = after.claimants.contains_key(&shard)
@@ -266,43 +289,6 @@ impl Dialer {
         self.0.surveys.send_replace(Surveys { is_under_way: false, last_ended: clock::tick() });
     }
 
-    /// No takeover tells of a way that has broken, since the shard at its end is well.
-    async fn test_path(&self, path: Path) {
-        let cluster = self.cluster();
-        let Some(host) = cluster.host_of(path.shard) else { return };
-        let is_broken = match cluster.servers.iter().find(|it| Some(it.shard) == path.relay) {
-            Some(relay) => !self.answers_through(relay, host).await,
-            // Giving a link up costs the cache, so there must be a better way.
-            None => match any_but(&cluster, host) {
-                Some(relay) => !self.accepts(host).await && self.answers_through(relay, host).await,
-                None => false,
-            },
-        };
-        if is_broken {
-            let links = self.0.links.lock().remove(&path).into_iter().flat_map(|it| it.by_term);
-            links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
-        }
-    }
-
-    /// Only its kernel need answer. It is greeted so that it does not log a stranger.
-    async fn accepts(&self, host: &Server) -> bool {
-        let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await else {
-            return false;
-        };
-        let hello = self.hello(Purpose::Survey);
-        _ = timeout(HEDGE, greeting::call(stream, None, self.credential(), &hello)).await;
-        true
-    }
-
-    async fn answers_through(&self, relay: &Server, host: &Server) -> bool {
-        let hello = self.hello(Purpose::Survey);
-        let through = async {
-            let stream = TcpStream::connect(&relay.address).await?;
-            greeting::call(stream, Some(host.shard), self.credential(), &hello).await
-        };
-        matches!(timeout(CONNECT, through).await, Ok(Ok(_)))
-    }
-
     fn credential(&self) -> Option<&Credential> {
         self.0.credential.as_ref()
     }
@@ -316,7 +302,7 @@ impl Dialer {
         &self,
         shard: ShardId,
         purpose: &Purpose,
-    ) -> Result<(Connection, u64, Option<ShardId>), Error> {
+    ) -> Result<(Connection, u64, Path), Error> {
         let (hello, mut patience) = (self.hello(purpose.clone()), WELCOME);
         loop {
             let cluster = self.cluster();
@@ -327,19 +313,25 @@ impl Dialer {
                 }
             };
             let greeted = tokio::select! {
-                greeted = greet_host(&cluster, shard, self.credential(), &hello, &mut patience) => greeted,
+                greeted = self.greet_host(&cluster, shard, &hello, &mut patience) => greeted,
                 () = overtaken => continue,
             };
             match greeted {
-                Ok(((connection, Welcome::Accepted { term }), relay)) => {
-                    return Ok((connection, term, relay));
+                Ok(((connection, Welcome::Accepted { term }), path)) => {
+                    return Ok((connection, term, path));
                 }
                 Ok(((_, Welcome::Cluster(news)), _)) if news.id == cluster.id => self.learn(news),
                 Err(Error::Revoked) => {
                     let _ = self.0.revoked.set(());
                     return Err(Error::Revoked);
                 }
-                Err(error) if error.is_final() => return Err(error),
+                // Whoever has refused may only have been given the address of a host that is gone.
+                Err(error) if error.is_final() => {
+                    _ = timeout(SURVEY, self.refresh()).await;
+                    if self.cluster().host_of(shard) == cluster.host_of(shard) {
+                        return Err(error);
+                    }
+                }
                 _ => {}
             }
             if self.cluster().host_of(shard) == cluster.host_of(shard) {
@@ -350,27 +342,17 @@ impl Dialer {
     }
 }
 
-/// Directly if possible, and otherwise through any other server, which is returned too.
-async fn greet_host(
-    cluster: &Cluster,
-    shard: ShardId,
-    credential: Option<&Credential>,
-    hello: &Hello,
-    patience: &mut Duration,
-) -> Result<((Connection, Welcome), Option<ShardId>), Error> {
-    let host = cluster.host_of(shard).ok_or(Error::Silent)?;
-    if let Ok(Ok(stream)) = timeout(CONNECT, TcpStream::connect(&host.address)).await {
-        let greeted = timeout(*patience, greeting::call(stream, None, credential, hello)).await;
-        return Ok((greeted.inspect_err(|_| *patience *= 2)??, None));
-    }
-    let relay = any_but(cluster, host).ok_or(Error::Silent)?;
-    let stream = timeout(CONNECT, TcpStream::connect(&relay.address)).await??;
-    let greeted = greeting::call(stream, Some(host.shard), credential, hello);
-    Ok((timeout(2 * CONNECT, greeted).await??, Some(relay.shard)))
+fn prepare_names(cluster: &Cluster) {
+    cluster.servers.iter().for_each(|server| names::prepare(&server.address));
+    cluster.gateways.iter().for_each(|gateway| names::prepare(&gateway.address));
 }
 
-fn any_but<'a>(cluster: &'a Cluster, host: &Server) -> Option<&'a Server> {
-    fastrand::choice(cluster.servers.iter().filter(|server| *server != host).collect::<Vec<_>>())
+async fn follow_roster(dialer: Weak<Shared>) {
+    loop {
+        sleep(SURVEY_EVERY.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+        let Some(shared) = dialer.upgrade() else { return };
+        Dialer(shared).refresh().await;
+    }
 }
 
 /// Asks the servers in a random order, so that one with old news is not believed for long.
@@ -383,14 +365,21 @@ async fn survey(
     fastrand::shuffle(&mut addresses);
     let ask = async |address: String| {
         let hello = Hello { cluster, purpose: Purpose::Survey, secret: None };
-        match greeting::call(TcpStream::connect(address).await?, None, credential, &hello).await? {
+        match greeting::call(names::connect(&address).await?, None, credential, &hello).await? {
             (_, Welcome::Cluster(news)) if cluster.is_none_or(|id| id == news.id) => Ok(news),
             _ => Err(Error::Junk),
         }
     };
+    let ask = async |address: String| {
+        // The first survey is not repeated, so it must outwait the resolver.
+        if cluster.is_none() {
+            names::resolved(&address).await;
+        }
+        timeout(SURVEY, ask(address)).await
+    };
     let mut asking = FuturesUnordered::new();
     loop {
-        asking.extend(addresses.pop().map(|address| timeout(SURVEY, ask(address))));
+        asking.extend(addresses.pop().map(ask));
         match timeout(HEDGE, asking.next()).await {
             Ok(Some(Ok(Ok(news)))) => return Ok(news),
             Ok(Some(Ok(Err(error)))) if Error::is_final(&error) => failure = error,
@@ -405,7 +394,8 @@ async fn survey(
 async fn watch_for_silence(dialer: Weak<Shared>) {
     let survey = |dialer: Dialer, _| async move { dialer.refresh().await };
     let test = |dialer: Dialer, silent: Vec<Path>| async move {
-        futures::future::join_all(silent.into_iter().map(|path| dialer.test_path(path))).await;
+        futures::future::join_all(silent.into_iter().map(|path| dialer.test_silent_path(path)))
+            .await;
     };
     tokio::join!(while_silent(&dialer, survey), while_silent(&dialer, test));
 }
@@ -415,8 +405,9 @@ async fn while_silent<F: Future>(dialer: &Weak<Shared>, act: impl Fn(Dialer, Vec
         sleep(HEDGE).await;
         let Some(shared) = dialer.upgrade() else { return };
         let now = clock::tick();
-        let is_silent =
-            |(path, links): (&Path, &Links)| links.silence.is_suspicious(now).then_some(*path);
+        let is_silent = |(path, links): (&Path, &Links)| {
+            (!path.is_one_way && links.silence.has_lasted(SUSPICIOUS, now)).then_some(*path)
+        };
         let silent: Vec<Path> = shared.links.lock().iter().filter_map(is_silent).collect();
         if !silent.is_empty() {
             act(Dialer(shared), silent).await;

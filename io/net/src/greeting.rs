@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 
 use crate::security::{Credential, SessionSecret, explain};
 use crate::transport::Socket;
-use crate::{Cluster, Connection, Error};
+use crate::{Cluster, Connection, Error, names};
 
 const PLAIN: [u8; 4] = *b"BATN";
 const SECURE: [u8; 4] = *b"BATS";
@@ -40,16 +40,19 @@ pub enum Purpose {
     Link { shard: ShardId, session: SessionId, name: String },
     /// One shard's messages to another.
     Peer { from: ShardId, to: ShardId },
-    /// One server's heartbeats to another.
-    Heartbeats,
+    /// One server's heartbeats to another, which may have left the address to a third. After the
+    /// welcome it sends a number that tells its process from any other.
+    Heartbeats { to: ShardId },
     /// One shard's messages to the server's witness, and the answers.
-    Witness,
+    Witness { to: ShardId },
     /// One [`crate::admin::Request`] and its reply.
     Admin,
     /// A client's link for blocks, to a gateway or a server. See [`crate::blocks`].
     Blocks,
     /// One [`crate::problems::Report`] from a client.
     Report,
+    /// Answered by [`Welcome::Echo`]. It shows that the way carries large packets in both directions.
+    Echo(Vec<u8>),
 }
 
 impl Purpose {
@@ -73,6 +76,7 @@ pub enum Welcome {
     Refused(String),
     /// The one refusal that will never be taken back.
     Revoked,
+    Echo(Vec<u8>),
 }
 
 /// What a server finds on a new connection.
@@ -97,7 +101,7 @@ impl Relay {
 
     /// Returns when the far server hangs up. We do not know the caller, and must not wait for it.
     pub async fn run(self, address: &str) -> Result<(), Error> {
-        let mut server = Socket::dialled(TcpStream::connect(address).await?)?;
+        let mut server = Socket::dialled(names::connect(address).await?)?;
         Preamble { secure: self.secure, beyond: None }.send(&mut server).await?;
         let (mut from_caller, mut to_caller) = split(self.caller);
         let (mut from_server, mut to_server) = split(server);

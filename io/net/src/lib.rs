@@ -23,6 +23,7 @@ mod connection;
 mod dialer;
 pub mod greeting;
 pub mod latency;
+mod names;
 pub mod problems;
 pub mod security;
 mod transport;

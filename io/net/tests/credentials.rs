@@ -111,7 +111,10 @@ async fn each_role_gets_its_rights_and_only_a_server_may_speak_as_one() {
         let dialer = holding(&studio.issue("someone", role, 1));
         assert_eq!(studio.call(&dialer, link(dialer.new_session())).await.unwrap().0, rights);
         assert_eq!(studio.call(&dialer, Purpose::Admin).await.is_ok(), rights.admin);
-        for purpose in [Purpose::Heartbeats, Purpose::Peer { from: ShardId(1), to: ShardId(0) }] {
+        for purpose in [
+            Purpose::Heartbeats { to: ShardId(0) },
+            Purpose::Peer { from: ShardId(1), to: ShardId(0) },
+        ] {
             assert_eq!(studio.call(&dialer, purpose).await.is_ok(), role == Role::Server);
         }
     }

@@ -11,7 +11,7 @@ use baton_net::{Cluster, Dialer, Error, Host, Link, Server};
 use baton_protocol::message::{ToClient, ToShard};
 use baton_protocol::{SessionId, ShardId};
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::TcpStream;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
@@ -75,6 +75,9 @@ impl Farm {
         };
         let cluster = self.told.lock().clone();
         let Host { term, server } = cluster.hosts[&ShardId(0)];
+        if let Purpose::Echo(bytes) = hello.purpose {
+            return connection.send(&Welcome::Echo(bytes)).await;
+        }
         if hello.purpose == Purpose::Survey || server != me {
             return connection.send(&Welcome::Cluster(cluster)).await;
         }
@@ -273,4 +276,95 @@ async fn a_shard_that_ends_while_it_asks_for_news_holds_up_no_other() {
         });
     });
     timeout(Duration::from_secs(10), dialer.refresh()).await.unwrap();
+}
+
+/// A way to `address`. Once so many bytes have gone up or down a connection, the rest is lost.
+async fn lossy_way(address: String, (up, down): (u64, u64)) -> String {
+    let listener = baton_net::listen("127.0.0.1:0").await.unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move {
+                let ((from_caller, mut to_caller), (from_server, mut to_server)) =
+                    (caller.split(), server.split());
+                let (mut up, mut down) = (from_caller.take(up), from_server.take(down));
+                let (up, down) = (copy(&mut up, &mut to_server), copy(&mut down, &mut to_caller));
+                let _ = tokio::join!(up, down, pending::<()>());
+            });
+        }
+    });
+    own
+}
+
+/// Renews and dials as a client would, until one link has carried thousands of bytes each way.
+async fn until_a_link_carries_much(dialer: &Dialer) {
+    let attempt = async || {
+        let (sender, mut receiver) = dialer.dial(ShardId(0), SessionId(1), "test").await?;
+        let mut answers = 0;
+        while answers < 1000 {
+            (0..100).for_each(|_| sender.send(&ToShard::Renew { nonce: u64::MAX }));
+            while let Ok(answer) = timeout(Duration::from_millis(50), receiver.recv()).await {
+                answers += answer.map(|_| 1)?;
+            }
+        }
+        Ok::<_, Error>(())
+    };
+    let attempts = async { while attempt().await.is_err() {} };
+    timeout(Duration::from_secs(60), attempts).await.expect("it keeps to a way that does not work");
+}
+
+#[tokio::test]
+async fn a_way_that_opens_and_then_loses_what_is_large_is_given_up_for_a_relay() {
+    for limits in [(1400, u64::MAX), (u64::MAX, 1400), (0, 0)] {
+        let farm = Farm::start().await;
+        let lossy = lossy_way(farm.addresses[0].clone(), limits).await;
+        farm.told.lock().servers[0].address = lossy;
+        until_a_link_carries_much(&farm.dialer().await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_link_between_shards_leaves_its_relay_once_the_direct_way_works() {
+    let farm = Farm::start().await;
+    farm.told.lock().servers[0].address = "127.0.0.1:1".into();
+    let dialer = farm.dialer().await;
+    let peer = Purpose::Peer { from: ShardId(1), to: ShardId(0) };
+    let (_sender, mut receiver): Link = dialer.dial_for(ShardId(0), peer).await.unwrap();
+
+    let mut mended = farm.told.lock().clone();
+    (mended.revision, mended.servers[0].address) = (1, farm.addresses[0].clone());
+    dialer.learn(mended);
+    assert!(timeout(Duration::from_secs(30), receiver.recv()).await.expect("it stays").is_err());
+}
+
+#[tokio::test]
+async fn an_idle_client_learns_of_new_addresses() {
+    let farm = Farm::start().await;
+    let dialer = farm.dialer().await;
+    farm.told.lock().revision = 1;
+    let learnt = async {
+        while dialer.cluster().revision == 0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), learnt).await.expect("it never asks");
+}
+
+#[tokio::test]
+async fn a_refusal_at_the_address_of_a_host_that_is_gone_is_not_the_last_word() {
+    let farm = Farm::start().await;
+    let squatter = baton_net::listen("127.0.0.1:0").await.unwrap();
+    farm.told.lock().servers[0].address = squatter.local_addr().unwrap().to_string();
+    let gate = farm.gate.clone();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = squatter.accept().await {
+            if let Ok(Arrival::Caller { mut connection, .. }) = gate.accept(stream).await {
+                let _ = connection.send(&Welcome::Refused("this is a gateway".into())).await;
+            }
+        }
+    });
+    let dialer = farm.dialer().await;
+    farm.host_on(1, 2);
+    assert_eq!(term_behind(&mut dial(&dialer).await).await, 2);
 }

@@ -20,8 +20,6 @@ use tokio::runtime::Handle;
 use crate::routing::{Failure, Routes, route};
 use crate::{Space, Upload, Uploaded};
 
-/// While blocks travel by gateways, a process asks this often whether there are new ones.
-const SURVEY_GAP: Duration = Duration::from_secs(20);
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
 pub(crate) struct RealRoutes {
@@ -37,7 +35,6 @@ struct Known {
     /// Of the roster that `peers` was made from.
     revision: Option<u64>,
     peers: BTreeMap<RouteId, Peer>,
-    next_survey: Tick,
     next_warning: BTreeMap<Warning, Tick>,
 }
 
@@ -57,10 +54,7 @@ impl RealRoutes {
     pub fn new(dialer: Dialer, store: Option<Arc<dyn Store>>) -> Arc<RealRoutes> {
         Arc::new(RealRoutes {
             router: Arc::new(Mutex::new(Router::new(dialer.cluster().leases))),
-            known: Mutex::new(Known {
-                next_survey: clock::tick() + SURVEY_GAP,
-                ..Known::default()
-            }),
+            known: Mutex::default(),
             store: store.map(|store| (RouteId::of("the store"), store)),
             runtime: Handle::current(),
             dialer,
@@ -237,12 +231,7 @@ impl RealRoutes {
     }
 
     fn follow_roster(&self) {
-        let (cluster, now, mut known) = (self.dialer.cluster(), clock::tick(), self.known.lock());
-        if self.store.is_none() && now >= known.next_survey {
-            known.next_survey = now + SURVEY_GAP.mul_f64(0.5 + fastrand::f64());
-            let dialer = self.dialer.clone();
-            self.runtime.spawn(async move { dialer.refresh().await });
-        }
+        let (cluster, mut known) = (self.dialer.cluster(), self.known.lock());
         if known.revision.replace(cluster.revision) == Some(cluster.revision) {
             return;
         }

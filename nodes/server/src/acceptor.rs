@@ -93,6 +93,10 @@ async fn serve(
     match hello.purpose {
         _ if astray => direct(node, connection).await,
         Purpose::Survey => direct(node, connection).await,
+        Purpose::Echo(bytes) => timeout(GREETING, connection.send(&Welcome::Echo(bytes))).await?,
+        Purpose::Heartbeats { to } | Purpose::Witness { to } if to != node.me.shard => {
+            direct(node, connection).await
+        }
         Purpose::Link { session, name, .. } if session.0 == 0 || name.len() > CLIENT_NAME_MAX => {
             refuse(connection, "a client needs a session, and a name of at most 255 bytes").await
         }
@@ -104,11 +108,12 @@ async fn serve(
         Purpose::Peer { from, to } => {
             hand_over(node, to, connection, |connection| Command::Peer { connection, from }).await
         }
-        Purpose::Heartbeats => {
+        Purpose::Heartbeats { .. } => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
+            connection.send(&node.incarnation).await?;
             node.monitor.send(News::Caller(connection)).await.map_err(|_| Error::Closed)
         }
-        Purpose::Witness => {
+        Purpose::Witness { .. } => {
             connection.send(&Welcome::Accepted { term: 0 }).await?;
             node.witness_callers.send(connection).await.map_err(|_| Error::Closed)
         }

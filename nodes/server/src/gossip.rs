@@ -1,5 +1,6 @@
 //! What servers say to each other, and the connections that carry it. Any of it may be lost.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,11 @@ use crate::{Node, balance};
 const QUEUED_MAX: usize = 256;
 const REDIAL: Duration = Duration::from_millis(100);
 const GREETING: Duration = Duration::from_secs(2);
+/// How often a server checks that another takes new connections. Among many servers it does so less
+/// often, so that it makes one check in each [`REDIAL`] at most.
+const CHECK: Duration = Duration::from_secs(1);
+/// After so many checks on end have failed, it says no more to that server.
+const FAILED_CHECKS: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gossip {
@@ -61,12 +67,12 @@ pub fn speak_to(node: Arc<Node>, server: ShardId) -> mpsc::Sender<Gossip> {
 }
 
 async fn converse(
-    node: &Node,
+    node: &Arc<Node>,
     server: ShardId,
     queue: &mut mpsc::Receiver<Gossip>,
 ) -> Result<(), Error> {
-    let server = node.dialer.cluster().server(server).cloned().ok_or(Error::Closed)?;
-    let connection = timeout(GREETING, node.dialer.call(&server, Purpose::Heartbeats)).await??;
+    let (connection, incarnation) = greet(node.clone(), server).await?;
+    let mut checks = pin!(check_new_connections(node, server, incarnation));
     let (sender, mut receiver) = connection.split::<Gossip, ()>();
     // What was said while nobody listened is out of date.
     while queue.try_recv().is_ok() {}
@@ -74,8 +80,49 @@ async fn converse(
         tokio::select! {
             Some(gossip) = queue.recv() => sender.send(&gossip),
             ended = receiver.recv() => return ended,
+            () = &mut checks => return Err(Error::Closed),
         }
         receiver.drained().await?;
+    }
+}
+
+/// Connects to the server where the roster has it now, and learns which process answers there.
+async fn greet(node: Arc<Node>, to: ShardId) -> Result<(Connection, u64), Error> {
+    let greet = async {
+        let server = node.dialer.cluster().server(to).cloned().ok_or(Error::Closed)?;
+        let mut connection = node.dialer.call(&server, Purpose::Heartbeats { to }).await?;
+        let incarnation = connection.recv().await?;
+        Ok((connection, incarnation))
+    };
+    let greeted = timeout(GREETING, greet).await.unwrap_or(Err(Error::Silent));
+    match greeted {
+        Ok(_) => node.unlinkable.lock().remove(&to),
+        Err(_) => node.unlinkable.lock().insert(to),
+    };
+    greeted
+}
+
+/// An old connection shows neither that the server can still be dialled, as its clients must, nor that
+/// it has not been replaced. This returns when the conversation should end.
+///
+/// A server that no longer hears most others loses its shards, as if it were cut off. So that is never
+/// done to half of the cluster: the fault would then be ours, or there would be nobody to take them.
+async fn check_new_connections(node: &Arc<Node>, server: ShardId, incarnation: u64) {
+    let mut failures = 0;
+    loop {
+        let servers = node.dialer.cluster().servers.len();
+        let pause = CHECK.max(REDIAL * servers as u32);
+        sleep(if (1..FAILED_CHECKS).contains(&failures) { REDIAL } else { pause }).await;
+        // A handshake would take long on this thread, which naps.
+        match node.main.spawn(greet(node.clone(), server)).await {
+            Ok(Ok((_, answered))) if answered != incarnation => return,
+            Ok(Ok(_)) => failures = 0,
+            _ => failures += 1,
+        }
+        if failures >= FAILED_CHECKS && 2 * node.unlinkable.lock().len() < servers {
+            let name = node.dialer.cluster().server(server).map(|it| it.name.clone());
+            return tracing::warn!(server = name, "cannot make a new connection");
+        }
     }
 }
 

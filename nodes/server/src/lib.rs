@@ -28,7 +28,7 @@ mod superblock;
 mod sweep;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -90,6 +90,8 @@ pub struct Server(Arc<Node>);
 /// What the threads of a server share.
 struct Node {
     me: baton_net::Server,
+    /// Tells this process from others that have had its name.
+    incarnation: u64,
     memory: Memory,
     seats: Seats,
     permit_key: PermitKey,
@@ -119,6 +121,8 @@ struct Node {
     witness_callers: mpsc::Sender<baton_net::Connection>,
     /// To each other server.
     peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
+    /// The servers with which the last try to make a new connection failed.
+    unlinkable: Mutex<BTreeSet<ShardId>>,
 }
 
 impl Server {
@@ -159,9 +163,11 @@ impl Server {
         let (monitor, news) = mpsc::channel(failover::NEWS_MAX);
         let (balancer, loads) = mpsc::channel(balance::NEWS_MAX);
         let (witness_callers, callers) = mpsc::channel(witness::CALLERS_MAX);
-        let witness = Witness::new(WitnessId { server: me.shard, incarnation: fastrand::u64(..) });
+        let incarnation = fastrand::u64(..);
+        let witness = Witness::new(WitnessId { server: me.shard, incarnation });
         let node = Arc::new(Node {
             me,
+            incarnation,
             witness: Mutex::new(witness),
             witness_callers,
             memory,
@@ -185,6 +191,7 @@ impl Server {
             monitor,
             balancer,
             peers: Mutex::default(),
+            unlinkable: Mutex::default(),
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");

@@ -93,7 +93,8 @@ async fn converse(
     deliver: impl Fn(FromWitness),
 ) -> Result<(), Error> {
     let server = node.dialer.cluster().server(server).cloned().ok_or(Error::Closed)?;
-    let connection = timeout(SILENCE, node.dialer.call(&server, Purpose::Witness)).await??;
+    let call = node.dialer.call(&server, Purpose::Witness { to: server.shard });
+    let connection = timeout(SILENCE, call).await??;
     let (sender, mut receiver) = connection.split();
     sender.send(&first);
     let mut awaited_since = Some(Instant::now());

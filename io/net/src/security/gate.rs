@@ -141,7 +141,9 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
     let needs =
         |what| Err(Error::Refused(format!("this takes {what} credential, and yours is {role}")));
     match hello.purpose {
-        Purpose::Peer { .. } | Purpose::Heartbeats | Purpose::Witness if role != Role::Server => {
+        Purpose::Peer { .. } | Purpose::Heartbeats { .. } | Purpose::Witness { .. }
+            if role != Role::Server =>
+        {
             needs("a server's")
         }
         Purpose::Admin if !rights.admin => needs("an admin's"),
@@ -153,8 +155,9 @@ fn permit(holder: &Holder, hello: &Hello) -> Result<Rights, Error> {
         Purpose::Survey
         | Purpose::Link { .. }
         | Purpose::Peer { .. }
-        | Purpose::Heartbeats
-        | Purpose::Witness
+        | Purpose::Heartbeats { .. }
+        | Purpose::Witness { .. }
+        | Purpose::Echo(_)
         | Purpose::Blocks
         | Purpose::Report
         | Purpose::Admin => Ok(rights),

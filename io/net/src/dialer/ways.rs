@@ -1,0 +1,223 @@
+//! Whether a shard's host is reached directly or through another server, and when a way is given up.
+//!
+//! No takeover tells of a way that has broken, since the shard at its end is well. So a way is tested
+//! when its links fall silent or time out. It is given up only for one that has just done better,
+//! because giving a link up costs a client its cache, and a shard the bundle that it was sending.
+
+use std::collections::BTreeMap;
+use std::sync::Weak;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use baton_protocol::{ShardId, Tick};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::{CONNECT, Dialer, HEDGE, Links, Path, SUSPICIOUS, Shared};
+use crate::greeting::{self, Hello, Purpose, Welcome};
+use crate::{Cluster, Connection, Error, Server, clock, names};
+
+/// More than a jumbo frame.
+const LARGE: usize = 10_000;
+/// A path that has been silent for this long is tried with large packets, and again after as long.
+const LONG_SILENCE: Duration = Duration::from_secs(1);
+/// How often a direct way that is shunned is tried again.
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
+
+/// Both maps are by host, and know each server by its own shard.
+#[derive(Default)]
+pub(super) struct Ways {
+    /// The relay that worked last.
+    relays: BTreeMap<ShardId, ShardId>,
+    /// The direct way opens, and then loses what is sent. With when it is next tested.
+    shunned: BTreeMap<ShardId, Tick>,
+}
+
+impl Dialer {
+    /// Directly if that works, and otherwise through another server.
+    pub(super) async fn greet_host(
+        &self,
+        cluster: &Cluster,
+        shard: ShardId,
+        hello: &Hello,
+        patience: &mut Duration,
+    ) -> Result<((Connection, Welcome), Path), Error> {
+        let host = cluster.host_of(shard).ok_or(Error::Silent)?;
+        let is_one_way = !matches!(hello.purpose, Purpose::Link { .. });
+        let path = Path { shard, relay: None, is_one_way };
+        let is_shunned = self.0.ways.lock().shunned.contains_key(&host.shard);
+        if !is_shunned && let Ok(Ok(stream)) = timeout(CONNECT, names::connect(&host.address)).await
+        {
+            let greeted = greeting::call(stream, None, self.credential(), hello);
+            let Ok(greeted) = timeout(*patience, greeted).await else {
+                *patience *= 2;
+                let mut links = self.0.links.lock();
+                links.entry(path).or_default().silence.has_timed_out.store(true, Relaxed);
+                return Err(Error::Silent);
+            };
+            return Ok((greeted?, path));
+        }
+        let relay = self.relay_to(cluster, host).ok_or(Error::Silent)?;
+        let through = async {
+            let stream = timeout(CONNECT, names::connect(&relay.address)).await??;
+            let greeted = greeting::call(stream, Some(host.shard), self.credential(), hello);
+            timeout(2 * CONNECT, greeted).await?
+        };
+        let greeted = through.await;
+        self.note_relay(host, relay, greeted.is_ok());
+        if greeted.is_err() {
+            self.0.ways.lock().shunned.remove(&host.shard);
+        }
+        Ok((greeted?, Path { relay: Some(relay.shard), ..path }))
+    }
+
+    fn relay_to<'a>(&self, cluster: &'a Cluster, host: &Server) -> Option<&'a Server> {
+        let known = self.0.ways.lock().relays.get(&host.shard).and_then(|it| cluster.server(*it));
+        known.or_else(|| any_but(cluster, &[host]))
+    }
+
+    fn note_relay(&self, host: &Server, relay: &Server, has_worked: bool) {
+        let relays = &mut self.0.ways.lock().relays;
+        if has_worked {
+            relays.insert(host.shard, relay.shard);
+        } else if relays.get(&host.shard) == Some(&relay.shard) {
+            relays.remove(&host.shard);
+        }
+    }
+
+    /// This is repeated often while a shard is silent, so it sends little.
+    pub(super) async fn test_silent_path(&self, path: Path) {
+        let cluster = self.cluster();
+        let Some(host) = cluster.host_of(path.shard) else { return };
+        let is_broken = match path.relay.and_then(|relay| cluster.server(relay)) {
+            Some(relay) => !self.relays(relay, host, 0).await,
+            None => match self.relay_to(&cluster, host) {
+                Some(relay) => !self.accepts(host).await && self.relays(relay, host, 0).await,
+                None => false,
+            },
+        };
+        if is_broken {
+            self.give_up(path);
+        }
+    }
+
+    async fn test_with_large_packets(&self, path: Path) {
+        let cluster = self.cluster();
+        let Some(host) = cluster.host_of(path.shard) else { return };
+        let is_broken = match path.relay.and_then(|relay| cluster.server(relay)) {
+            Some(_) if path.is_one_way && self.is_direct_way_well(host).await => true,
+            Some(relay) if self.relays(relay, host, LARGE).await => false,
+            Some(relay) => match any_but(&cluster, &[host, relay]) {
+                Some(other) => self.relays(other, host, LARGE).await,
+                None => false,
+            },
+            None => self.shun_if_lossy(&cluster, host).await,
+        };
+        if is_broken {
+            self.give_up(path);
+        }
+    }
+
+    /// A host that is merely busy is as slow by any way. So it must answer twice through a relay, while
+    /// it leaves an older direct call unanswered.
+    async fn shun_if_lossy(&self, cluster: &Cluster, host: &Server) -> bool {
+        let Some(relay) = self.relay_to(cluster, host) else { return false };
+        let overtaken = async {
+            sleep(CONNECT).await;
+            let once = self.relays(relay, host, LARGE).await;
+            sleep(SUSPICIOUS).await;
+            once && self.relays(relay, host, LARGE).await
+        };
+        let is_lossy = tokio::select! {
+            biased;
+            _ = self.echo(&host.address, None, LARGE) => false,
+            is_overtaken = overtaken => is_overtaken,
+        };
+        if is_lossy
+            && self.0.ways.lock().shunned.insert(host.shard, clock::tick() + SHUNNED_FOR).is_none()
+        {
+            tracing::warn!(server = host.name, "packets are being lost, so another server relays");
+        }
+        is_lossy
+    }
+
+    async fn is_direct_way_well(&self, host: &Server) -> bool {
+        let is_well =
+            matches!(timeout(CONNECT, self.echo(&host.address, None, LARGE)).await, Ok(Ok(())));
+        if is_well {
+            self.0.ways.lock().shunned.remove(&host.shard);
+        }
+        is_well
+    }
+
+    fn give_up(&self, path: Path) {
+        let links = self.0.links.lock().remove(&path).into_iter().flat_map(|it| it.by_term);
+        links.filter_map(|(_, link)| link.upgrade()).for_each(|link| link.lock().close());
+    }
+
+    /// Only its kernel need answer. It is greeted so that it does not log a stranger.
+    async fn accepts(&self, host: &Server) -> bool {
+        let Ok(Ok(stream)) = timeout(CONNECT, names::connect(&host.address)).await else {
+            return false;
+        };
+        let hello = self.hello(Purpose::Echo(Vec::new()));
+        _ = timeout(HEDGE, greeting::call(stream, None, self.credential(), &hello)).await;
+        true
+    }
+
+    /// Whether so many bytes get to the host and back through this relay.
+    async fn relays(&self, relay: &Server, host: &Server, bytes: usize) -> bool {
+        let echo = timeout(CONNECT, self.echo(&relay.address, Some(host.shard), bytes)).await;
+        let has_worked = matches!(echo, Ok(Ok(())));
+        self.note_relay(host, relay, has_worked);
+        has_worked
+    }
+
+    async fn echo(
+        &self,
+        address: &str,
+        beyond: Option<ShardId>,
+        bytes: usize,
+    ) -> Result<(), Error> {
+        let (stream, hello) = (names::connect(address).await?, Purpose::Echo(vec![0; bytes]));
+        greeting::call(stream, beyond, self.credential(), &self.hello(hello)).await.map(drop)
+    }
+}
+
+fn any_but<'a>(cluster: &'a Cluster, these: &[&Server]) -> Option<&'a Server> {
+    fastrand::choice(cluster.servers.iter().filter(|it| !these.contains(it)).collect::<Vec<_>>())
+}
+
+impl Links {
+    /// Nothing would show that the relay between two shards has stopped, so that is always tested.
+    fn take_doubt(&mut self, path: Path, now: Tick) -> bool {
+        let is_doubted = match path.is_one_way {
+            true => path.relay.is_some() && self.by_term.iter().any(|it| it.1.strong_count() > 0),
+            false => self.tested_until <= now && self.silence.has_lasted(LONG_SILENCE, now),
+        };
+        if is_doubted {
+            self.tested_until = now + LONG_SILENCE;
+        }
+        self.silence.has_timed_out.swap(false, Relaxed) || is_doubted
+    }
+}
+
+pub(super) async fn patrol(dialer: Weak<Shared>) {
+    loop {
+        sleep(SUSPICIOUS).await;
+        let Some(dialer) = dialer.upgrade().map(Dialer) else { return };
+        let (now, cluster) = (clock::tick(), dialer.cluster());
+        let doubt =
+            |(&path, links): (&Path, &mut Links)| links.take_doubt(path, now).then_some(path);
+        let doubted: Vec<Path> = dialer.0.links.lock().iter_mut().filter_map(doubt).collect();
+        let mut shunned = Vec::new();
+        for (host, due) in dialer.0.ways.lock().shunned.iter_mut().filter(|it| *it.1 <= now) {
+            *due = now + SHUNNED_FOR;
+            shunned.extend(cluster.server(*host));
+        }
+        tokio::join!(
+            join_all(doubted.into_iter().map(|path| dialer.test_with_large_packets(path))),
+            join_all(shunned.into_iter().map(|host| dialer.is_direct_way_well(host))),
+        );
+    }
+}
