@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{Caller, Errno, HandleId, NodeId, Opened, Operation, WriteSource};
+use baton_fuse::{Caller, HandleId, NodeId, Opened, Operation, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
@@ -98,14 +98,16 @@ impl Files {
     }
 
     /// Fails if an expiry has come between the file's opening and that of the node's other users.
+    /// It then gives the file back, to be closed once the ledger is free: closing takes the client's
+    /// lock, under which revocations take the ledger.
     pub fn hand_out(
         &self,
         ledger: &mut Ledger,
         mut file: OpenFile,
         (thread, opened_in): (u32, Generation),
-    ) -> Result<Opened> {
+    ) -> std::result::Result<Opened, Box<OpenFile>> {
         if !ledger.admit(file.node, file.is_writable().then_some(opened_in)) {
-            return Err(Errno::IO.into());
+            return Err(Box::new(file));
         }
         file.reports_close |= !caller::Descriptor::can_be_watched(thread);
         if file.uses_pages() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
 use baton_kernel_cache::Transit;
+use baton_protocol::FILE_SIZE_MAX;
 use bytes::Bytes;
 
 use super::{Files, OpenFile};
@@ -189,6 +190,11 @@ impl Files {
         if mode & !(ZEROING | libc::FALLOC_FL_KEEP_SIZE) != 0 {
             return Err(Errno::OPNOTSUPP.into());
         }
+        let lengthens = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
+        // The hole is punched first, and could not be taken back.
+        if lengthens && offset.saturating_add(length) > FILE_SIZE_MAX {
+            return Err(Errno::FBIG.into());
+        }
         open.file.check_generation()?;
         self.attrs.drop_setid(open.file.id(), caller, false).await?;
         let _changing = self.caches.changing(open.node).await;
@@ -200,7 +206,7 @@ impl Files {
             };
             self.mappings.bypass(open.node, punch).await?;
         }
-        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+        if lengthens {
             open.file.allocate(offset + length).await?;
         }
         Ok(open.file.announce_if_written_through().await?)

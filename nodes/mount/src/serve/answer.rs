@@ -14,7 +14,7 @@ use baton_protocol::{Entry, Inode, Kind, Name};
 use bytes::Bytes;
 
 use super::FileSystem;
-use crate::convert::{self, Failure, Result};
+use crate::convert::{self, Result};
 use crate::files::OpenFile;
 use crate::names::{Listed, LookedUp, enter};
 
@@ -158,14 +158,14 @@ impl FileSystem {
                 drop(ledger);
                 match opened {
                     Ok(opened) => reply.created(&entry, &opened),
-                    Err(Failure(errno)) => reply.error(errno),
+                    Err(_file) => reply.error(Errno::IO),
                 }
             }
             Answer::File(file) => {
                 let opened = self.files.hand_out(&mut caches.ledger(), file, opener);
                 match opened {
                     Ok(opened) => reply.opened(&opened),
-                    Err(Failure(errno)) => reply.error(errno),
+                    Err(_file) => reply.error(Errno::IO),
                 }
             }
             Answer::Directory => {
