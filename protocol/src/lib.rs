@@ -9,6 +9,7 @@ mod error;
 pub mod flow;
 mod holdings;
 mod id;
+mod identity;
 mod inode;
 mod layout;
 mod lock;
@@ -28,6 +29,7 @@ pub use block::BlockHash;
 pub use error::Error;
 pub use holdings::Holdings;
 pub use id::{Id, Ino, MoveId, Seq, SessionId, ShardId, Token};
+pub use identity::{Identity, Sites};
 pub use inode::{
     AttrChange, Entry, FILE_CAPABILITIES, Inode, Kind, NEW_XATTRS_MAX, NewInode, Presumed,
     XATTR_BYTES_MAX, XattrMode,

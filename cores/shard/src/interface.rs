@@ -37,9 +37,23 @@ pub struct Config {
     pub leases: Leases,
     pub limits: Limits,
     pub permit_key: PermitKey,
+    /// How often the file system has been adopted, which gives up an unknown stretch of its past.
+    /// Each generation has terms, inode numbers and directory ids of its own.
+    pub generation: u64,
 }
 
+/// Beyond it, the numbers of a generation would no longer fit.
+pub const GENERATION_MAX: u64 = 1 << 13;
+
 impl Config {
+    pub(crate) fn least_term(&self) -> u64 {
+        self.generation << 32
+    }
+
+    pub(crate) fn least_inos_drawn(&self) -> u64 {
+        self.generation << 36
+    }
+
     pub(crate) fn timing(&self) -> Timing {
         Timing::new(self.leases)
     }

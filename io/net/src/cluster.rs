@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use baton_failover::Host;
-use baton_protocol::{Leases, ShardId};
+use baton_protocol::{Identity, Leases, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
-    /// Drawn at random when the file system was formatted.
+    /// The digest of `identity`.
     pub id: u64,
+    pub identity: Identity,
     pub leases: Leases,
     /// Whether its shards answer early, once two other servers hold their edits.
     pub has_witnesses: bool,
@@ -32,6 +33,7 @@ pub struct Server {
     pub name: String,
     /// Its own shard, which another server fosters while it is away.
     pub shard: ShardId,
+    /// Empty if it has not run since `baton adopt`.
     pub address: String,
 }
 
@@ -42,6 +44,11 @@ pub struct Gateway {
 }
 
 impl Cluster {
+    /// What is known before the roster has been read.
+    pub fn of(identity: Identity, leases: Leases) -> Cluster {
+        Cluster { id: identity.digest(), identity, leases, ..Cluster::default() }
+    }
+
     /// Whether a client opens the store itself, unless it is told otherwise.
     pub fn clients_open_the_store(&self) -> bool {
         !self.keyless && self.gateways.is_empty()

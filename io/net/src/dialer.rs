@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_protocol::message::{MESSAGE_MAX, Rights, ToClient, ToShard};
-use baton_protocol::{SessionId, ShardId, Tick};
+use baton_protocol::{Identity, SessionId, ShardId, Tick};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -52,6 +52,10 @@ struct Shared {
     seeds: Vec<String>,
     credential: Option<Credential>,
     revoked: SetOnce<()>,
+    /// The file system that has taken the data store of ours.
+    successor: SetOnce<Identity>,
+    /// The other file system that was last met where one of our servers or gateways should be.
+    stranger: AtomicU64,
     cluster: Mutex<Arc<Cluster>>,
     links: Mutex<BTreeMap<Path, Links>>,
     ways: Mutex<Ways>,
@@ -138,6 +142,8 @@ impl Dialer {
             seeds: seeds.to_vec(),
             credential,
             revoked: SetOnce::new(),
+            successor: SetOnce::new(),
+            stranger: AtomicU64::new(0),
             cluster: Mutex::new(Arc::new(cluster)),
             links: Mutex::default(),
             ways: Mutex::default(),
@@ -166,6 +172,28 @@ impl Dialer {
     /// Returns once a dial has been told that the credential is revoked. None will succeed again.
     pub async fn revoked(&self) {
         self.0.revoked.wait().await;
+    }
+
+    /// Returns once a dial has met the file system that replaces ours, as after a restore. None will
+    /// succeed again.
+    pub async fn replaced(&self) -> Error {
+        self.mismatch(self.0.successor.wait().await)
+    }
+
+    /// Another file system answers at an address of ours. Unless it has replaced ours, that may pass.
+    fn meet_stranger(&self, Cluster { id, identity, .. }: Cluster) -> Error {
+        let error = self.mismatch(&identity);
+        if self.0.stranger.swap(id, Relaxed) != id {
+            tracing::warn!("{error}");
+        }
+        if identity.has_replaced(&self.cluster().identity) {
+            let _ = self.0.successor.set(identity);
+        }
+        error
+    }
+
+    fn mismatch(&self, theirs: &Identity) -> Error {
+        Error::Stranger(Box::new([self.cluster().identity.clone(), theirs.clone()]))
     }
 
     /// An id that only this dialer can link as. Servers that check credentials take no other.
@@ -230,6 +258,9 @@ impl Dialer {
         let stream = timeout(CONNECT, names::connect(address)).await??;
         match greeting::call(stream, None, self.credential(), &self.hello(purpose)).await? {
             (connection, Welcome::Accepted { .. }) => Ok(connection.limit(MESSAGE_MAX)),
+            (_, Welcome::Cluster(news)) if news.id != self.cluster().id => {
+                Err(self.meet_stranger(news))
+            }
             _ => Err(Error::Junk),
         }
     }
@@ -321,6 +352,10 @@ impl Dialer {
                     return Ok((connection, term, path));
                 }
                 Ok(((_, Welcome::Cluster(news)), _)) if news.id == cluster.id => self.learn(news),
+                Ok(((_, Welcome::Cluster(news)), _)) => match self.meet_stranger(news) {
+                    error if error.is_final() => return Err(error),
+                    _ => {}
+                },
                 Err(Error::Revoked) => {
                     let _ = self.0.revoked.set(());
                     return Err(Error::Revoked);

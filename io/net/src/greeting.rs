@@ -66,6 +66,7 @@ impl Purpose {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is taken apart as soon as it is made")]
 pub enum Welcome {
     /// `term` is that of the shard that was asked for, if any.
     Accepted {

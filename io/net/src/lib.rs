@@ -30,6 +30,7 @@ mod transport;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use baton_failover::Host;
+use baton_protocol::Identity;
 use baton_protocol::codec::WIRE_VERSION;
 pub use cluster::{Cluster, Gateway, Server};
 pub use connection::{Connection, Receiver, Sender};
@@ -58,6 +59,9 @@ pub enum Error {
     Refused(String),
     #[error("refused: the credential has been revoked; ask the cluster's operators for another")]
     Revoked,
+    /// Ours, and theirs.
+    #[error("this process works for {}, but has been answered by {}", .0[0], .0[1])]
+    Stranger(Box<[Identity; 2]>),
     #[error("cannot use {0} as a credential ({1}); get one from `baton credential issue`")]
     Credential(String, String),
     #[error("no server answers at {0}; check the address, and that a server is running there")]
@@ -67,7 +71,10 @@ pub enum Error {
 impl Error {
     /// Trying again will not help until a person has changed something.
     pub fn is_final(&self) -> bool {
-        matches!(self, Error::Version(_) | Error::Refused(_) | Error::Revoked)
+        match self {
+            Error::Stranger(both) => both[1].has_replaced(&both[0]),
+            _ => matches!(self, Error::Version(_) | Error::Refused(_) | Error::Revoked),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What every backend needs to know about keys.
 
-use crate::StoreError;
+use crate::{Owner, StoreError};
 
 const LONGEST: usize = 200;
 pub const BLOCKS: &str = "data/";
@@ -12,8 +12,9 @@ pub fn is_block(key: &str) -> bool {
 }
 
 /// A shard's anchor is kept with the blocks, but is tiny and must follow the log on a full store.
+/// The same goes for the owner, since a store that is full must still be adopted.
 pub fn may_use_reserve(key: &str) -> bool {
-    !is_block(key) || key.starts_with("data/anchor.")
+    !is_block(key) || key.starts_with("data/anchor.") || key == Owner::KEY
 }
 
 pub fn is_log(key: &str) -> bool {

@@ -23,6 +23,7 @@ mod backend;
 mod directory;
 mod key;
 mod lanes;
+mod owner;
 mod probe;
 mod rados;
 mod s3;
@@ -33,11 +34,16 @@ mod url;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use baton_protocol::Sites;
 pub use baton_protocol::store::{Condition, StoreError, StoreOp, StoreReply, StoreResult, Version};
 use futures::stream::BoxStream;
 
+use crate::directory::Directory;
+pub use crate::owner::{Owner, open_data};
 pub use crate::probe::{answers, probe};
+use crate::rados::Rados;
 pub use crate::rados::exit;
+use crate::s3::S3;
 pub use crate::traffic::Counted;
 use crate::url::{Place, StoreUrl};
 
@@ -123,14 +129,26 @@ impl OpenError {
     }
 }
 
-/// Opens a store that [`create`] has prepared before.
+/// Opens a store that [`create`] has prepared before, whoever it belongs to.
 pub async fn open(url: &str) -> Result<Arc<dyn Store>, OpenError> {
+    Ok(locate(url).await?.0)
+}
+
+/// Like [`open`], and also says where the URL has led.
+pub async fn locate(url: &str) -> Result<(Arc<dyn Store>, Sites), OpenError> {
     let url = StoreUrl::parse(url)?;
-    let metadata = open_place(&url.metadata).await?;
-    Ok(match &url.data {
-        None => metadata,
-        Some(data) => Arc::new(split::Split { metadata, data: open_place(data).await? }),
-    })
+    let (metadata, site) = open_place(&url.metadata).await?;
+    let Some(data) = &url.data else {
+        return Ok((metadata, Sites { metadata: site.clone(), data: site }));
+    };
+    let (data, data_site) = open_place(data).await?;
+    Ok((Arc::new(split::Split { metadata, data }), Sites { metadata: site, data: data_site }))
+}
+
+/// The metadata store and the data store, each with all of its keys, if `url` names two.
+pub async fn open_halves(url: &str) -> Result<Option<[Arc<dyn Store>; 2]>, OpenError> {
+    let StoreUrl { metadata, data: Some(data) } = StoreUrl::parse(url)? else { return Ok(None) };
+    Ok(Some([open_place(&metadata).await?.0, open_place(&data).await?.0]))
 }
 
 /// Like [`open`], but first makes the directories that are missing. Touches no object.
@@ -138,7 +156,7 @@ pub async fn create(url: &str) -> Result<Arc<dyn Store>, OpenError> {
     let parsed = StoreUrl::parse(url)?;
     for place in [Some(&parsed.metadata), parsed.data.as_ref()].into_iter().flatten() {
         if let Place::Directory(root) = place {
-            directory::Directory::prepare(root)?;
+            Directory::prepare(root)?;
         }
     }
     open(url).await
@@ -164,10 +182,15 @@ pub fn separate_metadata(url: &str) -> Result<Option<String>, OpenError> {
     Ok(data.filter(|data| data.canonical() != metadata).map(|_| metadata))
 }
 
-async fn open_place(place: &Place) -> Result<Arc<dyn Store>, OpenError> {
+/// Returns the store and its site.
+async fn open_place(place: &Place) -> Result<(Arc<dyn Store>, String), OpenError> {
+    fn with_site<S: Store>(store: S, site: fn(&S) -> String) -> (Arc<dyn Store>, String) {
+        let site = site(&store);
+        (Arc::new(store), site)
+    }
     Ok(match place {
-        Place::Directory(root) => Arc::new(directory::Directory::open(root)?),
-        Place::Pool(url) => Arc::new(rados::Rados::open(url).await?),
-        Place::Bucket(url) => Arc::new(s3::S3::open(url).await?),
+        Place::Directory(root) => with_site(Directory::open(root)?, Directory::site),
+        Place::Pool(url) => with_site(Rados::open(url).await?, Rados::site),
+        Place::Bucket(url) => with_site(S3::open(url).await?, S3::site),
     })
 }

@@ -10,8 +10,9 @@ const RACERS: usize = 8;
 
 /// Races writers against each other on a scratch object, and refuses a store that lets two win.
 pub async fn probe(store: &dyn Store) -> Result<(), OpenError> {
-    for _ in 0..ROUNDS {
-        let key = format!("probe/{:x}", fastrand::u64(..));
+    // The data store may be another, and only its conditional write keeps it to one owner.
+    for prefix in ["probe/", key::PROBES].repeat(ROUNDS) {
+        let key = format!("{prefix}{:016x}", fastrand::u64(..));
         let verdict = round(store, &key).await;
         let deleted = store.execute(StoreOp::Delete { key }).await;
         verdict?;

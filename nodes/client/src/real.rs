@@ -45,13 +45,18 @@ impl RealHost {
         if !dialer.cluster().clients_open_the_store() {
             return Ok(RealHost::keyless(dialer));
         }
-        let store =
-            baton_store::open(&dialer.cluster().data_url).await.map_err(ConnectError::Store)?;
+        let store = RealHost::open_store(&dialer).await.map_err(ConnectError::Store)?;
         Ok(RealHost::new(dialer, store))
     }
 
-    /// Blocks go straight to `store`, and by a gateway or a server when that fails. Its clients'
-    /// tasks run on the calling runtime.
+    /// The cluster's data store, unless its URL leads to another on this machine.
+    pub async fn open_store(dialer: &Dialer) -> Result<Arc<dyn Store>, baton_store::OpenError> {
+        let cluster = dialer.cluster();
+        baton_store::open_data(&cluster.data_url, &cluster.identity).await
+    }
+
+    /// Blocks go straight to `store`, which is from [`RealHost::open_store`], and by a gateway or a
+    /// server when that fails. Its clients' tasks run on the calling runtime.
     pub fn new(dialer: Dialer, store: Arc<dyn Store>) -> Arc<RealHost> {
         RealHost::with(dialer, Some(store))
     }

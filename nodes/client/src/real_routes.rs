@@ -239,7 +239,7 @@ impl RealRoutes {
         let servers = cluster.servers.iter().map(|it| (&it.address, Tier::Server));
         let mut before = std::mem::take(&mut known.peers);
         let mut routes = Vec::from_iter(self.store.iter().map(|(id, _)| (*id, Tier::Store)));
-        for (address, tier) in gateways.chain(servers) {
+        for (address, tier) in gateways.chain(servers).filter(|(address, _)| !address.is_empty()) {
             let id = RouteId::of(address);
             let link = before.remove(&id).and_then(|peer| peer.link);
             known.peers.insert(id, Peer { address: address.clone(), link });

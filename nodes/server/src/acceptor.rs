@@ -7,7 +7,7 @@ use baton_gateway::Caller;
 use baton_net::admin::{ClientReport, Evicted, Reply, Request};
 use baton_net::greeting::{Arrival, Hello, Purpose, Welcome};
 use baton_net::security::Gate;
-use baton_net::{AdminClient, Cluster, Connection, Error};
+use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
 use futures::future::join_all;
@@ -147,8 +147,12 @@ fn shown_name(name: &str, rights: &Rights) -> String {
 }
 
 /// Tells the caller where everything is.
-async fn direct(node: &Node, mut connection: Connection) -> Result<(), Error> {
-    let cluster = Cluster::clone(&node.dialer.cluster());
+async fn direct(node: &Node, connection: Connection) -> Result<(), Error> {
+    tell_of(&node.dialer, connection).await
+}
+
+pub async fn tell_of(dialer: &Dialer, mut connection: Connection) -> Result<(), Error> {
+    let cluster = Cluster::clone(&dialer.cluster());
     timeout(GREETING, connection.send(&Welcome::Cluster(cluster))).await?
 }
 

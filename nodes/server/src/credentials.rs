@@ -63,6 +63,10 @@ pub(crate) async fn found(store: &dyn Store, authority: &Authority) -> Result<()
     objects::put(store, KEY, authority, Condition::Absent).await
 }
 
+pub(crate) async fn find(store: &dyn Store) -> anyhow::Result<Option<Authority>> {
+    Ok(objects::get(store, KEY).await?.map(|(authority, _)| authority))
+}
+
 pub async fn read(store: &dyn Store) -> anyhow::Result<Authority> {
     Ok(read_with_version(store).await?.0)
 }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::acceptor::{self, GREETING};
 use crate::credentials::Security;
 use crate::memory::{Memory, Seats};
-use crate::{Roster, Superblock, reachable, resident_bytes, store, wait_for_store};
+use crate::{FileSystem, Guarded, Roster, reachable, resident_bytes, store, wait_for_store};
 
 const ENROL_AGAIN: Duration = Duration::from_millis(200);
 const ROSTER_CHECK: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub struct GatewayProcess {
     gateway: Arc<Gateway>,
     seats: Seats,
     store: Arc<Counted>,
+    guarded: Arc<Guarded>,
     dialer: Dialer,
     problems: Arc<Problems>,
 }
@@ -49,13 +50,12 @@ impl GatewayProcess {
     pub async fn start(options: GatewayOptions) -> anyhow::Result<Arc<GatewayProcess>> {
         let GatewayOptions { url, name, listen, advertise, memory, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
-        let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
-        let problems = Arc::<Problems>::default();
-        let counted =
-            Counted::new(Arc::new(store::Reporting { store, problems: problems.clone() }));
+        let FileSystem { store, superblock, identity } =
+            wait_for_store(|| FileSystem::open(&url), say).await?;
+        let (guarded, problems) = (Guarded::new(store, identity.id), Arc::<Problems>::default());
+        let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
+        let counted = Counted::new(Arc::new(reporting));
         let store: Arc<dyn Store> = counted.clone();
-        let Superblock { id, leases, .. } =
-            wait_for_store(|| Superblock::read(&*store, &url), say).await?;
         let listener = baton_net::listen(&listen).await.map_err(|error| {
             anyhow!("cannot listen on {listen}: {error}; choose another HOST:PORT with --listen")
         })?;
@@ -66,7 +66,7 @@ impl GatewayProcess {
 
         let establish = || security.clone().establish(&store, &me.name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
-        let dialer = Dialer::knowing(Cluster { id, leases, ..Cluster::default() }, &[], credential);
+        let dialer = Dialer::knowing(Cluster::of(identity, superblock.leases), &[], credential);
         let gateway = Gateway::start(store, dialer.clone(), memory.blocks);
         let (started, seats) = (clock::tick(), memory.seats());
         let process = Arc::new(GatewayProcess {
@@ -75,6 +75,7 @@ impl GatewayProcess {
             gateway,
             seats,
             store: counted,
+            guarded,
             dialer,
             problems,
         });
@@ -99,6 +100,11 @@ impl GatewayProcess {
             blocks: self.gateway.traffic(),
             problems: self.problems.list(),
         }
+    }
+
+    /// Returns if another file system takes its store, and says so. This process must then end.
+    pub async fn replaced(&self) -> anyhow::Error {
+        self.guarded.disowned().await
     }
 
     pub async fn reaches_the_store(&self) -> bool {
@@ -131,6 +137,9 @@ impl GatewayProcess {
                     connection.send(&reply).await
                 };
                 timeout(GREETING, exchange).await?
+            }
+            _ if !is_ours && hello.cluster.is_some() => {
+                acceptor::tell_of(&self.dialer, connection).await
             }
             _ => {
                 acceptor::refuse(connection, "this is a gateway; give the address of a server")

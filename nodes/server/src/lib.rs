@@ -8,11 +8,13 @@
 //! | The caller's runtime ([`acceptor`]) | New connections, relays, operators, blocks for clients, [`balance`] and [`mod@sweep`] |
 
 mod acceptor;
+mod adoption;
 mod balance;
 pub mod credentials;
 mod failover;
 mod gateway;
 mod gossip;
+mod guard;
 mod history;
 mod host;
 mod memory;
@@ -33,6 +35,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+pub use adoption::adopt;
 use anyhow::{Context, anyhow, bail};
 use baton_gateway::Gateway;
 pub use baton_gateway::Limits as GatewayLimits;
@@ -46,9 +49,10 @@ use baton_protocol::{ShardId, Tick};
 use baton_store::{Counted, Store};
 use baton_witness::Witness;
 pub use gateway::{GatewayOptions, GatewayProcess};
+pub use guard::Guarded;
 pub use host::record_last_task;
 pub use memory::Memory;
-pub use ownership::adopt;
+pub use ownership::FileSystem;
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
 pub use quarantine::Strikes;
@@ -95,6 +99,8 @@ struct Node {
     memory: Memory,
     seats: Seats,
     permit_key: PermitKey,
+    generation: u64,
+    guarded: Arc<Guarded>,
     started: Tick,
     store: Arc<dyn Store>,
     /// For the watchdogs. It shares no pooled connection with a shard's thread, which may be stuck.
@@ -131,13 +137,13 @@ impl Server {
     pub async fn start(options: Options) -> anyhow::Result<Server> {
         let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
-        let store = wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
-        let problems = Arc::<Problems>::default();
-        let counted =
-            Counted::new(Arc::new(store::Reporting { store, problems: problems.clone() }));
+        let FileSystem { store, superblock, identity } =
+            wait_for_store(|| FileSystem::open(&url), say).await?;
+        let Superblock { id, generation, leases, has_witnesses, .. } = superblock;
+        let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
+        let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
+        let counted = Counted::new(Arc::new(reporting));
         let store: Arc<dyn Store> = counted.clone();
-        let Superblock { id, leases, has_witnesses } =
-            wait_for_store(|| Superblock::read(&*store, &url), say).await?;
         let spare_store =
             wait_for_store(|| async { Ok(baton_store::open(&url).await?) }, say).await?;
         let listener = baton_net::listen(&listen).await.map_err(|error| {
@@ -150,8 +156,7 @@ impl Server {
         let establish = || security.clone().establish(&store, &name, bound);
         let (gate, credential) = wait_for_store(establish, say).await?;
         let permit_key = wait_for_store(|| credentials::read(&*store), say).await?.permit_key();
-        let cluster =
-            Cluster { id, leases, has_witnesses, data_url, keyless, ..Cluster::default() };
+        let cluster = Cluster { has_witnesses, data_url, keyless, ..Cluster::of(identity, leases) };
         let dialer = Dialer::knowing(cluster, &[], credential);
         let earlier = wait_for_store(|| Roster::read(&*store), say).await?;
         refuse_a_namesake(&dialer, &earlier, &name, &address).await?;
@@ -174,6 +179,8 @@ impl Server {
             seats: memory.seats(),
             permit_key,
             gate: gate.clone(),
+            generation,
+            guarded,
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),
             store,
@@ -223,10 +230,15 @@ impl Server {
         }
     }
 
-    /// Returns if another process takes this server's name, and says so. This one must then end.
+    /// Returns if another process takes this server's name, or another file system its store, and
+    /// says so. This one must then end.
     pub async fn replaced(&self) -> anyhow::Error {
-        let Node { me, roster, .. } = &*self.0;
-        let _ = roster.subscribe().wait_for(|roster| !roster.servers.contains(me)).await;
+        let Node { me, roster, guarded, .. } = &*self.0;
+        let mut roster = roster.subscribe();
+        tokio::select! {
+            why = guarded.disowned() => return why,
+            _ = roster.wait_for(|roster| !roster.servers.contains(me)) => {}
+        }
         anyhow!("another server has joined as {}; give each server its own --name", me.name)
     }
 }

@@ -1,110 +1,132 @@
-//! Which metadata the blocks in a data store belong to.
+//! Pairs metadata with its data store.
 //!
-//! Any other metadata would take those blocks for garbage, and delete them. That includes a copy of
-//! the right metadata, which has the same identity but lacks whatever was written since. So
+//! Any other metadata would take the blocks for garbage, and delete them. That includes a copy of
+//! the right metadata, which has the same superblock but lacks whatever was written since. So
 //! `data/owner` names the place of the metadata as well. A copy that is put back in that very place
 //! is caught by the shards' anchors instead.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use baton_protocol::ShardId;
-use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
-use futures::{StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, bail, ensure};
+use baton_protocol::{Identity, ShardId};
+use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
 
 use crate::{Superblock, objects};
 
-pub const KEY: &str = "data/owner";
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owner {
-    /// As in the superblock.
-    id: u64,
-    /// `None` if the metadata is in the same store as the blocks, and goes wherever they go.
-    metadata: Option<String>,
+/// A formatted store, whose two halves belong together.
+pub struct FileSystem {
+    pub store: Arc<dyn Store>,
+    pub superblock: Superblock,
+    pub identity: Identity,
 }
 
-impl Owner {
-    fn at(id: u64, url: &str) -> anyhow::Result<Owner> {
-        Ok(Owner { id, metadata: baton_store::separate_metadata(url)? })
+impl FileSystem {
+    pub async fn open(url: &str) -> anyhow::Result<FileSystem> {
+        let (store, sites) = baton_store::locate(url).await?;
+        let superblock = Superblock::read(&*store, url).await?;
+        check(&*store, superblock.id, url).await?;
+        Ok(FileSystem { store, identity: Identity { id: superblock.id, sites }, superblock })
     }
 
-    async fn find(store: &dyn Store) -> anyhow::Result<Option<Owner>> {
-        Ok(objects::get(store, KEY).await?.map(|(owner, _)| owner))
+    /// For revoking a credential and the like, which a lost superblock or owner must not hold up.
+    pub async fn open_even_if_damaged(url: &str) -> anyhow::Result<Arc<dyn Store>> {
+        let store = baton_store::open(url).await?;
+        if let (Ok(Some(superblock)), Ok(Some(_))) =
+            (Superblock::find(&*store).await, find(&*store).await)
+        {
+            check(&*store, superblock.id, url).await?;
+        }
+        Ok(store)
     }
+}
+
+pub async fn find(store: &dyn Store) -> anyhow::Result<Option<Owner>> {
+    Ok(objects::get(store, Owner::KEY).await?.map(|(owner, _)| owner))
+}
+
+/// What the data store of this superblock says, if its metadata is at `url`.
+pub fn owner_for(superblock: &Superblock, url: &str, earlier: Vec<u64>) -> anyhow::Result<Owner> {
+    Ok(Owner {
+        id: superblock.id,
+        generation: superblock.generation,
+        metadata: baton_store::separate_metadata(url)?,
+        metadata_site: superblock.sites.metadata.clone(),
+        earlier,
+    })
 }
 
 /// Makes a new file system the owner, unless the data store has one.
-pub async fn found(store: &dyn Store, id: u64, url: &str) -> anyhow::Result<()> {
-    let owner = Owner::at(id, url)?;
-    match objects::put(store, KEY, &owner, Condition::Absent).await {
+pub async fn found(store: &dyn Store, superblock: &Superblock, url: &str) -> anyhow::Result<()> {
+    let owner = owner_for(superblock, url, Vec::new())?;
+    match objects::put(store, Owner::KEY, &owner, Condition::Absent).await {
         Ok(()) | Err(StoreError::Lost) => {}
         Err(error) => return Err(error.into()),
     }
-    ensure!(
-        Owner::find(store).await? == Some(owner),
-        "another file system keeps its data in that store; give each a store of its own"
-    );
-    Ok(())
+    match find(store).await? {
+        Some(found) if found == owner => Ok(()),
+        found => bail!(taken(url, found.map_or(0, |it| it.id))),
+    }
 }
 
-/// `Ok` if the metadata at `url` is what the data store at `url` belongs to.
-pub async fn check(store: &dyn Store, id: u64, url: &str) -> anyhow::Result<()> {
-    let owner = Owner::find(store).await?.filter(|owner| owner.id == id).with_context(|| {
-        format!(
-            "the data store in {url} is not this file system's: give the URL that was formatted \
-             or, if only its {KEY} is lost, run `baton adopt`"
-        )
-    })?;
-    ensure!(
-        owner == Owner::at(id, url)?,
-        "the metadata in {url} is a copy: its blocks belong to the metadata in {}, and serving the \
-         copy would delete them. For a drill, copy the data store too. To make the copy the \
-         original for good, run `baton adopt`",
-        owner.metadata.as_deref().unwrap_or("the data store itself")
-    );
-    Ok(())
-}
-
-/// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
-/// Its servers will delete every block that it does not know of.
-pub async fn adopt(url: &str) -> anyhow::Result<()> {
-    let store = &*baton_store::open(url).await?;
-    let superblock = Superblock::find(store).await?;
-    let Superblock { id, leases, .. } =
-        superblock.with_context(|| format!("{url} has no superblock"))?;
-    let owner = match Owner::find(store).await {
-        Err(error) if error.is::<StoreError>() => return Err(error),
-        found => found.ok().flatten(),
-    };
-    ensure!(
-        owner.is_none_or(|owner| owner.id == id),
-        "the data store in {url} is another file system's: check the URL"
-    );
-
-    // A running shard rewrites its anchor at least twice in a read lease.
-    let before = anchors(store).await?;
-    tokio::time::sleep(leases.read + Duration::from_secs(1)).await;
-    ensure!(
-        anchors(store).await? == before,
-        "servers are using the data store in {url}; stop them all first, or copy the data store too"
-    );
-    objects::put(store, KEY, &Owner::at(id, url)?, Condition::Always).await?;
-    for (key, _) in before {
-        objects::execute(store, StoreOp::Delete { key }).await?;
+/// `Ok` if no file system uses the data store, but perhaps the one whose format was interrupted.
+pub async fn check_vacant(store: &dyn Store, begun: Option<u64>, url: &str) -> anyhow::Result<()> {
+    match find(store).await? {
+        Some(owner) => ensure!(Some(owner.id) == begun, taken(url, owner.id)),
+        None => ensure!(
+            !has(store, &baton_shard::anchor_key(ShardId(0))).await?,
+            "another file system, whose {} is lost, keeps its data in {url}; give each a store of its own",
+            Owner::KEY
+        ),
     }
     Ok(())
 }
 
-/// Every shard's anchor. Listing them would mean listing every block, on some stores.
-async fn anchors(store: &dyn Store) -> anyhow::Result<Vec<(String, StoreReply)>> {
-    let read = async |shard| {
-        let key = baton_shard::anchor_key(ShardId(shard));
-        objects::execute(store, StoreOp::Get { key: key.clone() }).await.map(|reply| (key, reply))
-    };
-    let replies = futures::stream::iter(0..ShardId::LIMIT).map(read).buffered(32);
-    let mut anchors: Vec<_> = replies.try_collect().await?;
-    anchors.retain(|(_, reply)| *reply != StoreReply::Missing);
-    Ok(anchors)
+fn taken(url: &str, id: u64) -> String {
+    format!("another file system, {id:016x}, keeps its data in {url}; give each a store of its own")
+}
+
+/// `Ok` unless a half of the store is the opposite half of a file system other than these.
+pub async fn check_halves(url: &str, ours: &[u64]) -> anyhow::Result<()> {
+    let Some([metadata, data]) = baton_store::open_halves(url).await? else { return Ok(()) };
+    let is_foreign = |id: &u64| !ours.contains(id);
+    if let Some(id) = find(&*metadata).await?.map(|it| it.id).filter(is_foreign) {
+        bail!(taken(&format!("the metadata store of {url}"), id));
+    }
+    if let Some(id) = Superblock::find(&*data).await?.map(|it| it.id).filter(is_foreign) {
+        bail!(
+            "another file system, {id:016x}, keeps its metadata in the data store of {url}; \
+             give each a store of its own"
+        );
+    }
+    Ok(())
+}
+
+pub async fn has(store: &dyn Store, key: &str) -> Result<bool, StoreError> {
+    Ok(objects::execute(store, StoreOp::Get { key: key.into() }).await? != StoreReply::Missing)
+}
+
+/// `Ok` if the metadata at `url` is what the data store at `url` belongs to.
+async fn check(store: &dyn Store, id: u64, url: &str) -> anyhow::Result<()> {
+    let owner = find(store).await?.with_context(|| {
+        format!(
+            "the data store in {url} is not this file system's: give the URL that was formatted \
+             or, if only its {} is lost, run `baton adopt`",
+            Owner::KEY
+        )
+    })?;
+    let place = owner.metadata.as_deref().unwrap_or("the data store itself");
+    ensure!(
+        owner.id == id || owner.earlier.contains(&id),
+        "the data store in {url} is not this file system's: the metadata is that of {id:016x}, and \
+         the blocks are those of {:016x}, whose metadata is in {place}; give the URL that was formatted",
+        owner.id
+    );
+    ensure!(
+        owner.id == id && owner.metadata == baton_store::separate_metadata(url)?,
+        "the metadata in {url} is a copy, of file system {id:016x}: its blocks belong to {:016x} in \
+         {place}, and serving the copy would delete them. For a drill, copy the data store too. To \
+         make the copy the original for good, run `baton adopt`",
+        owner.id
+    );
+    Ok(())
 }

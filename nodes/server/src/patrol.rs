@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use baton_net::problems::Kind;
 use baton_protocol::codec::unseal_bytes;
-use baton_store::{Store, StoreError, StoreOp, StoreReply};
+use baton_store::{Owner, Store, StoreError, StoreOp, StoreReply};
 
-use crate::{Node, credentials, objects, ownership, roster, superblock};
+use crate::{Node, credentials, objects, roster, superblock};
 
 const INTERVAL: Duration = Duration::from_secs(10);
-const KEYS: [&str; 4] = [superblock::KEY, roster::KEY, credentials::KEY, ownership::KEY];
+const KEYS: [&str; 4] = [superblock::KEY, roster::KEY, credentials::KEY, Owner::KEY];
 
 /// Those of the file system's own few objects that are missing or corrupt, each with what is wrong.
 pub async fn damaged_objects(store: &dyn Store) -> Result<Vec<(&'static str, String)>, StoreError> {

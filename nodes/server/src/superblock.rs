@@ -1,11 +1,11 @@
-//! What is fixed when a file system is made.
+//! What is fixed when a file system is made or adopted.
 
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use baton_net::clock;
 use baton_net::security::Authority;
-use baton_protocol::{Leases, ShardId};
+use baton_protocol::{Leases, ShardId, Sites};
 use baton_shard::Claim;
 use baton_store::{Condition, Store, StoreError, StoreOp, StoreReply};
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,14 @@ pub(crate) const KEY: &str = "superblock";
 const READ_LEASE_MIN: Duration = Duration::from_millis(200);
 
 /// Its seal holds the format's version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
-    /// Random, so that a client never mistakes another cluster for this one.
+    /// Random, and drawn again by `baton adopt`, so that nothing mistakes another for this one.
     pub id: u64,
+    /// Rises with every `baton adopt`.
+    pub generation: u64,
+    /// Where the store was when this was written.
+    pub sites: Sites,
     pub leases: Leases,
     /// Whether shards answer early, once two other servers hold their edits.
     pub has_witnesses: bool,
@@ -31,12 +35,11 @@ impl Superblock {
         Ok(objects::get(store, KEY).await?.map(|(superblock, _)| superblock))
     }
 
-    pub async fn read(store: &dyn Store, url: &str) -> anyhow::Result<Superblock> {
+    pub(crate) async fn read(store: &dyn Store, url: &str) -> anyhow::Result<Superblock> {
         let Some(superblock) = Superblock::find(store).await? else {
             refuse_if_used(store, url).await?;
             bail!("{url} is not formatted: check the URL, or run `baton format {url}`");
         };
-        ownership::check(store, superblock.id, url).await?;
         Ok(superblock)
     }
 }
@@ -45,20 +48,31 @@ impl Superblock {
 pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::Result<Superblock> {
     ensure!(leases.read >= READ_LEASE_MIN, "choose a --read-lease of at least {READ_LEASE_MIN:?}");
     ensure!(leases.write >= 2 * leases.read, "choose a --write-lease of at least two read leases");
-    let store = baton_store::create(url).await?;
-    let mut superblock = Superblock { id: fastrand::u64(..), leases, has_witnesses };
+    baton_store::create(url).await?;
+    let (store, sites) = baton_store::locate(url).await?;
+    let mut superblock =
+        Superblock { id: fastrand::u64(..), generation: 0, sites, leases, has_witnesses };
     if Superblock::find(&*store).await?.is_none() {
         refuse_if_used(&*store, url).await?;
+        // A rival's format may write its authority and its owner between our first two reads.
+        let vacant = async || {
+            let begun = credentials::find(&*store).await?.map(|authority| authority.cluster());
+            ownership::check_vacant(&*store, begun, url).await?;
+            ownership::check_halves(url, begun.as_slice()).await
+        };
+        if vacant().await.is_err() {
+            vacant().await?;
+        }
         baton_store::probe(&*store).await?;
         unless_lost(credentials::found(&*store, &Authority::new(superblock.id)?).await)?;
         // An earlier try may have got that far, and perhaps further.
         superblock.id = credentials::read(&*store).await?.cluster();
-        ownership::found(&*store, superblock.id, url).await?;
+        ownership::found(&*store, &superblock, url).await?;
         unless_lost(Roster::found(&*store).await)?;
         unless_lost(objects::execute(&*store, baton_shard::format(clock::wall())).await.map(drop))?;
         unless_lost(objects::put(&*store, KEY, &superblock, Condition::Absent).await)?;
     }
-    if Superblock::find(&*store).await? != Some(superblock) {
+    if Superblock::find(&*store).await?.as_ref() != Some(&superblock) {
         bail!("{url} is formatted already: serve it with `baton server`, or format another URL");
     }
     Ok(superblock)

@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 
-use crate::{FIRST_SHARD, Node, objects};
+use crate::{FIRST_SHARD, Node, Superblock, objects};
 
 /// A sweep lists the whole store and asks about every file, to win back what crashes have leaked.
 const FIRST_SWEEP: Duration = Duration::from_secs(3600);
@@ -70,7 +70,9 @@ pub async fn sweep(
         }
         progress(total);
     }
-    for prefix in Suspects::PREFIXES {
+    // A data store that once held the metadata too may still have pages, which are no longer ours.
+    let is_whole = matches!(Superblock::find(store).await, Ok(Some(it)) if it.id == dialer.cluster().identity.id);
+    for prefix in Suspects::PREFIXES.into_iter().filter(|_| is_whole) {
         let mut batches = store.list(prefix).map_ok(|listed| listed.key).try_chunks(BATCH);
         while let Some(keys) = batches.try_next().await? {
             for suspects in Suspects::among(keys) {

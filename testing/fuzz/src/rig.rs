@@ -53,6 +53,7 @@ impl Rig {
             let (host, nonce) = (format!("server-{id}"), life);
             let config = Config {
                 permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+                generation: 0,
                 id: ShardId(id),
                 host,
                 nonce,

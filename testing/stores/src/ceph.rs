@@ -22,6 +22,10 @@ impl LocalCeph {
         Self::start_with("3", &[])
     }
 
+    pub fn with_one_daemon() -> Self {
+        Self::start_with("1", &[])
+    }
+
     /// With cephx, and only one daemon. [`LocalCeph::new_user`] makes keys.
     pub fn with_authentication() -> Self {
         Self::start_with("1", &[("CEPH_AUTH", "cephx")])
@@ -48,6 +52,11 @@ impl LocalCeph {
             scope.spawn(|| ceph.script("pool", &["blocks"]));
         });
         ceph
+    }
+
+    /// For `CEPH_CONF`.
+    pub fn conf(&self) -> String {
+        format!("{}/ceph.conf", self.dir.display())
     }
 
     /// `place` is `POOL` or `POOL/NAMESPACE`.

@@ -19,10 +19,13 @@ pub async fn run(Args { url, discard_newer, output }: Args) -> anyhow::Result<()
     anyhow::ensure!(
         discard_newer,
         "the servers of {url} will delete all blocks that were written after its metadata was \
-         copied, and any other copy will be refused; if you mean that, add --discard-newer"
+         copied, and any other copy, and all mounts and credentials, will be refused; if you mean that, add --discard-newer"
     );
     baton_server::adopt(&url).await?;
-    let next = format!("Adopted. Next: start the servers with {url}, and run `baton fsck --deep`");
+    let next = format!(
+        "Adopted, as a file system of its own, in which no earlier mount or credential is good. \
+         Next: issue credentials, start the servers with {url}, and run `baton fsck --deep`"
+    );
     output.print(&serde_json::json!({ "adopted": url }), || next);
     Ok(())
 }

@@ -10,7 +10,7 @@ use baton_net::clock;
 use baton_net::security::{Issued, Role};
 use baton_protocol::Timestamp;
 use baton_protocol::permission::{Identities, Ids};
-use baton_server::credentials;
+use baton_server::{FileSystem, credentials};
 use baton_store::Store;
 use serde_json::json;
 
@@ -76,7 +76,7 @@ struct StoreArg {
 impl StoreArg {
     async fn open(self) -> anyhow::Result<Arc<dyn Store>> {
         let local = Local::find(Path::new(&self.url)).ok().flatten();
-        Ok(baton_store::open(&local.map_or(self.url, |local| local.store())).await?)
+        FileSystem::open_even_if_damaged(&local.map_or(self.url, |local| local.store())).await
     }
 }
 

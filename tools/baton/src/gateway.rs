@@ -1,4 +1,4 @@
-use baton_server::{GatewayOptions, GatewayProcess, Memory, Roster};
+use baton_server::{FileSystem, GatewayOptions, GatewayProcess, Memory, Roster};
 use bytesize::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -92,7 +92,8 @@ impl LimitArgs {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { url, listen, advertise, name, cache, limits, security, watching, forget } = args;
     let Some(listen) = listen else {
-        let (name, store) = (forget.unwrap_or_default(), baton_store::open(&url).await?);
+        let (name, store) =
+            (forget.unwrap_or_default(), FileSystem::open_even_if_damaged(&url).await?);
         let is_known = Roster::read(&*store).await?.gateways.iter().any(|it| it.name == name);
         anyhow::ensure!(is_known, "no gateway is named {name:?}; `baton status` shows them");
         let forget = |roster: &mut Roster| {
@@ -108,9 +109,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let memory = Memory::for_gateway(limits.memory(&[(cache, 16)]), blocks)?;
     let security = security.read()?;
     let options = GatewayOptions { url, name, listen, advertise, memory, security };
-    endpoint.serve(GatewayProcess::start(options).await?);
+    let gateway = GatewayProcess::start(options).await?;
+    endpoint.serve(gateway.clone());
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-    Ok(())
+    tokio::select! {
+        why = gateway.replaced() => Err(why),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
 }

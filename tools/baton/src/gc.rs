@@ -1,4 +1,5 @@
-use baton_server::Swept;
+use baton_client::RealHost;
+use baton_server::{Guarded, Swept};
 use bytesize::ByteSize;
 
 use crate::output::{Output, progress};
@@ -16,7 +17,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = args.target.connect().await?;
-    let store = baton_store::open(&dialer.cluster().data_url).await?;
+    let store = Guarded::new(RealHost::open_store(&dialer).await?, dialer.cluster().identity.id);
     let swept = baton_server::sweep(&dialer, &*store, |so_far| progress(&describe(so_far))).await?;
     args.output.print(&swept, || describe(swept));
     let doubtful = swept.blocks_in_doubt;

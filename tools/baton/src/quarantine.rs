@@ -1,4 +1,4 @@
-use baton_server::{Roster, Strikes};
+use baton_server::{FileSystem, Roster, Strikes};
 
 use crate::output::Output;
 
@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { url, clear, output }: Args) -> anyhow::Result<()> {
-    let store = &*baton_store::open(&url).await?;
+    let store = &*FileSystem::open_even_if_damaged(&url).await?;
     let mut tasks = Vec::new();
     for shard in Roster::read(store).await?.servers.iter().map(|server| server.shard) {
         let fatal = Strikes::read(store, shard).await?.fatal(baton_net::clock::wall());

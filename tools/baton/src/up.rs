@@ -9,7 +9,7 @@ use baton_net::security::Role;
 use baton_net::{Dialer, Gateway};
 use baton_protocol::Leases;
 use baton_protocol::permission::Identities;
-use baton_server::{Roster, Superblock, credentials};
+use baton_server::{FileSystem, Roster, Superblock, credentials};
 use bytesize::ByteSize;
 use tokio::time::sleep;
 
@@ -156,7 +156,8 @@ async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Resu
     if is_new && Superblock::find(&*store).await?.is_none() {
         baton_server::format(&url, leases.or(Leases::default()), witnesses.or(false)).await?;
     }
-    let Superblock { leases: had, has_witnesses, .. } = Superblock::read(&*store, &url).await?;
+    let FileSystem { store, superblock, identity } = FileSystem::open(&url).await?;
+    let Superblock { leases: had, has_witnesses, .. } = superblock;
     ensure!(
         witnesses.or(has_witnesses) == has_witnesses,
         "{url} was formatted with --witnesses {}; to change that, use a new store",
@@ -168,14 +169,22 @@ async fn prepare_store(local: &Local, args: &Args, is_new: bool) -> anyhow::Resu
         "{url} was formatted with leases of {read:?} and {write:?}; for others, use a new store"
     );
     // As a server, since the cluster that may be running may want a credential.
-    let probe = credentials::read(&*store).await?.for_own_use("up")?;
+    let authority = credentials::read(&*store).await?;
+    let probe = authority.for_own_use("up")?;
     let earlier = addresses(&Roster::read(&*store).await?);
-    if is_new && let Ok(others) = Dialer::connect_with(&earlier, Some(probe)).await {
+    if is_new
+        && let Ok(others) = Dialer::connect_with(&earlier, Some(probe)).await
+        && others.cluster().identity == identity
+    {
         let at = others.cluster().servers.first().map(|server| server.address.clone());
         bail!("a cluster is running on {url}; use it with --cluster {}", at.unwrap_or_default());
     }
     for (name, role) in [(ADMIN, Role::Admin), (MOUNTS, Role::ReadWrite)] {
-        if let Some(file) = local.credential(name).filter(|file| !file.exists()) {
+        // After `baton adopt` the store has another authority.
+        let is_ours =
+            |file: &PathBuf| fs::read_to_string(file).is_ok_and(|pem| authority.has_issued(&pem));
+        if let Some(file) = local.credential(name).filter(|file| !is_ours(file)) {
+            let _ = fs::remove_file(&file);
             fs::create_dir_all(file.with_file_name(""))?;
             credential::issue(
                 &*store,

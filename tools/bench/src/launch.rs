@@ -91,9 +91,7 @@ impl Launch {
         let dialer =
             dialer.context("name a cluster with --cluster, or any file system with --mounts")?;
         let store = match dialer.cluster().clients_open_the_store() {
-            true => Some(baton_store::Counted::new(
-                baton_store::open(&dialer.cluster().data_url).await?,
-            )),
+            true => Some(baton_store::Counted::new(RealHost::open_store(dialer).await?)),
             false => None,
         };
         let library = Library {

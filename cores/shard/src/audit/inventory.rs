@@ -16,6 +16,15 @@ struct ShardObjects {
     records: BTreeMap<u64, u64>,
     /// Some record's writer knew that all positions before this were there.
     durable_below: u64,
+    corrupt: BTreeSet<u64>,
+}
+
+impl ShardObjects {
+    /// The positions that replay reads. The last is the first that is missing.
+    fn replay(&self) -> impl Iterator<Item = u64> {
+        let next = |at: &u64| self.records.get(at).copied().filter(|next| next > at);
+        std::iter::successors(self.replay_from, next)
+    }
 }
 
 /// A store that is in use changes while it is listed, so believe only what several inventories agree on.
@@ -48,13 +57,35 @@ impl Inventory {
                 let Some(Ok(at)) = words.next().map(|at| u64::from_str_radix(at, 16)) else {
                     return;
                 };
-                let (span, durable_below) = open(key, object).map_or((1, 0), Record::reach);
+                let reach = open(key, object).map(Record::reach).ok();
+                let (span, durable_below) = reach.unwrap_or((1, 0));
                 let objects = self.shards.entry(shard).or_default();
+                objects.corrupt.extend(reach.is_none().then_some(at));
                 objects.records.insert(at, at.saturating_add(span));
                 objects.durable_below = objects.durable_below.max(durable_below);
             }
             _ => _ = self.present.insert(key.into()),
         }
+    }
+
+    /// Of each log, the key of the record that would be appended next.
+    pub fn ends(&self) -> Vec<String> {
+        let end = |(shard, objects): (&ShardId, &ShardObjects)| {
+            Some(record_key(*shard, objects.replay().last()?))
+        };
+        self.shards.iter().filter_map(end).collect()
+    }
+
+    /// The records that no replay reaches. A log whose end is hidden by damage has none.
+    pub fn beyond_the_ends(&self) -> Vec<String> {
+        let mut keys = Vec::new();
+        for (&shard, objects) in &self.shards {
+            let is_damaged = objects.replay().any(|at| objects.corrupt.contains(&at));
+            if let Some(end) = objects.replay().last().filter(|_| !is_damaged) {
+                keys.extend(objects.records.range(end..).map(|(at, _)| record_key(shard, *at)));
+            }
+        }
+        keys
     }
 
     /// Of each log, only the first missing record is given.
@@ -64,10 +95,7 @@ impl Inventory {
             if !objects.has_claim {
                 missing.push(Claim::key(shard));
             }
-            let replay = std::iter::successors(objects.replay_from, |at| {
-                objects.records.get(at).copied().filter(|next| next > at)
-            });
-            let gap = replay.last().filter(|end| *end < objects.durable_below);
+            let gap = objects.replay().last().filter(|end| *end < objects.durable_below);
             missing.extend(gap.map(|position| record_key(shard, position)));
         }
         missing

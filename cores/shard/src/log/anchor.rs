@@ -22,7 +22,7 @@ pub fn anchor_key(shard: ShardId) -> String {
 /// is soon written anew.
 pub fn position_in(shard: ShardId, answer: Answer) -> u64 {
     let Answer::Found(body, _) = answer else { return 0 };
-    unseal(&anchor_key(shard), &body).map_or(0, u64::from_le_bytes)
+    unseal(&anchor_key(shard), &body).map_or(0, |(position, _): (u64, u64)| position)
 }
 
 /// Keeps the anchor close behind the log. Nothing waits for its writes.
@@ -48,7 +48,8 @@ impl Anchor {
         if is_due && !self.is_writing {
             (self.is_writing, self.last) = (true, Some((now, durable)));
             let key = anchor_key(config.id);
-            let body = seal(&key, &position.to_le_bytes());
+            // The time shows `baton adopt` that a shard lives, even while its log stands still.
+            let body = seal(&key, &(position, now.0));
             io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
         }
     }

@@ -315,8 +315,8 @@ impl Recovery {
         if config.succeeds.is_some_and(|term| old.term > term) {
             return Err(Stop::Deposed);
         }
-        self.claim =
-            Claim { term: old.term + 1, host: config.host.clone(), nonce: config.nonce, ..old };
+        let term = old.term.max(config.least_term()) + 1;
+        self.claim = Claim { term, host: config.host.clone(), nonce: config.nonce, ..old };
         self.phase = Phase::Claiming;
         let key = Claim::key(config.id);
         io.put(Purpose::Log(LogIo::WriteClaim), key.clone(), seal(&key, &self.claim), when);
@@ -389,6 +389,7 @@ impl Recovery {
     /// other. If the predecessor has stored more meanwhile, the fence loses and is made anew.
     fn fence(&mut self, now: Tick, preamble: Preamble, config: &Config, io: &mut Io) {
         let Preamble { mut edits, inos_drawn } = preamble;
+        let inos_drawn = inos_drawn.max(config.least_inos_drawn());
         edits.push(Edit::Fence);
         self.sealing.pause(io);
         let (term, durable_below) = (self.claim.term, self.position);

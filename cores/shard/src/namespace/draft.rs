@@ -43,6 +43,8 @@ pub struct Draft<'a> {
     pub wall: Timestamp,
     /// See [`State::blind_fences`](crate::state::State::blind_fences).
     pub blind_fences: u64,
+    /// See [`Config::generation`](crate::Config::generation).
+    pub generation: u64,
     /// Whether reads wait for the intents of transactions. It is off only for a transaction that
     /// has already won its intents, and for the bytes of a file whose intents cannot end.
     pub heeds_intents: bool,
@@ -62,13 +64,27 @@ impl<'a> Draft<'a> {
         wall: Timestamp,
     ) -> Draft<'a> {
         let (change, seen) = Default::default();
-        Draft { own, cache, budget, wall, blind_fences: 0, heeds_intents: true, change, seen }
+        Draft {
+            own,
+            cache,
+            budget,
+            wall,
+            blind_fences: 0,
+            generation: 0,
+            heeds_intents: true,
+            change,
+            seen,
+        }
     }
 
     /// An empty draft of the state as it is now.
     pub fn of(cx: &'a Context, cache: &'a Cache) -> Draft<'a> {
-        let blind_fences = cx.state.blind_fences;
-        Draft { blind_fences, ..Draft::new(&cx.state.own, cache, &cx.budget, cx.wall()) }
+        let (blind_fences, generation) = (cx.state.blind_fences, cx.config.generation);
+        Draft {
+            blind_fences,
+            generation,
+            ..Draft::new(&cx.state.own, cache, &cx.budget, cx.wall())
+        }
     }
 
     /// The last edit that anything read so far depends on.

@@ -26,12 +26,16 @@ use crate::state::{Edit, NUMBERS_AT_RISK, Step};
 use crate::waiting::Halt;
 
 const SYMLINK_MAX: usize = 4095;
+/// More subdirectories than are made in one directory between a copy and its restore.
+const SERIALS_OF_A_GENERATION: u64 = 1 << 32;
 
 #[derive(Default, Serialize, Deserialize)]
 struct DirAllocator {
     subdirectories: u64,
     /// The count of blind fences that `subdirectories` allows for.
     blind_fences: u64,
+    /// The generation that it allows for.
+    generation: u64,
 }
 
 impl Draft<'_> {
@@ -56,9 +60,10 @@ impl Draft<'_> {
         if let Some(birthplace) = id.birthplace().filter(|_| is_directory) {
             self.put(birthplace, Key::child(id), Some(&()));
             self.remove(id, Key::AllDirty);
-            if self.blind_fences > 0 {
-                // No fence has lost a subdirectory of a new directory, so its ids may stay short.
-                let allocator = DirAllocator { subdirectories: 0, blind_fences: self.blind_fences };
+            let (blind_fences, generation) = (self.blind_fences, self.generation);
+            if blind_fences > 0 || generation > 0 {
+                // Nothing has lost a subdirectory of a new directory, so its ids may stay short.
+                let allocator = DirAllocator { subdirectories: 0, blind_fences, generation };
                 self.put(id, Key::DirAllocator, Some(&allocator));
             }
         }
@@ -78,17 +83,19 @@ impl Draft<'_> {
     }
 
     /// Each blind fence may have lost subdirectories whose ids clients still know, so the allocator
-    /// skips ahead for every one that it has not allowed for yet.
+    /// skips ahead for every one that it has not allowed for yet. So it does for every generation.
     fn dir_allocator(&self, dir: Id) -> Result<DirAllocator, Halt> {
         let stored: DirAllocator = self.get(dir, Key::DirAllocator)?.unwrap_or_default();
         let blind_fences = self.blind_fences.max(stored.blind_fences);
         let skip = if is_off(Defence::BlindFencesSkipDirectoryIds) { 0 } else { NUMBERS_AT_RISK };
         let skipped = (blind_fences - stored.blind_fences).saturating_mul(skip);
-        let subdirectories = stored.subdirectories.saturating_add(skipped);
+        let generation = self.generation.max(stored.generation);
+        let given_up = (generation - stored.generation).saturating_mul(SERIALS_OF_A_GENERATION);
+        let subdirectories = stored.subdirectories.saturating_add(skipped).saturating_add(given_up);
         if !are_counts([subdirectories]) {
             return Err(Error::Corrupt.into());
         }
-        Ok(DirAllocator { subdirectories, blind_fences })
+        Ok(DirAllocator { subdirectories, blind_fences, generation })
     }
 
     pub fn set_attr(&mut self, id: Id, change: &AttrChange) -> Result<Written, Halt> {

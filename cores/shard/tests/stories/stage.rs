@@ -76,6 +76,7 @@ impl Stage {
         let (host, limits) = (format!("server-{nonce}"), self.limits);
         let mut shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            generation: 0,
             id,
             host,
             nonce,

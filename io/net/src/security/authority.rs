@@ -100,6 +100,11 @@ impl Authority {
         }
     }
 
+    /// Whether this credential, as PEM, is one of ours.
+    pub fn has_issued(&self, pem: &str) -> bool {
+        pem.contains(&self.certificate)
+    }
+
     pub fn issued(&self) -> &[Issued] {
         &self.issued
     }

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -22,6 +24,16 @@ const STAGING: &str = "_staging";
 pub struct Files {
     pub root: PathBuf,
     staging: PathBuf,
+    disk: u64,
+    birth: Birth,
+}
+
+/// Of the staging folder, which lasts as long as the store. A copy of it has another.
+#[derive(Clone, Copy, PartialEq)]
+struct Birth {
+    /// `None` on an overlay, where a folder's number can change at any time.
+    inode: Option<u64>,
+    at: Option<SystemTime>,
 }
 
 impl Files {
@@ -38,10 +50,20 @@ impl Files {
         for entry in fs::read_dir(&staging)?.flatten() {
             claim::discard_if_abandoned(&entry);
         }
-        Ok(Self { root: root.to_owned(), staging })
+        let (folder, disk) = (fs::metadata(&staging)?, rustix::fs::statvfs(&staging)?.f_fsid);
+        let is_overlay = rustix::fs::statfs(&staging)?.f_type == libc::OVERLAYFS_SUPER_MAGIC;
+        let birth = Birth { inode: (!is_overlay).then(|| folder.ino()), at: folder.created().ok() };
+        Ok(Self { root: root.to_owned(), staging, disk, birth })
+    }
+
+    pub fn site(&self) -> String {
+        let Birth { inode, at } = self.birth;
+        let at = at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        format!("directory {}.{:x} of disk {:x}", inode.unwrap_or(0), at.as_nanos(), self.disk)
     }
 
     pub fn execute(&self, op: StoreOp) -> StoreResult {
+        self.check_present().map_err(failure)?;
         let path = self.path_of(op.key());
         match op {
             StoreOp::Get { .. } => self.read(&path, 0, u64::MAX).map(|body| found(body, version)),
@@ -59,12 +81,18 @@ impl Files {
         Ok(Usage::short_of_reserve(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
     }
 
-    /// A store whose disk has been unmounted must not pass for an empty one.
+    /// A store whose disk has been unmounted must not pass for an empty one, nor must another that
+    /// has been put in its place pass for it.
     pub fn check_present(&self) -> io::Result<()> {
-        match if_present(fs::metadata(&self.staging))? {
-            Some(_) => Ok(()),
-            None => Err(io::Error::other(format!("{} has disappeared", self.root.display()))),
-        }
+        let Birth { inode, at } = self.birth;
+        let what = match if_present(fs::metadata(&self.staging))? {
+            Some(it) if inode.is_none_or(|inode| inode == it.ino()) && at == it.created().ok() => {
+                return Ok(());
+            }
+            Some(_) => "is no longer the store that was opened: put that back, or start again",
+            None => "has disappeared",
+        };
+        Err(io::Error::other(format!("{} {what}", self.root.display())))
     }
 
     /// Writers to one folder take turns at syncing it, and ext4 limits its size.

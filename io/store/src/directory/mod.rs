@@ -49,6 +49,10 @@ impl Directory {
         })?;
         Ok(Self { files: Arc::new(files), lanes: Lanes::new(LANE_WIDTH) })
     }
+
+    pub fn site(&self) -> String {
+        self.files.site()
+    }
 }
 
 #[async_trait]

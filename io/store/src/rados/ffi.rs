@@ -51,6 +51,7 @@ functions! {
     fn conf_set(Handle, Text, Text) -> c_int;
     fn connect(Handle) -> c_int;
     fn shutdown(Handle);
+    fn cluster_fsid(Handle, *mut c_char, usize) -> c_int;
     fn mon_command(
         Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char,
         *mut usize
@@ -58,6 +59,7 @@ functions! {
     fn buffer_free(*mut c_char);
 
     fn ioctx_create(Handle, Text, *mut Handle) -> c_int;
+    fn ioctx_get_id(Handle) -> i64;
     fn ioctx_get_pool_name(Handle, *mut c_char, c_uint) -> c_int;
     fn ioctx_set_namespace(Handle, Text);
     fn ioctx_locator_set_key(Handle, Text);

@@ -60,12 +60,16 @@ impl Rados {
         Ok(Self { pool, name: url.pool.clone(), canary, pace, lanes, segments })
     }
 
+    pub fn site(&self) -> String {
+        self.pool.site()
+    }
+
     /// librados wants the buffer before we know the size, so we guess, and read again if need be.
     async fn read(&self, key: &str, offset: u64, len: u64) -> io::Result<StoreReply> {
         let mut room = len.min(if key::is_block(key) { 5 << 20 } else { 1 << 20 });
         // A block never changes, so any replica that has it is right, and a texture that a whole
         // farm wants is served by three daemons. That it is missing, only the primary may say.
-        let mut flags = if key::is_block(key) { ffi::BALANCE_READS } else { 0 };
+        let mut flags = if !key::may_use_reserve(key) { ffi::BALANCE_READS } else { 0 };
         loop {
             let read = self.pool.read(key, offset, room as usize, flags).await;
             let Some(mut read) = if_present(read)? else {

@@ -129,6 +129,20 @@ impl Pool {
         Ok(io)
     }
 
+    /// A pool keeps its number when it is renamed, and no other pool of its cluster ever gets it.
+    pub fn site(&self) -> String {
+        let mut cluster = [0_u8; 64];
+        // SAFETY: the pool is open, and librados writes no more than the length that it is given.
+        let pool = unsafe {
+            (self.api.cluster_fsid)(self.cluster, cluster.as_mut_ptr().cast(), cluster.len());
+            (self.api.ioctx_get_id)(self.io)
+        };
+        let cluster = CStr::from_bytes_until_nul(&cluster).unwrap_or_default().to_string_lossy();
+        let namespace = self.namespace.to_string_lossy();
+        let slash = if namespace.is_empty() { "" } else { "/" };
+        format!("pool {pool}{slash}{namespace} of Ceph cluster {cluster}")
+    }
+
     /// Looks only at our copy of the cluster's map, unless the pool is missing from it.
     pub fn is_gone(&self) -> bool {
         let mut name = [0; 256];

@@ -35,6 +35,7 @@ pub struct S3 {
     bucket: PrefixStore<AmazonS3>,
     lanes: Lanes,
     quota: Quota,
+    site: String,
 }
 
 impl S3 {
@@ -83,7 +84,12 @@ impl S3 {
             .map_err(|error| error.to_string())?;
         let quota = Quota::new(bucket.clone(), http);
         let bucket = PrefixStore::new(bucket, url.prefix.as_str());
-        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota })
+        let site = format!("bucket {}/{}", url.bucket, url.prefix);
+        Ok(Self { bucket, lanes: Lanes::new(LANE_WIDTH), quota, site })
+    }
+
+    pub fn site(&self) -> String {
+        self.site.clone()
     }
 
     async fn attempt(&self, op: &StoreOp) -> StoreResult {

@@ -76,6 +76,7 @@ impl Hosted {
             leases: node.dialer.cluster().leases,
             limits: node.memory.for_each_of(1),
             permit_key: node.permit_key,
+            generation: node.generation,
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });

@@ -228,6 +228,7 @@ impl Driver {
         let settings = &self.cluster.settings;
         let config = baton_shard::Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            generation: 0,
             id: shard,
             host: self.number.to_string(),
             nonce: world().dice.any(),

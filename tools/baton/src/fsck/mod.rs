@@ -9,14 +9,16 @@ mod tree;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_net::Dialer;
 use baton_net::admin::ClusterProblem;
 use baton_net::problems::Kind;
-use baton_protocol::{Entry, Timestamp};
-use baton_store::Store;
+use baton_protocol::codec::unseal;
+use baton_protocol::{Entry, Identity, Timestamp};
+use baton_store::{Owner, Store, StoreOp, StoreReply};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -110,7 +112,7 @@ struct Report {
 
 pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
     let dialer = &target.connect().await?;
-    let store = &*baton_store::open(store.as_ref().unwrap_or(&dialer.cluster().data_url)).await?;
+    let store = &*open(dialer, store).await?;
     let (subtrees, problems) = check_ownership(dialer).await?;
     // No walk gets through a subtree that has no owner, or means much where it has two.
     let (counts, mut problems) = match problems.is_empty() {
@@ -131,6 +133,26 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
     let found = report.problems.len();
     ensure!(report.sound, "problems found: {found}; operations.md says what to do about each");
     Ok(())
+}
+
+/// Unlike other commands it takes a store whose own few objects are damaged, to report that.
+async fn open(dialer: &Dialer, url: Option<String>) -> Result<Arc<dyn Store>> {
+    let cluster = dialer.cluster();
+    let (ours, url) = (&cluster.identity, url.as_ref().unwrap_or(&cluster.data_url));
+    let (store, sites) = baton_store::locate(url).await?;
+    let owner = match store.execute(StoreOp::Get { key: Owner::KEY.into() }).await? {
+        StoreReply::Found { body, .. } => unseal::<Owner>(Owner::KEY, &body).ok(),
+        _ => None,
+    };
+    let found = Identity { id: owner.map_or(ours.id, |owner| owner.id), sites };
+    let is_data_alone = found.sites.metadata == ours.sites.data;
+    ensure!(
+        found == *ours
+            || is_data_alone && found.id == ours.id && found.sites.data == ours.sites.data,
+        "the servers run {ours}, but here {url} leads to {found}; check the URL, and this \
+         machine's CEPH_CONF, AWS_ENDPOINT or disks"
+    );
+    Ok(store)
 }
 
 async fn check_ownership(dialer: &Dialer) -> Result<(u64, Vec<Problem>)> {

@@ -95,7 +95,16 @@ impl Process {
         let pid: i32 = fs::read_to_string(&self.pid_file).ok()?.trim().parse().ok()?;
         let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         let is_ours = arguments.split(|&byte| byte == 0).any(|word| word == self.mark.as_bytes());
-        Pid::from_raw(pid).filter(|_| is_ours && !is_dying(pid))
+        Pid::from_raw(pid).filter(|_| is_ours && !self.logs_elsewhere(pid) && !is_dying(pid))
+    }
+
+    /// A copy of a cluster's directory has the original's addresses and pid files.
+    fn logs_elsewhere(&self, pid: i32) -> bool {
+        fs::read_link(format!("/proc/{pid}/fd/2")).is_ok_and(|log| {
+            log.file_name() == self.log.file_name()
+                && log.exists()
+                && self.log.canonicalize().ok() != Some(log)
+        })
     }
 }
 

@@ -136,9 +136,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let endpoint = Endpoint::bind(&args.watching).await?;
     let dialer = crate::target::connect(&addresses, args.credential.as_deref()).await?;
     let options = args.options(&mountpoint, dialer.rights())?;
-    let data_url = dialer.cluster().data_url.clone();
     let open = || async {
-        let store = baton_store::open(&data_url).await;
+        let store = RealHost::open_store(&dialer).await;
         store.context("without gateways or --keyless, a mount opens the store itself, but")
     };
     let host = if args.direct || !args.keyless && dialer.cluster().clients_open_the_store() {
@@ -151,7 +150,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         RealHost::keyless(dialer.clone())
     };
     let mut mount = Mount::start(host.clone(), &mountpoint, options)?;
-    tokio::spawn(fail_once_revoked(dialer, mount.client().clone()));
+    tokio::spawn(fail_once_refused(dialer, mount.client().clone()));
     tracing::info!(mountpoint = %mountpoint.display(), session = %mount.client().session(), "mounted");
     mounts::leave_note(&mountpoint, &addresses);
     crate::losses::answer_for(&mountpoint, mount.client().clone());
@@ -177,10 +176,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Calls wait out every other outage, but this one never ends.
-async fn fail_once_revoked(dialer: Dialer, client: Client) {
-    dialer.revoked().await;
-    tracing::error!("the credential has been revoked; unmount, and mount again with another");
+/// Calls wait out every other outage, but these never end.
+async fn fail_once_refused(dialer: Dialer, client: Client) {
+    tokio::select! {
+        () = dialer.revoked() => {
+            tracing::error!("the credential has been revoked; unmount, and mount again with another");
+        }
+        why = dialer.replaced() => tracing::error!("{why}; unmount, and mount again"),
+    }
     client.abandon();
 }
 

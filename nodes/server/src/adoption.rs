@@ -1,0 +1,146 @@
+//! `baton adopt`: makes a copy a file system of its own.
+//!
+//! It gets a new id, so that no process of the original works with it, and a new authority, so that
+//! no credential is good for both. Its generation rises, so that it draws no number that was drawn
+//! in the past that it gives up.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use baton_net::security::Authority;
+use baton_protocol::{ShardId, Sites};
+use baton_shard::{Claim, Inventory};
+use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::{Roster, Superblock, credentials, guard, objects, ownership};
+
+const EARLIER_MAX: usize = 1024;
+const AT_ONCE: usize = 32;
+
+/// Makes the metadata at `url` the owner of the data store at `url`, however old the metadata is.
+/// Its servers will delete every block that it does not know of. If this refuses, it has changed
+/// nothing, and if it is interrupted, it can be run again.
+pub async fn adopt(url: &str) -> anyhow::Result<()> {
+    let (store, sites) = baton_store::locate(url).await?;
+    let store = &*store;
+    let old = Superblock::find(store).await?.with_context(|| format!("{url} has no superblock"))?;
+    let owner = match ownership::find(store).await {
+        Err(error) if error.is::<StoreError>() => return Err(error),
+        found => found.ok().flatten(),
+    };
+    check_pair(store, (&old, owner.as_ref()), &sites, url).await?;
+    let mut earlier =
+        owner.as_ref().map_or(vec![old.id], |it| [&[it.id][..], &it.earlier].concat());
+    earlier.truncate(EARLIER_MAX);
+    ownership::check_halves(url, &earlier).await?;
+    Roster::read(store).await?;
+    let generation = old.generation.max(owner.map_or(0, |it| it.generation)) + 1;
+    ensure!(generation <= baton_shard::GENERATION_MAX, "{url} has been adopted too often");
+
+    // A running shard rewrites its anchor, and appends to its log, at least twice in a read lease.
+    let (anchors, claims) = (anchors(store).await?, of_each_shard(store, Claim::key).await?);
+    let logs = read_logs(store).await?;
+    tokio::time::sleep(old.leases.read + Duration::from_secs(1)).await;
+    ensure!(
+        self::anchors(store).await? == anchors,
+        "servers are using the data store in {url}; stop them all first, or copy the data store too"
+    );
+    let mut is_in_use = false;
+    for end in logs.ends() {
+        is_in_use |= ownership::has(store, &end).await?;
+    }
+    ensure!(
+        !is_in_use && of_each_shard(store, Claim::key).await? == claims,
+        "servers are using the metadata in {url}; stop them all first, or copy the metadata too"
+    );
+
+    // A process that is frozen or cut off has passed for stopped. From here on it finds out.
+    let new = Superblock { id: fastrand::u64(..), generation, sites, ..old };
+    let owner = ownership::owner_for(&new, url, earlier)?;
+    objects::put(store, Owner::KEY, &owner, Condition::Always).await?;
+    tokio::time::sleep(guard::TRUST).await;
+
+    // The log would grow into these, and replay them.
+    delete(store, logs.beyond_the_ends()).await?;
+    delete(store, self::anchors(store).await?.into_iter().map(|(key, _)| key).collect()).await?;
+    objects::put(store, credentials::KEY, &Authority::new(new.id)?, Condition::Always).await?;
+    let forget_addresses = |roster: &mut Roster| {
+        roster.gateways.clear();
+        roster.servers.iter_mut().for_each(|server| server.address.clear());
+        Ok(())
+    };
+    Roster::update(store, forget_addresses).await?;
+    Ok(objects::put(store, crate::superblock::KEY, &new, Condition::Always).await?)
+}
+
+/// `Ok` if the metadata is a state, past or present, of the file system whose blocks these are.
+async fn check_pair(
+    store: &dyn Store,
+    (superblock, owner): (&Superblock, Option<&Owner>),
+    sites: &Sites,
+    url: &str,
+) -> anyhow::Result<()> {
+    let id = superblock.id;
+    let Some(owner) = owner else {
+        ensure!(
+            sites.data == superblock.sites.data
+                || sites.data == sites.metadata
+                || !anchors(store).await?.is_empty(),
+            "the data store in {url} has no {}, and file system {id:016x} had its blocks in {}: \
+             check the URL",
+            Owner::KEY,
+            superblock.sites.data
+        );
+        return Ok(());
+    };
+    // The two halves of a drill are a file system, and so are those of its original.
+    let have_parted = sites.metadata == superblock.sites.metadata
+        && sites.data != superblock.sites.data
+        && sites.metadata != owner.metadata_site;
+    ensure!(
+        owner.id == id || owner.earlier.contains(&id) && !have_parted,
+        "the data store in {url} is another file system's: the metadata is that of {id:016x}, and \
+         the blocks are those of {:016x}; check the URL",
+        owner.id
+    );
+    Ok(())
+}
+
+async fn read_logs(store: &dyn Store) -> Result<Inventory, StoreError> {
+    let listed = futures::stream::iter(["shard/", "log/"]).flat_map(|prefix| store.list(prefix));
+    let mut objects = listed.map_ok(|listed| read(store, listed.key)).try_buffer_unordered(AT_ONCE);
+    let mut inventory = Inventory::default();
+    while let Some((key, reply)) = objects.try_next().await? {
+        if let StoreReply::Found { body, .. } = reply {
+            inventory.add(&key, &body);
+        }
+    }
+    Ok(inventory)
+}
+
+async fn anchors(store: &dyn Store) -> Result<Vec<(String, StoreReply)>, StoreError> {
+    of_each_shard(store, baton_shard::anchor_key).await
+}
+
+/// Listing them would mean listing every block, on some stores.
+async fn of_each_shard(
+    store: &dyn Store,
+    key: fn(ShardId) -> String,
+) -> Result<Vec<(String, StoreReply)>, StoreError> {
+    let keys = futures::stream::iter(0..ShardId::LIMIT).map(ShardId).map(key);
+    let mut objects: Vec<_> =
+        keys.map(|key| read(store, key)).buffered(AT_ONCE).try_collect().await?;
+    objects.retain(|(_, reply)| *reply != StoreReply::Missing);
+    Ok(objects)
+}
+
+async fn read(store: &dyn Store, key: String) -> Result<(String, StoreReply), StoreError> {
+    objects::execute(store, StoreOp::Get { key: key.clone() }).await.map(|reply| (key, reply))
+}
+
+async fn delete(store: &dyn Store, keys: Vec<String>) -> Result<(), StoreError> {
+    let delete = |key| objects::execute(store, StoreOp::Delete { key });
+    let deletions = futures::stream::iter(keys).map(delete).buffer_unordered(AT_ONCE);
+    deletions.try_for_each(async |_| Ok(())).await
+}
