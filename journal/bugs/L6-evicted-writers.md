@@ -18,6 +18,7 @@ More excuses would never be all of them, and no shard can tell a thin link from 
 - The shard reminds an overdue writer in each read lease, and a mount answers `Flushing` at once. Only a writer that ignores reminders for a write lease is evicted.
 - When an answering writer would have been evicted, those who wait for it get `EIO` instead, until it has flushed. A truncate fails too, since the writer is still buffering.
 - So that they do not fail for the shard's own delay, no time counts while the writer waits for a page. Time in which the shard puts its change off counts a sixteenth, as a gateway's delay does, because a thief can arrange that.
+- They also go on waiting, for sixteen write leases at most, while the writer commits anything at all. Seed 7005246 with `--gateways` needs that: its writer has 150 files to get through a tiny allowance.
 - When an intent ends, a holder's waiting request goes ahead of the next transaction.
 - A removed file does not age while a request for its hold waits.
 

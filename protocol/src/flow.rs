@@ -16,7 +16,7 @@
 use bytes::Bytes;
 
 use crate::message::{Fact, Reply};
-use crate::{Extent, NewInode, Op, Outcome, Source};
+use crate::{Extent, Id, NewInode, Op, Outcome, RENEWALS_MAX, Source, Token};
 
 /// The most requests in the window of one link.
 pub const IN_FLIGHT_MAX: usize = 128;
@@ -26,6 +26,7 @@ pub const REQUEST_WINDOW_BYTES: usize = 4 << 20;
 pub const REPLY_WINDOW_BYTES: usize = 1 << 20;
 /// The weight of the largest message that is not bulk.
 pub const SMALL_BYTES: usize = 8 << 10;
+const _: () = assert!(RENEWALS_MAX * size_of::<(Id, Token)>() <= SMALL_BYTES);
 
 impl Op {
     /// The memory that its lists and data take once decoded, or zero if that is small.
@@ -50,6 +51,7 @@ impl Op {
                     + flush.attrs.as_ref().map_or(0, |it| xattr(&it.xattr))
             }
             Op::Rename(rename) => size_of_val(&rename.ancestry[..]),
+            Op::RenewHolds { holds, .. } => size_of_val(&holds[..]),
             Op::FindGarbage { blocks, .. } => size_of_val(&blocks[..]),
             _ => 0,
         }
@@ -60,7 +62,11 @@ impl Op {
     pub fn is_urgent(&self) -> bool {
         matches!(
             self,
-            Op::Flush(_) | Op::Release { .. } | Op::Reconcile { .. } | Op::RenewHold { .. }
+            Op::Flush(_)
+                | Op::Release { .. }
+                | Op::Reconcile { .. }
+                | Op::RenewHold { .. }
+                | Op::RenewHolds { .. }
         )
     }
 }

@@ -11,6 +11,8 @@ use crate::{
     SessionId, ShardId, Timestamp, Token,
 };
 
+/// So few that the request is never [bulk](crate::flow).
+pub const RENEWALS_MAX: usize = 200;
 pub const FLUSH_EXTENTS_MAX: usize = 4096;
 pub const FLUSH_INLINE_MAX: u64 = 1 << 20;
 /// The stored blocks that a client commits together, all or none, are never longer than this in all.
@@ -63,6 +65,12 @@ pub enum Op {
     RenewHold {
         id: Id,
         token: Token,
+    },
+    /// Renews those of the holds that the owner of `id` has, and does nothing else. `Outcome::Renewed`.
+    RenewHolds {
+        id: Id,
+        #[serde(deserialize_with = "at_most::<_, _, RENEWALS_MAX>")]
+        holds: Vec<(Id, Token)>,
     },
     /// `Outcome::Permitted`. Only a client that may not act as root need ask.
     OpenForWriting {
@@ -382,6 +390,16 @@ pub enum Outcome {
         size: u64,
     },
     Removed,
+    /// One for each hold, in order.
+    Renewed(Vec<Renewal>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Renewal {
+    Done,
+    Ended,
+    /// Another shard owns the file.
+    Elsewhere,
 }
 
 /// One client's part in a file, for whoever wonders why a render is stuck.
@@ -417,6 +435,7 @@ impl Op {
             Op::GetAttr { id, .. }
             | Op::Layout { id, .. }
             | Op::RenewHold { id, .. }
+            | Op::RenewHolds { id, .. }
             | Op::OpenForWriting { id }
             | Op::TestLock { id, .. }
             | Op::CatchUp { id }

@@ -50,6 +50,7 @@ impl Op {
             | Op::Layout { .. }
             | Op::ReadDir { .. }
             | Op::RenewHold { .. }
+            | Op::RenewHolds { .. }
             | Op::OpenForWriting { .. }
             | Op::CatchUp { .. }
             | Op::LeaveLockQueue { .. }
@@ -98,6 +99,7 @@ impl Op {
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
             | Op::Sync { .. }
+            | Op::RenewHolds { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),

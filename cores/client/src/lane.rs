@@ -9,22 +9,30 @@ use baton_protocol::{Op, Seq};
 /// Room in the window that only urgent requests may use. Other clients' reads wait for our flushes,
 /// so our own waiting reads must never keep those from being sent.
 const RESERVED: usize = 32;
+/// Releases are urgent only while fewer than this many are in the window. Otherwise whatever followed
+/// the closing of very many files would wait for all of them.
+const URGENT_RELEASES: usize = 32;
 
 /// What a request needs of the window.
 #[derive(Clone, Copy)]
 pub(crate) struct Size {
     is_urgent: bool,
+    is_release: bool,
     bulk_bytes: usize,
 }
 
 impl Size {
     pub fn of(op: &Op) -> Size {
-        Size { is_urgent: op.is_urgent(), bulk_bytes: op.bulk_bytes() }
+        let is_release = matches!(op, Op::Release { .. });
+        Size { is_urgent: op.is_urgent(), is_release, bulk_bytes: op.bulk_bytes() }
     }
 
     /// Each class has a queue of its own, so one that has no room holds up no other.
     fn class(self) -> usize {
-        2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0)
+        match self.is_release {
+            true => 4,
+            false => 2 * usize::from(!self.is_urgent) + usize::from(self.bulk_bytes > 0),
+        }
     }
 }
 
@@ -40,9 +48,10 @@ enum Stage {
 pub(crate) struct Lane {
     requests: BTreeMap<Seq, (Size, Stage)>,
     /// (place, request), by class.
-    queues: [BTreeSet<(Seq, Seq)>; 4],
+    queues: [BTreeSet<(Seq, Seq)>; 5],
     sent: usize,
     sent_bytes: usize,
+    sent_releases: usize,
     /// How far the last `ToShard::Answered` on its link went.
     pub told_below: Seq,
 }
@@ -63,15 +72,17 @@ impl Lane {
 
     /// The next request for which the window has room. It counts as sent.
     pub fn next_to_send(&mut self) -> Option<Seq> {
+        let is_surplus = |size: Size| size.is_release && self.sent_releases >= URGENT_RELEASES;
+        let is_urgent = |size: Size| size.is_urgent && !is_surplus(size);
         let has_room = |size: Size| {
-            self.sent + if size.is_urgent { 0 } else { RESERVED } < IN_FLIGHT_MAX
+            self.sent + if is_urgent(size) { 0 } else { RESERVED } < IN_FLIGHT_MAX
                 && (size.bulk_bytes == 0 || self.sent_bytes < REQUEST_WINDOW_BYTES)
         };
         let heads = self.queues.iter().filter_map(BTreeSet::first);
         let (seq, size) = heads
             .map(|&(place, seq)| (place, seq, self.requests[&seq].0))
             .filter(|(.., size)| has_room(*size))
-            .min_by_key(|(place, seq, size)| (!size.is_urgent, *place, *seq))
+            .min_by_key(|(place, seq, size)| (!is_urgent(*size), is_surplus(*size), *place, *seq))
             .map(|(_, seq, size)| (seq, size))?;
         self.set(seq, size, Stage::Sent);
         Some(seq)
@@ -106,6 +117,7 @@ impl Lane {
             }
             Some((size, Stage::Sent)) => {
                 self.sent -= 1;
+                self.sent_releases -= usize::from(size.is_release);
                 self.sent_bytes -= size.bulk_bytes;
             }
             Some((_, Stage::Parked)) | None => {}
@@ -119,6 +131,7 @@ impl Lane {
             Stage::Queued(place) => _ = self.queues[size.class()].insert((place, seq)),
             Stage::Sent => {
                 self.sent += 1;
+                self.sent_releases += usize::from(size.is_release);
                 self.sent_bytes += size.bulk_bytes;
             }
             Stage::Parked => {}

@@ -1,6 +1,6 @@
 //! How much a client may buffer.
 //!
-//! Those who wait for a writer's flush get an error after a write lease, also if the cause is a thin link
+//! Those who wait for a writer's flush may get an error after a write lease, also if the cause is a thin link
 //! of its own. So it buffers only what it has shown that it can flush in a quarter of one.
 
 use std::time::Duration;

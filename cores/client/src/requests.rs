@@ -25,6 +25,7 @@ pub(crate) enum Purpose {
     /// The one change that a file has in flight.
     FileChange(Id),
     FileRefresh(Id),
+    FileRenewals,
     AsyncCreate(Id),
 }
 
@@ -68,11 +69,25 @@ impl Pending {
     pub fn went_only_by(&self, link: LinkId) -> bool {
         self.only_link == Some(link)
     }
+
+    fn resend_at(
+        &mut self,
+        turn: &mut Turn,
+        by_due: &mut BTreeSet<(Tick, Seq)>,
+        seq: Seq,
+        due: Tick,
+    ) {
+        by_due.remove(&(std::mem::replace(&mut self.due, due), seq));
+        by_due.insert((due, seq));
+        turn.wake_by(due);
+    }
 }
 
 pub(crate) struct Requests {
     pub map: SubtreeMap,
     pending: BTreeMap<Seq, Pending>,
+    /// When each of them is sent again.
+    by_due: BTreeSet<(Tick, Seq)>,
     lanes: BTreeMap<ShardId, Lane>,
     /// How many unanswered changes see to each capability.
     handled: BTreeMap<Cap, u32>,
@@ -91,6 +106,7 @@ impl Requests {
         Requests {
             map: SubtreeMap::default(),
             pending: BTreeMap::new(),
+            by_due: BTreeSet::new(),
             lanes: BTreeMap::new(),
             handled: BTreeMap::new(),
             permits: BTreeMap::new(),
@@ -166,8 +182,8 @@ impl Requests {
         self.stranded.remove(&(pending.op.target(), seq));
         let shard = self.map.owner(pending.op.target());
         let left = pending.lane.replace(shard).filter(|left| *left != shard);
-        pending.due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
-        turn.wake_by(pending.due);
+        let due = turn.now + self.read_lease / 4 * (1 << pending.timeouts.min(2));
+        pending.resend_at(turn, &mut self.by_due, seq, due);
         self.lanes.entry(shard).or_default().enqueue(seq, Size::of(&pending.op), self.last);
         links.use_shard(turn, shard);
         self.pump(turn, links, shard);
@@ -247,8 +263,8 @@ impl Requests {
         let steps = if kept { 64 } else { 1 << pending.refusals.min(5) };
         pending.refusals += u32::from(!kept);
         // Rounded, so that thousands of parked requests share a few wake-ups.
-        pending.due = Tick((turn.now.0 + step * steps).next_multiple_of(step));
-        turn.wake_by(pending.due);
+        let due = Tick((turn.now.0 + step * steps).next_multiple_of(step));
+        pending.resend_at(turn, &mut self.by_due, seq, due);
         self.pump(turn, links, by);
     }
 
@@ -256,6 +272,7 @@ impl Requests {
         self.pending.get(&seq)?.first_sent?;
         let left = self.leave_lane(seq);
         let pending = self.pending.remove(&seq)?;
+        self.by_due.remove(&(pending.due, seq));
         self.stranded.remove(&(pending.op.target(), seq));
         for cap in &pending.handled {
             match self.handled.get_mut(cap) {
@@ -288,8 +305,7 @@ impl Requests {
         }
         // The shards disagree about the owner. Asking faster will not make them agree sooner.
         let pause = REDIRECT_PAUSE * (1 << (pending.redirects - PROMPT_REDIRECTS).min(10));
-        pending.due = turn.now + pause.min(self.read_lease / 4);
-        turn.wake_by(pending.due);
+        pending.resend_at(turn, &mut self.by_due, seq, turn.now + pause.min(self.read_lease / 4));
         self.leave_lane(seq);
         self.pump(turn, links, by.shard);
     }
@@ -301,8 +317,7 @@ impl Requests {
         else {
             return;
         };
-        pending.due = turn.now + self.read_lease / 8;
-        turn.wake_by(pending.due);
+        pending.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 8);
         self.leave_lane(seq);
         if !turn.write_lease.is_in_doubt(turn.now) {
             self.dispatch(turn, links, seq);
@@ -319,8 +334,7 @@ impl Requests {
     ) -> Option<&mut Pending> {
         let pending = self.pending.get_mut(&seq).filter(|it| it.lane == Some(by.shard))?;
         pending.first_sent?;
-        pending.due = turn.now + self.read_lease / 4;
-        turn.wake_by(pending.due);
+        pending.resend_at(turn, &mut self.by_due, seq, turn.now + self.read_lease / 4);
         self.stranded.insert((pending.op.target(), seq));
         self.leave_lane(seq);
         self.pump(turn, links, by.shard);
@@ -397,12 +411,12 @@ impl Requests {
 
     pub fn poll(&mut self, turn: &mut Turn, links: &mut Links) {
         let mut due = Vec::new();
-        for (seq, pending) in &mut self.pending {
-            if turn.reached(pending.due) {
-                pending.timeouts += u32::from(pending.lane.is_some());
-                due.push((*seq, pending.lane));
-            }
+        for (_, seq) in self.by_due.iter().take_while(|(due, _)| turn.reached(*due)) {
+            let pending = self.pending.get_mut(seq).expect("only what is pending is due");
+            pending.timeouts += u32::from(pending.lane.is_some());
+            due.push((*seq, pending.lane));
         }
+        due.sort_unstable();
         for (seq, waited_at) in due {
             self.dispatch(turn, links, seq);
             // A request may rightly take long. A renewal's answer tells the driver that the shard
@@ -416,6 +430,7 @@ impl Requests {
     pub fn check_invariants(&self) {
         let handled = self.pending.values().map(|pending| pending.handled.len()).sum::<usize>();
         assert_eq!(handled, self.handled.values().sum::<u32>() as usize);
+        assert_eq!(self.by_due.len(), self.pending.len());
         assert!(self.stranded.iter().all(|(_, seq)| self.pending[seq].lane.is_none()));
         assert!(self.pending.last_key_value().is_none_or(|(seq, _)| *seq <= self.last));
     }

@@ -27,6 +27,8 @@ pub(crate) struct Session {
     pub losses: Losses,
     /// A file has found that its hold has ended. The rest of the client has yet to follow.
     pub has_expired: bool,
+    /// There are so many files that their holds are renewed in batches.
+    pub has_many_files: bool,
     pub pace: Pace,
     pub retries: Retries,
     pub unsettled: Unsettled,
@@ -40,6 +42,7 @@ impl Session {
             turn: Turn::new(&config),
             losses: Losses::default(),
             has_expired: false,
+            has_many_files: false,
             pace: Pace::new(&config),
             retries: Retries::new(config.leases.read),
             unsettled: Unsettled::default(),

@@ -112,6 +112,11 @@ impl Turn {
         self.wake = self.wake.min(time);
     }
 
+    /// Lets the caller find out what a part of a step waits for. It must wake by the result afterwards.
+    pub fn take_wake(&mut self) -> Tick {
+        std::mem::replace(&mut self.wake, NEVER)
+    }
+
     /// Whether `time` has come. If not, we will be woken when it does.
     pub fn reached(&mut self, time: Tick) -> bool {
         if self.now < time {

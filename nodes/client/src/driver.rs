@@ -356,6 +356,7 @@ impl Driver {
 
     async fn keep_time(self: Arc<Self>) {
         loop {
+            let began = self.host.now();
             let (stopped, wake) = self.with_state(|state| {
                 if state.core.wake().is_some_and(|wake| wake <= self.host.now()) {
                     state.core.poll();
@@ -366,6 +367,12 @@ impl Driver {
             let earlier = pin!(self.earlier.notified());
             match wake {
                 _ if stopped => return self.host.end_session(self.session),
+                // Polls that ran back to back would keep the links and the callers from the lock.
+                Some(wake) if wake <= self.host.now() && began < self.host.now() => {
+                    self.host
+                        .sleep((self.host.now() - began).min(self.host.leases().read / 64))
+                        .await
+                }
                 Some(wake) => drop(select(earlier, self.host.sleep(wake - self.host.now())).await),
                 None => earlier.await,
             }

@@ -54,7 +54,7 @@ impl Core {
                 if self.session.has_expired {
                     self.expire();
                 } else if was_in_doubt && !self.is_in_doubt() {
-                    self.files.poll(&mut self.session);
+                    self.files.poll_all(&mut self.session);
                 }
             }
             ToClient::Settled { kept, is_final } => self.settled(link.shard, kept, is_final),
@@ -159,6 +159,7 @@ impl Core {
                 self.files.registered(session, (id, name), answer);
             }
             Purpose::FileChange(id) => self.files.changed(session, id, asked, answer),
+            Purpose::FileRenewals => self.files.renewed(session, asked, &pending.op, answer),
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
         for cap in pending.handled {

@@ -205,7 +205,7 @@ impl Core {
             // a read lease from when we were last heard. A flush finds it.
             self.files.seal_all(&mut self.session);
             // Open files need to be covered again, before a writer can overlook them.
-            self.files.poll(&mut self.session);
+            self.files.poll_all(&mut self.session);
         }
     }
 

@@ -66,6 +66,8 @@ pub(super) struct File {
     pub grants: u64,
     pub watch: Watch,
     pub guard: OpenFileGuard,
+    /// When it must be polled, if that cannot wait for the next sweep.
+    pub due: Option<Tick>,
     pub locks: Locks,
     /// It has had a record lock since it was last closed with all of its writes committed.
     pub was_locked: bool,
@@ -114,6 +116,7 @@ impl File {
             grants: 0,
             watch: Watch::new(session),
             guard: OpenFileGuard::new(session.turn.now),
+            due: None,
             locks: Locks::default(),
             was_locked: false,
             last_lock: None,

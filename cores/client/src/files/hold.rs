@@ -1,7 +1,7 @@
 //! Taking, keeping and giving up a file's hold.
 
 use baton_protocol::{
-    Error as Refusal, FILE_SIZE_MAX, Grant, Op, Outcome, Release, Tick, Token, WINDOW,
+    Error as Refusal, FILE_SIZE_MAX, Grant, Id, Op, Outcome, Release, Tick, Token, WINDOW,
 };
 
 use super::file::{Change, File, Job};
@@ -51,6 +51,10 @@ pub(super) struct OpenFileGuard {
     pub overtaken: bool,
     /// The write at the head of the queue has tried to get the `Cap::Inode` back.
     pub regained: bool,
+    /// The hold is to be renewed with the next batch.
+    pub awaits_batch: bool,
+    /// The target of the `RenewHolds` that is in flight for it.
+    pub batched_with: Option<Id>,
 }
 
 impl OpenFileGuard {
@@ -68,6 +72,8 @@ impl OpenFileGuard {
             renewing: false,
             overtaken: false,
             regained: false,
+            awaits_batch: false,
+            batched_with: None,
         }
     }
 }
@@ -232,6 +238,17 @@ impl File {
         }
     }
 
+    /// Whether it has nothing to do that only [`File::advance`] would do.
+    pub fn is_at_rest(&self) -> bool {
+        let is_idle = self.is_quiet() && self.jobs.is_empty() && !self.is_kept();
+        is_idle
+            && self.loan.is_idle()
+            && self.handles > 0
+            && !self.has_buffer()
+            && !self.is_abandoned
+            && !self.wants_a_hold()
+    }
+
     pub fn poll(&mut self, session: &mut Session) {
         let leases = session.config.leases;
         if self.buffer.since.is_some_and(|since| session.turn.reached(flush_time(session, since))) {
@@ -254,8 +271,20 @@ impl File {
     pub fn renew_if_due(&mut self, session: &mut Session) {
         let interval = session.config.leases.write / 4;
         if self.hold.as_ref().is_some_and(|hold| session.turn.reached(hold.renewed + interval)) {
-            self.refresh(session);
+            self.renew(session);
         }
+    }
+
+    /// For when nothing but the hold itself is wanted.
+    pub fn renew(&mut self, session: &mut Session) {
+        if !session.has_many_files || self.unregistered > 0 {
+            return self.refresh(session);
+        }
+        // A batch follows its target, which may have moved to a shard that does not answer.
+        let map = &session.requests.map;
+        let is_on_its_way =
+            self.guard.batched_with.is_some_and(|with| map.owner(with) == map.owner(self.id));
+        self.guard.awaits_batch = !is_on_its_way && !self.guard.renewing;
     }
 
     fn guard_open_file(&mut self, session: &mut Session) {

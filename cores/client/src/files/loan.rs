@@ -8,6 +8,8 @@
 //! That would not cut a dirty page off. So it gives way only while no page is lent, and reconciles
 //! before it lends another, which ends the offer.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::message::Cap;
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Id, Tick};
@@ -102,8 +104,9 @@ impl Files {
             Cap::Home(_) => self.files.range(..),
             Cap::Name(..) | Cap::Times(_) => return,
         };
+        let stale = BTreeSet::from_iter(session.cache.stale.iter().map(Stale::cap));
         for (&id, _) in files.filter(|(id, it)| cap.covers_inode(**id) && !it.writers.is_empty()) {
-            if !session.cache.stale.contains(&Stale::Inode(id)) {
+            if !stale.contains(&Cap::Inode(id)) {
                 session.withdraw_from_upper_cache(id);
             }
         }

@@ -14,6 +14,7 @@ mod loan;
 mod locks;
 mod openings;
 mod stranded;
+mod timers;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use self::buffer::Waiter;
 use self::file::{File, Job};
 pub use self::loan::Borrower;
 use self::openings::Opening;
+use self::timers::Timers;
 use crate::extents::KnownLayout;
 use crate::session::Session;
 use crate::{Answer, Attr, Effect, Error, Handle, LinkId, Ticket, Urgency, View};
@@ -84,8 +86,9 @@ pub(crate) struct Files {
     dirty: usize,
     /// Files whose next write waits for `dirty` to fall.
     stalled: BTreeSet<Id>,
-    /// Some buffer may be waiting for its timer, which a stalled write must not wait for too.
-    any_unsealed: bool,
+    /// Files whose buffers are waiting for their timers, which a stalled write must not wait for too.
+    unsealed: BTreeSet<Id>,
+    timers: Timers,
     /// Where the last creates were that had to wait, and how many in a row.
     creating_in: Option<(Id, u64)>,
 }
@@ -262,12 +265,6 @@ impl Files {
         });
     }
 
-    pub fn poll(&mut self, session: &mut Session) {
-        for id in self.files.keys().copied().collect::<Vec<_>>() {
-            self.update(session, id, |file, session| file.poll(session));
-        }
-    }
-
     /// Whether a change of ours has yet to show. The upper cache learns of it only from its caller,
     /// who may have gone by then, so meanwhile it must keep nothing.
     pub fn is_changing(&self, id: Id) -> bool {
@@ -312,13 +309,13 @@ impl Files {
         {
             self.update_one(session, id, |_, _| {});
         }
-        if !self.stalled.is_empty() && std::mem::take(&mut self.any_unsealed) {
+        if !self.stalled.is_empty() {
             self.seal_all(session);
         }
     }
 
     pub fn seal_all(&mut self, session: &mut Session) {
-        for id in self.files.keys().copied().collect::<Vec<_>>() {
+        for id in std::mem::take(&mut self.unsealed) {
             self.update_one(session, id, |file, session| file.seal(session));
         }
     }
@@ -330,14 +327,17 @@ impl Files {
         act: impl FnOnce(&mut File, &mut Session),
     ) {
         let Some(file) = self.files.get_mut(&id) else { return };
-        let others = self.dirty - file.cost();
+        let (others, wake) = (self.dirty - file.cost(), session.turn.take_wake());
         act(file, session);
         session.turn.write_lease.set_claim(id, file.claim());
         if file.advance(session, others) {
             self.stalled.insert(id);
         }
         self.dirty = others + file.cost();
-        self.any_unsealed |= !file.buffer.is_empty();
+        match file.buffer.is_empty() {
+            true => self.unsealed.remove(&id),
+            false => self.unsealed.insert(id),
+        };
         session.turn.write_lease.set_claim(id, file.claim());
         file.enter_for_retries(session);
         if let Some(loss) = file.loss.take() {
@@ -345,13 +345,16 @@ impl Files {
                 self.handles.get_mut(handle).expect("only open handles are listed").lost(&loss);
             }
         }
+        self.timers.note(session, file, wake);
         if file.is_finished() {
+            self.timers.forget(file);
             self.files.remove(&id);
         }
     }
 
     pub fn check_invariants(&self, session: &Session) {
         assert_eq!(self.dirty, self.files.values().map(File::cost).sum());
+        self.timers.check_invariants(&self.files);
         let bound = self.handles.values().filter(|opening| opening.is_bound()).count();
         assert_eq!(bound, self.files.values().map(|file| file.handles).sum());
         let kept = self.files.values().filter(|file| file.is_kept()).map(|file| file.id);

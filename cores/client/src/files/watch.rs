@@ -57,6 +57,10 @@ impl File {
         }
     }
 
+    pub fn wants_a_hold(&self) -> bool {
+        self.watch.wanted_since.is_some()
+    }
+
     /// The hold cannot be logged, and reading must go on without it.
     pub fn stop_waiting_for_hold(&mut self, session: &mut Session) {
         let overdue = session.turn.now.earlier_by(session.config.leases.read / 2);
@@ -107,7 +111,7 @@ impl File {
         }
         // An eviction breaks the link and ends the hold, and only a renewal would tell us that.
         if self.keeps_its_hold() && until == Tick(0) && self.watch.covered_until > until {
-            self.refresh(session);
+            self.renew(session);
         }
         self.watch.covered_until = until;
     }

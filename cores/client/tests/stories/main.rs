@@ -1,5 +1,6 @@
 //! One client, with the test playing the shards, the store and the clock.
 
+mod crowds;
 mod leases;
 mod loans;
 mod moves;

@@ -81,6 +81,9 @@ impl Handler<'_> {
         if matches!(outcome, Err(Error::NoSpace)) {
             self.clients.callbacks.debts().forgive(id, call.session);
         }
+        if let Ok(Outcome::Flushed { .. }) = outcome {
+            self.clients.callbacks.debts().committed(call.session);
+        }
         self.cx.io.counters.changes += 1;
         let record = Completion { id, outcome: outcome.clone() };
         self.cx.log(Edit::Completed { call, part: None, answered_below, record });

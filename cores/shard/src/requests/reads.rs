@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_protocol::message::{Cap, Fact};
 use baton_protocol::{
-    BlockId, Error, Holder, Id, NameHash, Op, Outcome, SessionId, ShardId, Tick, Timestamp,
+    BlockId, Error, Holder, Id, NameHash, Op, Outcome, Renewal, SessionId, ShardId, Tick,
+    Timestamp, Token,
 };
 
 use super::{Handler, Response};
@@ -36,6 +37,7 @@ impl Handler<'_> {
                 Outcome::Permitted(self.cx.config.permit_key.sign(admitted.owner(), id))
             }
             Op::Sync { .. } => Outcome::Done,
+            Op::RenewHolds { ref holds, .. } => Outcome::Renewed(self.renew(admitted.owner(), holds)),
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
@@ -173,6 +175,22 @@ impl Handler<'_> {
         let listings = facts.iter().filter(|fact| matches!(fact, Fact::Listing { .. }));
         self.cx.io.counters.listings += listings.count() as u64;
         Ok(Response { outcome: Ok(outcome), facts, after })
+    }
+
+    fn renew(&mut self, owner: (u64, SessionId), holds: &[(Id, Token)]) -> Vec<Renewal> {
+        self.cx.budget.charge_turn(holds.len());
+        let served = self.cx.served();
+        let renew = |&(id, token): &(Id, Token)| {
+            if !self.cx.owns(id) {
+                Renewal::Elsewhere
+            } else if !self.draft().hold(id, owner.1, token).is_ok_and(|it| it.credential == owner.0) {
+                Renewal::Ended
+            } else {
+                self.clients.liveness.renew(self.cx, id, owner, token, served);
+                Renewal::Done
+            }
+        };
+        holds.iter().map(renew).collect()
     }
 
     /// An operator's request ends here only if this shard is its target: after the export it is redirected.

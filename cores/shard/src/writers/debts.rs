@@ -5,12 +5,12 @@
 //! the server's own [`Canary`] blocks were stored promptly, and neither a gateway nor the shard itself
 //! kept this writer waiting.
 //!
-//! After a write lease of good time the writer is **late**, and those who wait for it get an error. It
-//! keeps its writes, since no shard can tell a thin link from ill will. A writer **defaults**, and is
-//! evicted, only if it has not even answered a reminder in that time.
+//! After a write lease of good time in which it has committed nothing, the writer is **late**, and those
+//! who wait for it get an error. It keeps its writes, since no shard can tell a thin link from ill will.
+//! A writer **defaults**, and is evicted, only if it has not even answered a reminder in such a time.
 //!
-//! A thief can have a gateway or the shard keep it waiting, from other sessions. So those excuse a
-//! writer for only so long.
+//! A thief can trickle, or have a gateway or the shard keep it waiting. So those excuse a writer for
+//! only so long.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -104,6 +104,8 @@ impl Overdue {
 pub struct Debts {
     by_file: BTreeMap<Id, Debt>,
     overdue: usize,
+    /// The writers of those, and whether each has committed anything since the last canary.
+    debtors: BTreeMap<SessionId, bool>,
 }
 
 impl Debts {
@@ -147,6 +149,11 @@ impl Debts {
         self.overdue_of(id, writer).into_iter().for_each(|it| it.waited = Counted::default());
     }
 
+    /// The session has committed writes to some file, so those that it owes may be next.
+    pub fn committed(&mut self, session: SessionId) {
+        self.debtors.entry(session).and_modify(|has_committed| *has_committed = true);
+    }
+
     /// The shard has a change of the writer's, and cannot make it yet.
     pub fn put_off(&mut self, id: Id, writer: SessionId) {
         self.overdue_of(id, writer).into_iter().for_each(|it| it.is_put_off = true);
@@ -185,8 +192,13 @@ impl Debts {
         for Debt { writer, overdue, .. } in self.by_file.values_mut() {
             let is_paging = matches!(canary, Canary::Prompt { .. }) && paging.contains(writer);
             let canary = if is_paging { &Canary::Slow } else { canary };
-            overdue.iter_mut().for_each(|overdue| overdue.count(cx, *writer, canary));
+            let Some(overdue) = overdue else { continue };
+            overdue.count(cx, *writer, canary);
+            if self.debtors.get(writer) == Some(&true) {
+                overdue.waited.good = Duration::ZERO;
+            }
         }
+        self.debtors.values_mut().for_each(|has_committed| *has_committed = false);
     }
 
     /// Asks the overdue writers again, since those who waited may have been refused and have gone.
@@ -207,7 +219,10 @@ impl Debts {
                 debt.remind(cx, sessions, id, nonce);
             }
         }
-        self.overdue = self.by_file.values().filter(|debt| debt.overdue.is_some()).count();
+        let overdue = || self.by_file.values().filter(|debt| debt.overdue.is_some());
+        self.overdue = overdue().count();
+        let has_committed = |writer| self.debtors.get(&writer) == Some(&true);
+        self.debtors = overdue().map(|debt| (debt.writer, has_committed(debt.writer))).collect();
         defaulters
     }
 

@@ -196,6 +196,18 @@ fn a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead(
 }
 
 #[test]
+fn a_writer_that_goes_on_committing_is_waited_for_but_for_sixteen_leases_at_most() {
+    let (mut it, request) = Standoff::new(read);
+    let (id, token) = (it.id, it.token);
+    let halves = (1..40).find(|_| {
+        assert_eq!(it.last(LEASES.write / 2, &ready(), is_flushing), None);
+        it.stage.call(WRITER, A, Op::Flush(flush(id, token, Vec::new())));
+        it.stage.reply(OTHER, A, &request).is_some()
+    });
+    assert_eq!(halves, Some(33));
+}
+
+#[test]
 fn a_writer_that_stops_answering_is_evicted_a_write_lease_later() {
     let (mut it, _) = Standoff::new(read);
     assert_eq!(it.last(2 * LEASES.write, &ready(), is_flushing), None);
@@ -470,4 +482,24 @@ fn time_in_which_a_transaction_keeps_the_flush_waiting_counts_against_nobody() {
     assert_eq!((it.stage.reply(WRITER, A, &flush), it.stage.reply(OTHER, A, &read)), (None, None));
     (it.stage.losing, it.stage.stalled) = (None, Vec::new());
     assert!(it.stage.await_reply(WRITER, A, &flush).0.outcome.is_ok());
+}
+
+#[test]
+fn a_batch_renews_only_the_holds_that_it_names_rightly_and_says_which() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let [kept, (forged, token), moved] =
+        [(Id::ROOT, "a"), (Id::ROOT, "b"), (shot, "c")].map(|it| {
+            let reply = stage.call(WRITER, A, create(it.0, it.1, Kind::File, true));
+            (created(reply.clone()).id, Token(reply.seq.0))
+        });
+    stage.hand_over(shot, A, B);
+    let holds = vec![kept, (forged, Token(token.0 + 1)), moved];
+    for _ in 0..3 {
+        stage.pass(LEASES.write / 2);
+        let renewed = stage.call(WRITER, A, Op::RenewHolds { id: kept.0, holds: holds.clone() });
+        let expected = vec![Renewal::Done, Renewal::Ended, Renewal::Elsewhere];
+        assert_eq!(renewed.outcome, Ok(Outcome::Renewed(expected)));
+    }
+    assert_eq!(stage.status(A).holds, 1);
 }

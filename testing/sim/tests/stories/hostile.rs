@@ -91,8 +91,8 @@ fn a_writer_on_a_thin_link_keeps_its_hold_while_the_store_is_well_for_everybody_
             drop(within(READ_LEASE / 100, file.sync()).await);
         }
         let read = stage.cluster.client().open(stage.file, Access::Read);
-        let read = within(2 * WRITE_LEASE, read.read(0..4)).await;
-        assert!(read.is_some_and(|it| it.is_err()), "the reader is told");
+        let took = timed(read.read(0..4)).await;
+        assert!((WRITE_LEASE..17 * WRITE_LEASE).contains(&took), "{took:?}");
         sleep(2 * WRITE_LEASE).await;
         drop(thin);
         file.sync().await.unwrap();

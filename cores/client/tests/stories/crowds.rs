@@ -1,0 +1,85 @@
+//! A client with very many open files.
+
+use baton_client_core::{Access, Handle, Write};
+use baton_protocol::message::{ToClient, ToShard};
+use baton_protocol::{Grant, Ino, Op, Outcome, Renewal, Timestamp, Token};
+
+use crate::story::*;
+
+const FILES: u64 = 1500;
+
+/// Answers as a shard would, and returns the operations.
+fn serve(story: &mut Story, renewal: Renewal) -> Vec<Op> {
+    let (grant, mut served) = (Some(Grant { buffer: false, ..BUFFERING }), Vec::new());
+    while let said = story.said()
+        && !said.is_empty()
+    {
+        for (shard, message) in said {
+            if let ToShard::Renew { nonce } = message {
+                story.hear(shard, ToClient::Renewed { nonce, lease: LEASE });
+            }
+            let ToShard::Request(request) = message else { continue };
+            let (mtime, watched) = (Timestamp(9), false);
+            let outcome = match &request.op {
+                Op::Acquire { .. } => Outcome::Held { token: Token(request.seq.0), grant },
+                Op::RenewHold { token, .. } => Outcome::Held { token: *token, grant },
+                Op::RenewHolds { holds, .. } => Outcome::Renewed(vec![renewal; holds.len()]),
+                Op::Flush(_) => {
+                    Outcome::Flushed { offset: 0, size: 1, mtime, data_version: 1, watched }
+                }
+                _ => Outcome::Done,
+            };
+            story.reply(shard, &request, outcome, Vec::new());
+            served.push(request.op);
+        }
+    }
+    served
+}
+
+fn write_to_many(story: &mut Story) -> Vec<Handle> {
+    let write = |number| {
+        let handle = story.act(|core| core.open(shot().file(Ino(10 + number)), Access::Write));
+        let write = Write::At(0, "x".into());
+        story.begin(|core, ticket| core.write(ticket, handle, write, Timestamp(1)));
+        serve(story, Renewal::Done);
+        handle
+    };
+    (0..FILES).map(write).collect()
+}
+
+#[test]
+fn very_many_holds_are_renewed_by_few_requests() {
+    let mut story = Story::new();
+    write_to_many(&mut story);
+    let mut requests = 0;
+    for _ in 0..120 {
+        story.wait(100);
+        requests += serve(&mut story, Renewal::Done).len();
+    }
+    assert!(requests < 40, "{requests} requests");
+    story.freeze(10_000);
+    assert!(!story.act(|core| core.is_in_doubt()), "each was renewed twice");
+}
+
+#[test]
+fn a_hold_that_a_batch_has_not_renewed_is_not_counted_on() {
+    let mut story = Story::new();
+    write_to_many(&mut story);
+    for _ in 0..160 {
+        story.wait(100);
+        serve(&mut story, Renewal::Elsewhere);
+    }
+    assert!(story.act(|core| core.is_in_doubt()));
+}
+
+#[test]
+fn a_call_does_not_wait_behind_the_releases_of_very_many_files() {
+    let mut story = Story::new();
+    for handle in write_to_many(&mut story) {
+        story.act(|core| core.close(handle));
+    }
+    story.begin(|core, ticket| core.call(ticket, Op::Sync { id: shot() }));
+    let place =
+        serve(&mut story, Renewal::Done).iter().position(|op| matches!(op, Op::Sync { .. }));
+    assert!(place.is_some_and(|place| place < 200), "{place:?}");
+}
