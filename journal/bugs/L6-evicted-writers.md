@@ -31,4 +31,5 @@ Two new messages. A modified client that answers reminders can make calls on a f
 - The shard's stories in `hostile.rs`: `a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead`, `a_writer_that_stops_answering_is_evicted_a_write_lease_later`,
   `time_in_which_a_transaction_keeps_the_flush_waiting_counts_against_nobody` and `a_removed_file_is_not_freed_while_a_request_for_its_hold_waits_for_the_store`.
 - The simulator's stories in `hostile.rs`, of a thin link, of stuck blocks and of a slow page.
+- `a_thief_that_keeps_a_writers_flushes_waiting_cannot_have_that_writer_evicted`, on real processes.
 - The cases `writes_kept_for_damage_are_lost_after_one_stat`, `slow_directory_evicts_a_writer` and `writer_beside_another_shards_refused_log`.

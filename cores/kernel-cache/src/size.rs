@@ -303,6 +303,11 @@ impl Size {
         })
     }
 
+    /// Whether a later sweep may find it due to settle.
+    pub(crate) fn is_settling(&self) -> bool {
+        self.late.as_ref().is_some_and(|late| late.sweeps < 2)
+    }
+
     /// A notice is about to make the file at least this long.
     pub fn start_lengthening(&mut self, size: u64) -> Mark {
         self.lengthenings += 1;

@@ -5,6 +5,7 @@
 //! back and can skip the kernel altogether where nothing was promised.
 
 mod gates;
+mod live;
 mod names;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::gates::Change;
+use self::live::{Live, Standing};
 pub use self::names::{Found, Naming, Occasion, Terms};
 use self::twins::Users;
 use crate::errands::Errands;
@@ -132,8 +134,7 @@ pub struct Ledger {
     twins: FxHashMap<Ino, Vec<NodeId>>,
     generation: Generation,
     last_stand_in: NodeId,
-    /// Nodes with promises, and files open through the page cache.
-    live: FxHashSet<NodeId>,
+    live: Live,
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
@@ -159,7 +160,7 @@ impl Ledger {
             twins: FxHashMap::default(),
             generation: Generation(0),
             last_stand_in: NodeId(STAND_INS),
-            live: FxHashSet::default(),
+            live: Live::default(),
             revocations: 0,
             recent: VecDeque::new(),
             naming: Naming::default(),
@@ -210,6 +211,7 @@ impl Ledger {
     }
 
     pub fn pages(&mut self, node: NodeId) -> Option<&mut Pages> {
+        self.live.stir(node);
         Some(&mut self.nodes.get_mut(&node)?.pages)
     }
 
@@ -366,6 +368,7 @@ impl Ledger {
         }
         let timeout = until - (now + MARGIN);
         let may_be_read = known.pages.told(inode, until);
+        self.live.stir(node);
         if timeout.is_zero()
             || node.0 > STAND_INS
             || is_old_or_twin
@@ -460,7 +463,7 @@ impl Ledger {
         self.revocations += 1;
         self.recent.clear();
         let (mut recall, doubt) = (Recall::default(), self.next_doubt());
-        for &node in &self.live {
+        for &node in self.live.iter() {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
             if let Some(gate) = &mut known.gate {
                 gate.doubt_short_names(doubt);
@@ -476,7 +479,7 @@ impl Ledger {
     /// for less than another margin.
     pub fn sweep(&mut self, now: Tick) -> Vec<(NodeId, Id)> {
         let mut doubtful = Vec::new();
-        self.live.retain(|node| {
+        self.live.sweep(|node| {
             let known = self.nodes.get_mut(node).expect("only known nodes are live");
             if known.attrs_until < now {
                 known.attrs_until = Tick(0);
@@ -485,10 +488,14 @@ impl Ledger {
             known.gate.take_if(|gate| gate.is_idle());
             known.renewal.take_if(|renewal| renewal.is_idle(now));
             doubtful.extend(known.pages.start_check(now + MARGIN).then_some((*node, known.id)));
-            known.attrs_until > Tick(0)
-                || has_timeouts
-                || known.renewal.is_some()
-                || known.pages.is_open()
+            let has_promises =
+                known.attrs_until > Tick(0) || has_timeouts || known.renewal.is_some();
+            match known.pages.is_open() {
+                _ if has_promises || known.pages.may_be_mapped() => Standing::Restless,
+                true if known.pages.size().is_settling() => Standing::Restless,
+                true => Standing::MerelyOpen,
+                false => Standing::Idle,
+            }
         });
         doubtful
     }
@@ -499,7 +506,7 @@ impl Ledger {
             let pages = &mut self.nodes.get_mut(node).expect("only known nodes are live").pages;
             pages.is_open() && pages.size().is_due_to_settle()
         };
-        self.live.iter().copied().filter(is_due).collect()
+        self.live.restless().copied().filter(is_due).collect()
     }
 
     /// If the kernel has more than `limit` inodes, returns up to `batch` for it to let go of, those
@@ -531,7 +538,7 @@ impl Ledger {
         for (node, known) in &self.nodes {
             let has_promises = known.attrs_until > Tick(0)
                 || known.gate.as_ref().is_some_and(|gate| gate.has_timeouts());
-            assert!(!has_promises || self.live.contains(node), "{node:?} would never be swept");
+            assert!(!has_promises || self.live.is_restless(node), "{node:?} would never be swept");
             if node.0 > STAND_INS {
                 assert!(!has_promises, "something was promised of the stand-in {node:?}");
             } else {

@@ -204,7 +204,7 @@ fn nothing_is_left_once_promises_run_out_and_the_kernel_forgets() {
     ledger.sweep(NOW + LEASE + MARGIN);
     assert_eq!(ledger.revoke_all(), Recall::default());
     ledger.forget(node, 1);
-    assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.len()), (1, 1, 0));
+    assert_eq!((ledger.nodes.len(), ledger.by_id.len(), ledger.live.iter().count()), (1, 1, 0));
     assert!(ledger.gate(ROOT).is_none());
 }
 

@@ -37,7 +37,9 @@ impl Handler<'_> {
                 Outcome::Permitted(self.cx.config.permit_key.sign(admitted.owner(), id))
             }
             Op::Sync { .. } => Outcome::Done,
-            Op::RenewHolds { ref holds, .. } => Outcome::Renewed(self.renew(admitted.owner(), holds)),
+            Op::RenewHolds { ref holds, .. } => {
+                Outcome::Renewed(self.renew(admitted.owner(), holds))
+            }
             Op::Move { dir, to } => self.move_for(dir, to, admitted.since)?,
             Op::TestLock { id, ref lock } => {
                 Outcome::Conflict(self.draft().conflict(id, session, lock))
@@ -183,7 +185,11 @@ impl Handler<'_> {
         let renew = |&(id, token): &(Id, Token)| {
             if !self.cx.owns(id) {
                 Renewal::Elsewhere
-            } else if !self.draft().hold(id, owner.1, token).is_ok_and(|it| it.credential == owner.0) {
+            } else if !self
+                .draft()
+                .hold(id, owner.1, token)
+                .is_ok_and(|it| it.credential == owner.0)
+            {
                 Renewal::Ended
             } else {
                 self.clients.liveness.renew(self.cx, id, owner, token, served);

@@ -320,10 +320,6 @@ fn the_records_of_refused_renames_cannot_take_another_server_past_its_memory() {
 /// The thief may rename the frame, and nothing else of the mount's.
 #[test]
 fn a_thief_that_keeps_a_writers_flushes_waiting_cannot_have_that_writer_evicted() {
-    baton_known_bugs::allow_failure("L6", "the frame: ", keep_a_writers_flushes_waiting);
-}
-
-fn keep_a_writers_flushes_waiting() {
     const TURNS: usize = 3;
     const DELAYS_A_TURN: usize = 11;
     let cluster = Cluster::builder().servers(2).tls().start();
