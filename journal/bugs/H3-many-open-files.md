@@ -1,0 +1,24 @@
+# H3: about 20,000 written or locked files stopped a mount
+
+## How it showed
+With no fault, a mount that had written to that many open files spun on one core. An `fsync` of one byte waited for minutes, and the mount then expired.
+
+## Cause
+Every file has timers of its own, and each timer polled all files under the client's lock, so the passes came to run back to back. More work of that kind lay behind it:
+
+- Each hold was renewed by a request of its own, which went ahead of other requests, and so did each release.
+- Every timer also passed over all unanswered requests, and every write that waited for room over all files.
+- The mount looked at every open file twenty times a second.
+
+## Fix
+- With more than 64 files, a sweep polls them once in a quarter of a read lease, 1,024 at a time. Timers that come sooner are in a queue, as are those of requests.
+- Their holds are then renewed 200 at a time, by `RenewHolds`. A hold that has ended or moved is asked about by itself.
+- Only 32 releases at a time go ahead of other requests.
+- The driver pauses between polls that would run back to back.
+- The mount's sweep leaves out a file that is merely open until it is next used.
+
+## Cost
+One new operation. A recall's release can wait behind those of very many files that have just been closed.
+
+## Tests
+The client's stories in `crowds.rs`, the shard's story `a_batch_renews_only_the_holds_that_it_names_rightly_and_says_which`, and both cases `many_files_open_for_writing`.
