@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_client::{Attr, Client, Error, Leased};
-use baton_fuse::{Caller, Errno, NodeId, SetAttr, SetTime, Space};
+use baton_fuse::{Caller, Errno, NodeId, SetAttr, Space};
 use baton_protocol::acl::{self, Acl};
 use baton_protocol::{AttrChange, Error as Refusal, Id, Inode, XattrMode};
 use bytes::Bytes;
@@ -17,8 +17,6 @@ use crate::owners::Standing;
 const FILES: u64 = 1 << 40;
 const MODE: u16 = 0o7777;
 const SETID: u16 = acl::SETUID | acl::SETGID;
-/// An mtime that is further ahead of our clock than this lies in the future, and a truncate resets it.
-const CLOCKS_DIFFER_BY_NS: i64 = 1_000_000_000;
 
 /// Whether a request that asks for nothing is a `chown` with neither a user nor a group. That still costs a
 /// file its setuid bit, and so is for its owner. The kernel sends the same ahead of some writes, which take
@@ -119,10 +117,6 @@ impl Attrs {
                 change.presumed.keep_mode(MODE, &inode);
             }
             change.mode = change.mode.map(|_| less).or((less != mode).then_some(less));
-        }
-        let now = convert::timestamp(SetTime::Now);
-        if asked.size.is_some() && inode.mtime.0 > now.0 + CLOCKS_DIFFER_BY_NS {
-            change.mtime = Some(now);
         }
         Ok((change, Some(inode)))
     }
