@@ -64,19 +64,6 @@ impl Upper {
         }
     }
 
-    /// Gives a part of what is being forgotten under `number` a number of its own.
-    pub fn set_apart(&mut self, number: u64, part: &[Stale]) -> u64 {
-        let part = BTreeSet::from_iter(part.iter().map(Stale::cap));
-        let rest = self.forgetting.get_mut(&number).expect("it is being forgotten");
-        rest.retain(|cap| !part.contains(cap));
-        self.last += 1;
-        for waiting in self.acknowledgements.iter_mut().filter(|it| it.after.contains(&number)) {
-            waiting.after.extend(concerns(waiting.cap, &part).then_some(self.last));
-        }
-        self.forgetting.insert(self.last, part);
-        self.last
-    }
-
     /// We may have dropped it earlier, for want of room, and the upper cache not yet.
     pub fn acknowledge(&mut self, turn: &mut Turn, link: LinkId, revocation: u64, cap: Cap) {
         let unfinished = self.forgetting.iter().filter(|(_, caps)| concerns(cap, caps));

@@ -86,9 +86,6 @@ pub async fn recall(driver: &impl Driver, recall: &Recall) {
         driver.wait(driver.now() + pause, |_| false).await;
         pause = LOOK_AT_LEAST_EVERY.min(pause * 2);
     }
-    if recall.loose_until > Tick(0) {
-        driver.wait(recall.loose_until, |_| false).await;
-    }
 }
 
 /// Returns once a request for a directory's attributes may be answered. `has_lease` says whether the
@@ -190,9 +187,9 @@ pub async fn before_carrying(
     found: Leased<Option<NodeId>>,
 ) {
     let ((dir, name), believed) = change.source(from);
-    let Some((life, loose_until, node)) = driver.with_ledger(|ledger| {
+    let Some((life, node)) = driver.with_ledger(|ledger| {
         let gate = ledger.gate(*dir)?;
-        Some((gate.life(name), gate.loose_until(name), gate.last_node(name).flatten()))
+        Some((gate.life(name), gate.last_node(name).flatten()))
     }) else {
         return;
     };
@@ -201,10 +198,7 @@ pub async fn before_carrying(
         if life.is_long {
             driver.run(Errand::Expire { dir: *dir, name: name.clone(), node }).await;
         }
-        driver.wait(life.short_until.max(loose_until), |_| false).await;
-    } else if driver.now() + found.valid_for < loose_until {
-        // No notice ends a loose name, so its new place needs a lease.
-        driver.wait(loose_until, |_| false).await;
+        driver.wait(life.short_until, |_| false).await;
     }
 }
 

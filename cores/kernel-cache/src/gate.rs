@@ -51,8 +51,6 @@ struct Batch {
 pub struct Gate {
     long: FxHashMap<Name, Option<NodeId>>,
     short: FxHashMap<Name, Timed>,
-    /// Short names that no notice is sure to take back. Whoever revokes one waits until it is gone.
-    loose: FxHashMap<Name, Timed>,
     /// One batch is dropped at a time, while the next gathers.
     dropping: Option<Batch>,
     waiting: Option<Batch>,
@@ -62,13 +60,6 @@ pub struct Gate {
     /// Doubtful long names that have been expired without the lock, during one of those changes.
     expired: FxHashSet<Name>,
     is_expiring: bool,
-    /// The names of our last rename, until the kernel is known to have moved their dentries.
-    renamed: Vec<Name>,
-}
-
-fn extend(promises: &mut FxHashMap<Name, Timed>, name: &Name, (until, node): Timed) {
-    let promised = promises.entry(name.clone()).or_default();
-    *promised = (until.max(promised.0), node);
 }
 
 impl Gate {
@@ -77,13 +68,10 @@ impl Gate {
         self.long.insert(name.clone(), node);
     }
 
-    pub fn promise_short(&mut self, name: &Name, promise: Timed) {
+    pub fn promise_short(&mut self, name: &Name, (until, node): Timed) {
         assert!(self.changing == 0, "a name was promised during a change");
-        extend(&mut self.short, name, promise);
-    }
-
-    pub fn promise_loose(&mut self, name: &Name, promise: Timed) {
-        extend(&mut self.loose, name, promise);
+        let promised = self.short.entry(name.clone()).or_default();
+        *promised = (until.max(promised.0), node);
     }
 
     pub fn has_long(&self, name: &Name) -> bool {
@@ -94,16 +82,7 @@ impl Gate {
         self.long.len()
     }
 
-    /// When the name will be gone if it is loose, and otherwise zero.
-    pub fn loose_until(&self, name: &Name) -> Tick {
-        self.loose.get(name).map_or(Tick(0), |promise| promise.0)
-    }
-
-    pub fn all_loose_until(&self) -> Tick {
-        self.loose.values().map(|promise| promise.0).max().unwrap_or_default()
-    }
-
-    /// What is promised of the name, doubtful or not, unless it is loose.
+    /// What is promised of the name, doubtful or not.
     pub fn life(&self, name: &Name) -> Life {
         self.batches().fold(self.trusted_life(name), |life, batch| {
             let short_until = batch.short.get(name).map_or(Tick(0), |_| batch.short_until);
@@ -118,8 +97,7 @@ impl Gate {
 
     /// What the name has been promised to lead to, unless that promise is doubtful or has run out.
     pub fn trusted_nodes(&self, name: &Name, now: Tick) -> impl Iterator<Item = Option<NodeId>> {
-        let timed = [self.short.get(name), self.loose.get(name)].into_iter().flatten();
-        let timed = timed.filter(move |promise| promise.0 > now).map(|promise| promise.1);
+        let timed = self.short.get(name).filter(|promise| promise.0 > now).map(|promise| promise.1);
         self.long.get(name).copied().into_iter().chain(timed)
     }
 
@@ -166,11 +144,6 @@ impl Gate {
         }
     }
 
-    /// Holds walks back until the directory's lock has changed hands, or until then.
-    pub fn shut_until(&mut self, until: Tick, doubt: Doubt) {
-        self.shut(until, doubt);
-    }
-
     fn shut(&mut self, short_until: Tick, oldest: Doubt) -> &mut Batch {
         let batch = self.waiting.get_or_insert_with(|| Batch { oldest, ..Batch::default() });
         batch.short_until = batch.short_until.max(short_until);
@@ -214,22 +187,6 @@ impl Gate {
 
     pub fn begin_change(&mut self) {
         self.changing += 1;
-        self.renamed.clear();
-    }
-
-    /// The kernel is about to move the name's dentry, and any timeout that a revalidation puts on it.
-    pub fn renamed(&mut self, name: &Name) {
-        self.renamed.push(name.clone());
-    }
-
-    pub fn may_be_moving(&self, name: &Name) -> bool {
-        self.renamed.contains(name)
-    }
-
-    /// Shuts the gate, which keeps names from being loose until the lock has changed hands.
-    pub fn wait_for_rename(&mut self, doubt: Doubt) {
-        self.renamed.clear();
-        self.shut(Tick(0), doubt);
     }
 
     /// The kernel has locked the directory for a change, so it has taken in every name that it was
@@ -270,22 +227,20 @@ impl Gate {
 
     /// Strikes the names that have timed out. Returns whether any are left that will.
     pub fn sweep(&mut self, now: Tick) -> bool {
-        for promises in [&mut self.short, &mut self.loose] {
-            promises.retain(|_, promise| promise.0 >= now);
-            if promises.is_empty() {
-                promises.shrink_to_fit();
-            }
+        self.short.retain(|_, promise| promise.0 >= now);
+        if self.short.is_empty() {
+            self.short.shrink_to_fit();
         }
         self.has_timeouts()
     }
 
     pub fn has_timeouts(&self) -> bool {
-        !self.short.is_empty() || !self.loose.is_empty()
+        !self.short.is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
         let is_busy = self.is_shut() || self.is_changing() || self.is_expiring;
-        !is_busy && self.long.is_empty() && self.renamed.is_empty() && !self.has_timeouts()
+        !is_busy && self.long.is_empty() && !self.has_timeouts()
     }
 
     pub fn check_invariants(&self) {

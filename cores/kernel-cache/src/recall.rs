@@ -15,8 +15,6 @@ pub struct Recall {
     /// Directories with doubtful names. Dropping their attributes shuts their gates, so nobody but a
     /// path walk has to wait while the names are dropped.
     pub gates: FxHashSet<NodeId>,
-    /// When the loose names will have timed out.
-    pub loose_until: Tick,
 }
 
 /// Work that may wait for a directory's lock, and so has a task of its own.

@@ -294,15 +294,7 @@ impl Driver {
                     driver.with(|core| core.pages_returned(id));
                 }));
             }
-            Effect::Forget { number, mut stale } => {
-                if let Some(upper) = self.options.upper_cache.as_ref().filter(|_| stale.len() > 1) {
-                    let slow = Vec::from_iter(stale.extract_if(.., |it| upper.lingers(it)));
-                    if !slow.is_empty() {
-                        self.forget(state.core.forget_apart(number, &slow), slow);
-                    }
-                }
-                self.forget(number, stale);
-            }
+            Effect::Forget { number, stale } => self.forget(number, stale),
             Effect::Expired => {
                 tracing::warn!(
                     "this client has expired, because a server no longer has its hold on a file: it was \

@@ -146,12 +146,6 @@ pub trait UpperCache: Send + Sync + 'static {
         Box::pin(async {})
     }
 
-    /// Whether forgetting this would take long, in which case it is asked for by itself. Only speed
-    /// depends on the answer. It must not call back into the client.
-    fn lingers(&self, _stale: &Stale) -> bool {
-        false
-    }
-
     /// The client has expired, and `generation` has begun. It must not call back into the client.
     fn expired(&self, _generation: Generation) {}
 

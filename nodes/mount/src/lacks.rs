@@ -55,9 +55,9 @@ pub fn report_naming(naming: Naming, wants_long_names: bool) {
             "this mount cannot tell a path walk from a lock's holder by every caller's kernel stack, \
              so names stay short and cost more requests; long names take root in the first pid namespace"
         ),
-        Naming::Loose => tracing::warn!(
-            "this kernel cannot be told safely that a name has expired, so names stay short, and \
-             another mount that changes a name which was just used here waits up to a second"
+        Naming::Uncached => tracing::warn!(
+            "this kernel cannot be told safely that a name has expired, so it keeps none, and \
+             each name in a path costs a request"
         ),
     }
 }

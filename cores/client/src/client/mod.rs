@@ -20,8 +20,7 @@ use crate::requests::Purpose;
 use crate::session::Session;
 use crate::write_lease::NEVER;
 use crate::{
-    Attr, Config, DirPage, Effect, Error, Generation, Handle, Leased, LinkId, Stale, Stats, Ticket,
-    View,
+    Attr, Config, DirPage, Effect, Error, Generation, Handle, Leased, LinkId, Stats, Ticket, View,
 };
 
 /// One life of one client.
@@ -207,12 +206,6 @@ impl Core {
             // Open files need to be covered again, before a writer can overlook them.
             self.files.poll_all(&mut self.session);
         }
-    }
-
-    /// The upper cache will be slow to forget a part of an [`Effect::Forget`]. That part gets the number
-    /// which is returned, so that revocations of the rest do not wait for it.
-    pub fn forget_apart(&mut self, number: u64, part: &[Stale]) -> u64 {
-        self.session.upper.set_apart(number, part)
     }
 
     /// The upper cache has carried out an [`Effect::CatchUp`].

@@ -1,5 +1,4 @@
-use baton_client_core::Stale;
-use baton_protocol::message::{Cap, ToClient, ToShard};
+use baton_protocol::message::{Cap, ToClient};
 use baton_protocol::{Op, Outcome};
 
 use crate::story::*;
@@ -73,26 +72,4 @@ fn the_old_owner_s_late_grant_does_not_hide_our_own_change() {
 
     story.reply(A, &lookup, Outcome::Done, vec![listing_fact()]);
     assert_eq!(story.cached("frame"), None);
-}
-
-#[test]
-fn a_name_that_the_kernel_is_slow_to_forget_holds_up_no_revocation_but_its_own() {
-    let mut story = Story::with(|config| config.has_upper_cache = true);
-    let texts = ["slow", "quick"];
-    story.learn(texts.map(|text| name_fact(text, None)).into());
-    assert!(texts.iter().all(|text| story.cached(text).is_some()));
-    let revoke = |story: &mut Story, number, cap| story.hear(A, ToClient::Revoke { number, cap });
-    let [slow, quick] = texts.map(|text| Cap::Name(shot(), name(text).hashed()));
-    revoke(&mut story, 1, Cap::Home(shot()));
-    let (rest, _) = story.forgets.pop().unwrap();
-    let apart = story.act(|core| core.forget_apart(rest, &[Stale::Name(shot(), name("slow"))]));
-    revoke(&mut story, 2, slow);
-    revoke(&mut story, 3, quick);
-    assert_eq!(story.said(), []);
-
-    let revoked = |number| (A, ToShard::Revoked { number });
-    story.act(|core| core.forgotten(rest));
-    assert_eq!(story.said(), [revoked(3)]);
-    story.act(|core| core.forgotten(apart));
-    assert_eq!(story.said(), [revoked(1), revoked(2)]);
 }

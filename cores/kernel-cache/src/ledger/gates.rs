@@ -4,9 +4,9 @@
 //! bounded, and is revoked when it leaves that cache.
 
 use baton_client_core::Stale;
-use baton_protocol::{Entry, Id, Kind, Name, Tick};
+use baton_protocol::{Entry, Kind, Name, Tick};
 
-use super::{Ledger, Naming, Node};
+use super::{Ledger, Node};
 use crate::gate::{Doubt, Gate, Life};
 use crate::node_id::NodeId;
 use crate::places::Place;
@@ -87,21 +87,11 @@ impl Ledger {
         self.each(&[dir], |_, dir| dir.unrest.jam(now));
     }
 
-    /// Whether a revocation of the name would have to wait for it to time out.
-    pub fn is_loose(&self, dir: Id, name: &Name, now: Tick) -> bool {
-        self.node(dir).and_then(|dir| self.gate(dir)).is_some_and(|it| it.loose_until(name) > now)
-    }
-
-    pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall, now: Tick) {
-        let (doubt, is_directory) = (self.next_doubt(), self.places.occupant(place).is_some());
+    pub(super) fn recall_name(&mut self, place: &Place, recall: &mut Recall) {
+        let doubt = self.next_doubt();
         self.each(&[place.0], |node, dir| {
             let Some(gate) = &mut dir.gate else { return };
             gate.doubt(&place.1, doubt);
-            let loose_until = gate.loose_until(&place.1);
-            recall.loose_until = recall.loose_until.max(loose_until);
-            if is_directory && loose_until > now {
-                dir.unrest.jam(now);
-            }
             dir.recall_gate(node, recall);
         });
     }
@@ -154,10 +144,7 @@ impl Ledger {
         let (mut change, mut recall) = (Change::default(), Recall::default());
         // A rename carries each name's timeout to the other.
         let carried = places.iter().fold(Life::default(), |life, it| life.or(self.life(it)));
-        let loose_until = |(dir, name): &Place| Some(self.gate(*dir)?.loose_until(name));
-        let loose_until = places.iter().filter_map(loose_until).max().filter(|until| *until > now);
         change.believed = places.iter().map(|place| self.believed_nodes(place, now)).collect();
-        let moved = change.believed.iter().flatten().find_map(|node| *node);
         for place in places {
             let (doubt, occupant) = (self.next_doubt(), self.places.occupant(&place));
             let real = self.stands_in_for(place.0);
@@ -165,17 +152,12 @@ impl Ledger {
                 gate.begin_change();
                 gate.doubt_as(&place.1, carried, occupant, doubt);
                 gate.was_locked(now + NAME_IS_GONE_IN);
-                if let Some(until) = loose_until.filter(|_| real.is_none()) {
-                    gate.promise_loose(&place.1, (until, moved));
-                    gate.shut_until(until, doubt);
-                }
             });
             self.each(&[place.0], |node, dir| dir.recall_gate(node, &mut recall));
             // The kernel does not know that a change in a stand-in is one in the real directory too.
             if let Some(real) = real {
-                recall.loose_until = recall.loose_until.max(loose_until.unwrap_or_default());
                 recall.attrs.extend(self.attrs_changing(real).attrs);
-                self.recall_name(&(real, place.1.clone()), &mut recall, now);
+                self.recall_name(&(real, place.1.clone()), &mut recall);
                 self.each(&[real], |_, real| real.changes_elsewhere += 1);
                 change.unlocked.push(real);
             }
@@ -190,15 +172,9 @@ impl Ledger {
     }
 
     pub fn end_change(&mut self, change: Change, now: Tick) {
-        let is_rename = change.places.len() > 1;
         for (dir, name) in change.places {
             self.with_gate(dir, Gate::end_change);
-            self.each(&[dir], |_, dir| {
-                dir.unrest.changed_by_us(now);
-                if is_rename {
-                    dir.unrest.name_changed(&name, now);
-                }
-            });
+            self.each(&[dir], |_, dir| dir.unrest.changed_by_us(now));
             self.id(dir).into_iter().for_each(|id| self.overtake(Stale::Name(id, name.clone())));
         }
         for real in change.unlocked {
@@ -211,11 +187,6 @@ impl Ledger {
 
     /// The kernel is about to hear that it may make this rename.
     pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
-        for (dir, name) in [&from, &to].into_iter().take(1 + usize::from(exchange)) {
-            if self.naming != Naming::Long {
-                self.with_gate(*dir, |gate| gate.renamed(name));
-            }
-        }
         self.places.renamed(from, to, exchange);
     }
 

@@ -413,20 +413,13 @@ impl Ledger {
     /// revocation of the same thing cannot be acknowledged while the first is still at work.
     pub fn revoke(&mut self, stale: Vec<Stale>, now: Tick) -> Recall {
         let mut recall = Recall::default();
-        // Names that go together have not changed. The client has dropped whole directories.
-        let is_change = stale.iter().filter(|it| matches!(it, Stale::Name(..))).count() == 1;
         for subject in stale {
             let (Stale::Name(id, _) | Stale::Inode(id)) = &subject;
             if let Some(&node) = self.by_id.get(id) {
                 let known = self.nodes.get_mut(&node).expect("the two maps agree");
                 known.unrest.changed_by_others(now);
                 match &subject {
-                    Stale::Name(_, name) => {
-                        if is_change {
-                            known.unrest.name_changed(name, now);
-                        }
-                        self.recall_name(&(node, name.clone()), &mut recall, now)
-                    }
+                    Stale::Name(_, name) => self.recall_name(&(node, name.clone()), &mut recall),
                     Stale::Inode(_) => {
                         known.recall_inode(node, &mut recall);
                         self.each(&self.twins_of(node), |node, it| {
@@ -467,7 +460,6 @@ impl Ledger {
             let known = self.nodes.get_mut(&node).expect("only known nodes are live");
             if let Some(gate) = &mut known.gate {
                 gate.doubt_short_names(doubt);
-                recall.loose_until = recall.loose_until.max(gate.all_loose_until());
             }
             known.recall_gate(node, &mut recall);
             known.recall_inode(node, &mut recall);

@@ -4,13 +4,12 @@
 //! notice for a name waits for the directory's lock, so it comes after every answer that is taken in
 //! under that lock: those to listings, to changes, and to lookups of what the kernel does not have.
 //! But the kernel **revalidates** a name that it has without the lock, and would put a timeout back
-//! on a name that we had just taken away. So a revalidation gets no timeout that a notice must end.
+//! on a name that we had just taken away. So a revalidation gets no timeout.
 //!
 //! | Name | Timeout | Given | Ended by |
 //! |---|---|---|---|
 //! | long | an hour | under the lock | a notice, while the gate is shut |
 //! | short | 0.25 s | under the lock, where names cannot be long | the same, or its timeout |
-//! | loose | 0.25 s | to a revalidation, where names cannot be long | its timeout, for which a revocation waits |
 
 use std::time::Duration;
 
@@ -35,9 +34,9 @@ const HOT_AMID_CHANGES: u32 = 16;
 /// What a mount can do about names.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Naming {
-    /// A notice would miss a name or detach what is mounted on it, so every name is loose.
+    /// A notice would miss a name or detach what is mounted on it, so the kernel keeps none.
     #[default]
-    Loose,
+    Uncached,
     Short,
     /// It can run errands, and tell a path walk from a lock's holder.
     Long,
@@ -135,7 +134,7 @@ impl Ledger {
         let mut terms = Terms { node, name_timeout: zero, attr_timeout, chore: None };
         if let Some(until) = self.name_lease(context, occasion, name, entry.valid_for, now) {
             if occasion == Occasion::Lookup && !is_new {
-                (terms.name_timeout, terms.chore) = self.revalidate((dir, node), found, until, now);
+                terms.chore = self.revalidate(dir, found, now);
             } else if is_directory || self.is_file_worth_caching(dir, occasion, now) {
                 terms.name_timeout = self.promise_name(dir, (name, Some(node)), until, now);
             }
@@ -222,71 +221,30 @@ impl Ledger {
             known.gate.get_or_insert_default().promise_long(name, node);
             return LONG_NAME_TIMEOUT;
         }
-        self.promise_timeout((dir, name), self.naming == Naming::Loose, (until, node), now)
-    }
-
-    fn promise_timeout(
-        &mut self,
-        (dir, name): (NodeId, &Name),
-        is_loose: bool,
-        (until, node): (Tick, Option<NodeId>),
-        now: Tick,
-    ) -> Duration {
-        let known = self.nodes.get_mut(&dir).expect("the name has a lease");
-        if known.unrest.is_jammed(now) {
+        if self.naming == Naming::Uncached || known.unrest.is_jammed(now) {
             return Duration::ZERO;
         }
-        let (gate, gone_by) = (known.gate.get_or_insert_default(), until.min(now + NAME_LEASE));
-        if is_loose {
-            gate.promise_loose(name, (gone_by, node))
-        } else {
-            gate.promise_short(name, (gone_by, node))
-        }
+        let gone_by = until.min(now + NAME_LEASE);
+        known.gate.get_or_insert_default().promise_short(name, (gone_by, node));
         self.live.insert(dir);
         NAME_TIMEOUT.min(until - (now + MARGIN))
     }
 
-    /// For an answer that the kernel may take in without the lock.
-    fn revalidate(
-        &mut self,
-        (dir, node): (NodeId, NodeId),
-        found: &Found,
-        until: Tick,
-        now: Tick,
-    ) -> (Duration, Option<Chore>) {
-        let (caches_files, is_unsettled) =
-            (self.caches_files(dir, now), self.is_unsettled(dir, now));
+    /// For an answer that the kernel may take in without the lock. Only a listing of our own can
+    /// give the name a timeout again.
+    fn revalidate(&mut self, dir: NodeId, found: &Found, now: Tick) -> Option<Chore> {
+        if self.naming != Naming::Long {
+            return None;
+        }
+        let caches_files = self.caches_files(dir, now);
         let known = self.nodes.get_mut(&dir).expect("the name has a lease");
         let renewal = known.renewal.get_or_insert_default();
         let is_directory = found.entry.value.kind == Kind::Directory;
         let hot = if is_directory || caches_files { HOT } else { HOT_AMID_CHANGES };
-        let asked = renewal.asked_for_name(&found.name, now);
-        let is_hot = asked >= hot;
+        let is_hot = renewal.asked_for_name(&found.name, now) >= hot;
         self.live.insert(dir);
-        if self.naming == Naming::Long {
-            let is_due = is_hot || caches_files && renewal.has_many_names();
-            return (Duration::ZERO, (is_due && renewal.start()).then_some(Chore::RenewNames(dir)));
-        }
-        // A loose name saves a few requests, and costs its next change most of a second. A rename
-        // between shards waits even for the one that its own lookup was given.
-        let (unrest, is_very_hot) = (&known.unrest, asked >= HOT_AMID_CHANGES);
-        let is_wanted = match (is_directory, unrest.has_restless_names(now)) {
-            (true, true) => is_very_hot || is_hot && !unrest.is_restless(&found.name, now),
-            (true, false) => is_hot || !is_unsettled,
-            (false, _) if unrest.is_others_to_change(now) => false,
-            (false, true) => is_very_hot,
-            (false, false) => is_hot,
-        };
-        let gate = known.gate.as_ref();
-        // A rename that the kernel has yet to take in would carry the timeout to another name.
-        if !is_wanted || gate.is_some_and(|gate| gate.is_shut()) {
-            return (Duration::ZERO, None);
-        } else if gate.is_some_and(|gate| gate.may_be_moving(&found.name)) {
-            let doubt = self.next_doubt();
-            self.with_gate(dir, |gate| gate.wait_for_rename(doubt));
-            return (Duration::ZERO, Some(Chore::Drop(dir)));
-        }
-        (self.promise_timeout((dir, &found.name), true, (until, Some(node)), now), None)
+        let is_due = is_hot || caches_files && renewal.has_many_names();
+        (is_due && renewal.start()).then_some(Chore::RenewNames(dir))
     }
 
     /// Counts a request for a file's attributes, which time out with the lease even where its name

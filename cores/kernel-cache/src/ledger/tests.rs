@@ -77,12 +77,12 @@ fn a_revocation_takes_back_its_own_name_and_no_other() {
 fn a_short_name_that_cannot_be_dropped_holds_walks_until_its_own_lease_ends() {
     let mut ledger = ledger(Naming::Short);
     look_up(&mut ledger, "a", directory(2));
-    assert_eq!(revoke(&mut ledger, "a").loose_until, Tick(0));
+    revoke(&mut ledger, "a");
     assert_eq!(ledger.gate(ROOT).unwrap().bars_until(ledger.last_doubt), Some(NOW + NAME_LEASE));
 }
 
 #[test]
-fn a_revalidation_gets_no_timeout_that_a_notice_would_have_to_end() {
+fn a_revalidation_gets_no_timeout() {
     let mut long = ledger(Naming::Long);
     assert_eq!(look_up(&mut long, "a", file(2)).name_timeout, LONG_NAME_TIMEOUT);
     let again = [(); 3].map(|()| look_up(&mut long, "a", file(2)));
@@ -91,53 +91,17 @@ fn a_revalidation_gets_no_timeout_that_a_notice_would_have_to_end() {
     assert_eq!(tell(&mut long, Occasion::Renewal, "a", file(2)).name_timeout, LONG_NAME_TIMEOUT);
 
     let mut short = ledger(Naming::Short);
-    look_up(&mut short, "d", directory(2));
-    assert_eq!(look_up(&mut short, "d", directory(2)).name_timeout, NAME_TIMEOUT);
-    assert_eq!(["d", "e"].map(|it| short.is_loose(Id::ROOT, &name(it), NOW)), [true, false]);
-    assert_eq!(revoke(&mut short, "d").loose_until, NOW + NAME_LEASE);
-}
-
-/// How many revalidations at that time it takes for the name to be loose.
-fn revalidations_until_loose(ledger: &mut Ledger, text: &str, entry: Entry, now: Tick) -> usize {
-    let found = Found { name: name(text), entry: leased(entry), attr: leased(Arc::default()) };
-    let is_loose = |_: &usize| {
-        let context = ledger.begin(ROOT, 7, now).unwrap();
-        !ledger.tell_entry(&context, Occasion::Lookup, &found, now).name_timeout.is_zero()
-    };
-    (1..100).find(is_loose).expect("a busy name is cached")
-}
-
-#[test]
-fn a_directory_that_is_made_and_then_renamed_does_not_wait_for_its_own_name() {
-    let mut ledger = ledger(Naming::Short);
-    for (text, ino) in [("draft", 2), ("busy", 3)] {
-        let (change, _) = ledger.begin_change(vec![(ROOT, name(text))], NOW);
-        ledger.end_change(change, NOW);
-        tell(&mut ledger, Occasion::Change, text, directory(ino));
+    for (text, entry) in [("d", directory(2)), ("f", file(3))] {
+        assert_eq!(look_up(&mut short, text, entry).name_timeout, NAME_TIMEOUT);
+        assert!((0..100).all(|_| look_up(&mut short, text, entry).name_timeout.is_zero()));
     }
-    assert_eq!(revalidations_until_loose(&mut ledger, "busy", directory(3), NOW), 3);
-    look_up(&mut ledger, "draft", directory(2));
-    assert_eq!(revoke(&mut ledger, "draft").loose_until, Tick(0));
 }
 
 #[test]
-fn where_names_have_changed_lately_only_busy_ones_are_loose() {
-    let (mut ledger, later) = (ledger(Naming::Short), |seconds| NOW + Duration::from_secs(seconds));
-    revoke(&mut ledger, "theirs");
-    ledger.revoke(["calm", "other"].map(|it| Stale::Name(Id::ROOT, name(it))).into(), NOW);
-    let (change, _) = ledger.begin_change(vec![(ROOT, name("new")), (ROOT, name("ours"))], NOW);
-    ledger.end_change(change, NOW);
-    let names = [
-        ("theirs", directory(2)),
-        ("ours", directory(3)),
-        ("calm", directory(4)),
-        ("frame", file(5)),
-    ];
-    names.iter().for_each(|(text, entry)| _ = look_up(&mut ledger, text, *entry));
-    let mut needed =
-        |now| names.map(|(it, to)| revalidations_until_loose(&mut ledger, it, to, now));
-    assert_eq!(needed(later(30)), [16, 16, 3, 16]);
-    assert_eq!(needed(later(61)), [1, 1, 1, 3]);
+fn a_name_that_no_notice_could_take_back_gets_no_timeout() {
+    let mut ledger = ledger(Naming::Uncached);
+    assert!(look_up(&mut ledger, "d", directory(2)).name_timeout.is_zero());
+    assert!(absent(&mut ledger, "a").is_zero());
 }
 
 #[test]
@@ -215,7 +179,7 @@ fn a_revoked_long_name_shuts_its_gate_until_it_is_dropped_and_no_other_name_is()
     absent(&mut ledger, "b");
 
     let recall = revoke(&mut ledger, "a");
-    assert!(recall.loose_until == Tick(0) && recall.gates.contains(&ROOT));
+    assert!(recall.gates.contains(&ROOT));
     assert!(gate_timeout(&mut ledger).is_zero());
     let doubt = ledger.last_doubt;
     let (names, oldest) = ledger.with_gate(ROOT, Gate::start_drop).flatten().unwrap();

@@ -43,7 +43,6 @@ enum Sabotage {
     WalksAreNotHeld,
     LockHoldersAreHeld,
     RevalidationsCountAsLocked,
-    LooseNamesAreNotWaitedFor,
     NewInodesAreNotWaitedFor,
     OldParentsAreNotLocked,
     SlowChangesAreWaitedOut,
@@ -140,8 +139,8 @@ fn long_names_are_never_stale_and_nothing_deadlocks() {
 }
 
 #[test]
-fn loose_names_are_never_stale_and_need_no_notice() {
-    seeds().try_for_each(|seed| run(seed, Naming::Loose, None)).unwrap();
+fn uncached_names_are_never_stale_and_need_no_notice() {
+    seeds().try_for_each(|seed| run(seed, Naming::Uncached, None)).unwrap();
 }
 
 #[test]
@@ -154,7 +153,6 @@ fn each_duty_of_the_mount_is_missed_when_it_is_left_out() {
         (NamesAreNotDropped, Short, 0, "stale"),
         (WalksAreNotHeld, Short, 14, "stale"),
         (RevalidationsCountAsLocked, Short, 8, "stale"),
-        (LooseNamesAreNotWaitedFor, Short, 0, "stale"),
         (OwnChangesKeepNames, Short, 76, "stale"),
         (AttributesAreNotDropped, Long, 1, "stale"),
         (WalksAreNotHeld, Long, 0, "stale"),

@@ -76,7 +76,7 @@ impl Driver for Mount {
     }
 
     async fn expire_names(&self, dir: NodeId, names: Vec<Name>) {
-        if self.0.naming == Naming::Loose && !names.is_empty() {
+        if self.0.naming == Naming::Uncached && !names.is_empty() {
             self.0.fail("a notice detached what was mounted on a name".into());
         }
         let names = names.into_iter().filter(|_| !self.0.has(NamesAreNotDropped));
@@ -279,10 +279,7 @@ pub fn forget(world: &Shared, stale: Vec<Stale>, acknowledge: impl FnOnce(&World
     let at_once = (!world.has(LedgerHearsLate)).then(|| revoke(world));
     world.tasks.spawn_in_mount(async move {
         task.tasks.dawdle(4, ms(20)).await;
-        let mut recall = at_once.unwrap_or_else(|| revoke(&task));
-        if task.has(LooseNamesAreNotWaitedFor) {
-            recall.loose_until = Tick(0);
-        }
+        let recall = at_once.unwrap_or_else(|| revoke(&task));
         duties::recall(&Mount(task.clone()), &recall).await;
         // A thread that is starved while it may be about to make an inode counts as a fault.
         let is_starved = !recall.attrs.is_empty() && task.starved_until.get() > began;

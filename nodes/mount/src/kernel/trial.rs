@@ -88,7 +88,7 @@ impl Caches {
         let reads_stacks = sees_callers && ever(|| self.stacks_show_who_has_the_lock());
         self.trial.reads_stacks.store(reads_stacks, SeqCst);
         let naming = match allowed {
-            _ if !self.notices_find_absent_names() => Naming::Loose,
+            _ if !self.notices_find_absent_names() => Naming::Uncached,
             Naming::Long if !(reads_stacks && ever(|| self.stacks_show_who_waits())) => {
                 Naming::Short
             }

@@ -130,7 +130,7 @@ impl FileSystem {
         // Long names need every caller's stack.
         let sees_everybody = abilities.sees_callers && abilities.numbers_every_caller;
         let allowed = match self.long_names && sees_everybody {
-            _ if !abilities.expires_names => Naming::Loose,
+            _ if !abilities.expires_names => Naming::Uncached,
             true => Naming::Long,
             false => Naming::Short,
         };

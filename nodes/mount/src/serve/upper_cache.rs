@@ -50,10 +50,6 @@ impl UpperCache for KernelCache {
         })
     }
 
-    fn lingers(&self, stale: &Stale) -> bool {
-        matches!(stale, Stale::Name(dir, name) if self.caches.ledger().is_loose(*dir, name, now()))
-    }
-
     fn last_path(&self, id: Id) -> Option<Vec<Name>> {
         let ledger = self.caches.ledger();
         ledger.last_path(ledger.node(id)?)

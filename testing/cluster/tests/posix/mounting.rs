@@ -237,7 +237,10 @@ fn an_ordinary_user_pays_no_request_for_the_roots_acl_and_is_still_bound_by_it()
         count.trim().parse().unwrap()
     };
     let before = requests();
-    farm.bash(&format!("{as_user} bash -c 'for _ in $(seq {WALKS}); do test -d $HERE; done'"));
+    // Nothing but the root is walked through, and it has no name that could time out.
+    farm.bash(&format!(
+        "cd $HERE/..; {as_user} bash -c 'for _ in $(seq {WALKS}); do test -d .; done'"
+    ));
     let made = requests() - before;
     assert!((1..WALKS / 2).contains(&made), "{WALKS} walks made {made} requests");
 
