@@ -148,8 +148,8 @@ pub enum ToShard {
         id: Id,
         nonce: u64,
     },
-    /// The file whose inode is being revoked is open here, and a hold is on its way. For a read
-    /// lease the shard treats the session as a holder when others ask for an [`Op::CatchUp`].
+    /// The file is open here, with neither a capability nor a hold. For a read lease the shard
+    /// treats the session as a holder when others ask for an [`Op::CatchUp`].
     Watching {
         id: Id,
     },

@@ -51,6 +51,15 @@ impl<K: Ord, V> SharedMap<K, V> {
         self.entries.contains_key(key)
     }
 
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.entries.get(key).map(|it| &it.value)
+    }
+
+    /// The entries from this key on, each with its credential.
+    pub fn charged_from(&self, first: K) -> impl Iterator<Item = (&K, &V, u64)> {
+        self.entries.range(first..).map(|(key, it)| (key, &it.value, it.credential))
+    }
+
     pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (&K, &V)> {
         self.entries.range(keys).map(|(key, it)| (key, &it.value))
     }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use baton_protocol::permission::Permit;
-use baton_protocol::{AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Timestamp};
+use baton_protocol::{
+    AttrChange, BlockHash, BlockId, Entry, Id, Lock, Name, NewInode, Tick, Timestamp,
+};
 
 use super::{Core, Moment};
 use crate::losses::Missing;
@@ -61,6 +63,12 @@ impl Core {
     /// Done once the open file has a hold, or at once if that is long overdue.
     pub fn watch(&mut self, ticket: Ticket, id: Id) {
         self.files.watch(&mut self.session, id, Some(ticket));
+    }
+
+    /// The last unbroken stretch of time in which no other client's sync of the file can overlook this
+    /// one. The first begins at zero. `None` unless an upper cache has the file open.
+    pub fn cover(&mut self, id: Id) -> Option<Range<Tick>> {
+        self.files.cover(&mut self.session, id)
     }
 
     /// Whether some write to it has returned and is not committed.

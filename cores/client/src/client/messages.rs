@@ -80,9 +80,7 @@ impl Core {
                 self.files.withdraw_mappings(&mut self.session, cap);
                 self.session.pass_on_stale();
                 // Ahead of the acknowledgement, so that the writer's first flush knows of us.
-                if let Cap::Inode(id) = cap {
-                    self.files.revoked(&mut self.session, id, link);
-                }
+                self.files.revoked(&mut self.session, cap, link);
                 self.session.upper.acknowledge(&mut self.session.turn, link, number, cap);
             }
             ToClient::FlushRequest { id, nonce } => {

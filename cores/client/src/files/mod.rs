@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_protocol::message::ToShard;
+use baton_protocol::message::{Cap, ToShard};
 use baton_protocol::{
     AttrChange, BlockHash, BlockId, FLUSH_INLINE_MAX, Grant, Id, Op, Seq, Tick, Token, WINDOW,
 };
@@ -233,13 +233,27 @@ impl Files {
         caller.into_iter().for_each(|ticket| session.turn.done(ticket, Ok(Answer::at(0))));
     }
 
-    /// The shard is revoking the file's inode. A hold cannot be had before we acknowledge that, so
-    /// the shard is told at once that one is coming, and that the writer must not overlook us.
-    pub fn revoked(&mut self, session: &mut Session, id: Id, link: LinkId) {
-        if self.files.get(&id).is_some_and(|file| file.lacks_a_hold(session)) {
-            session.turn.send(link, ToShard::Watching { id });
-            self.watch(session, id, None);
+    /// The shard is revoking a capability, which may cover open files. A hold cannot be had before we
+    /// acknowledge that, so the shard is told at once that the writer must not overlook us.
+    pub fn revoked(&mut self, session: &mut Session, cap: Cap, link: LinkId) {
+        let files = match cap {
+            Cap::Inode(id) => self.files.range(id..=id),
+            Cap::Home(home) => self.files.range(home..),
+            Cap::Name(..) | Cap::Times(_) => return,
+        };
+        let below = files.take_while(|(id, _)| id.is_under(&cap.home()));
+        let bared = below.filter(|(id, file)| cap.covers_inode(**id) && file.lacks_a_hold(session));
+        for id in Vec::from_iter(bared.map(|(id, _)| *id)) {
+            self.update(session, id, |file, session| {
+                file.say_watching(session, link);
+                file.watch(session, &mut None);
+            });
         }
+    }
+
+    /// See [`Core::cover`](crate::Core::cover).
+    pub fn cover(&mut self, session: &mut Session, id: Id) -> Option<Range<Tick>> {
+        self.files.get_mut(&id)?.cover(session)
     }
 
     /// A change of ours has ended our capability for the inode, and may not have brought a new one.

@@ -2,29 +2,38 @@
 //!
 //! A kernel goes on using an open file's size and pages without asking. So a file that is open in
 //! an upper cache must be *covered*: by a capability, which a writer has to revoke, or by a hold,
-//! which makes a writer's sync wait until the cache has caught up. Either counts only while the
+//! which makes a writer's sync wait until the cache has caught up. For as long as it has neither, we
+//! keep telling the shard that we are watching, which does as a hold does. Each counts only while the
 //! file's shard hears from us. After any time without cover, the cache catches up by itself.
 
-use baton_protocol::{Release, Tick};
+use std::ops::Range;
+
+use baton_protocol::message::ToShard;
+use baton_protocol::{Release, Tick, shorten_for_drift};
 
 use super::file::{Change, File};
 use crate::session::Session;
-use crate::{Answer, Effect, Ticket};
+use crate::{Answer, Effect, LinkId, Ticket};
 
 pub(super) struct Watch {
     /// Since when the file has needed a hold that it does not have.
     wanted_since: Option<Tick>,
     /// Callers of [`Core::watch`](crate::Core::watch) that wait for that hold.
     callers: Vec<Ticket>,
+    /// Where and when we last said that we are watching.
+    said: Option<(LinkId, Tick)>,
     /// When the cover that we last saw will end, unless its lease is renewed.
     covered_until: Tick,
+    /// See [`Core::cover`](crate::Core::cover). It outlasts a link, since the shard waits out our lease.
+    cover: Range<Tick>,
 }
 
 impl Watch {
     /// Whoever opens a file brings the upper cache up to date with it.
     pub fn new(session: &Session) -> Watch {
         let covered_until = session.turn.now + session.config.leases.read / 2;
-        Watch { wanted_since: None, callers: Vec::new(), covered_until }
+        let cover = Tick(0)..Tick(0);
+        Watch { wanted_since: None, callers: Vec::new(), said: None, covered_until, cover }
     }
 }
 
@@ -48,12 +57,28 @@ impl File {
 
     /// Has the file take a hold as soon as it can, and takes the `caller` if that is to wait for it.
     /// Nobody waits for a hold that is long overdue, since it may be behind a write that waits.
-    pub fn watch(&mut self, session: &Session, caller: &mut Option<Ticket>) {
+    pub fn watch(&mut self, session: &mut Session, caller: &mut Option<Ticket>) {
         if self.lacks_a_hold(session) {
             let since = *self.watch.wanted_since.get_or_insert(session.turn.now);
             if session.turn.now - since < session.config.leases.read / 2 {
                 self.watch.callers.extend(caller.take());
             }
+            self.keep_watching(session);
+        }
+    }
+
+    pub fn say_watching(&mut self, session: &mut Session, link: LinkId) {
+        session.turn.send(link, ToShard::Watching { id: self.id });
+        self.watch.said = Some((link, session.turn.now));
+    }
+
+    /// Says that we are watching, unless the file's shard has just heard that. A hold may be long in
+    /// coming, or be refused.
+    fn keep_watching(&mut self, session: &mut Session) {
+        let Some(link) = session.links.current(session.requests.map.owner(self.id)) else { return };
+        let lately = |at| session.turn.now < at + session.config.leases.read / 4;
+        if !self.watch.said.is_some_and(|(to, at)| to == link && lately(at)) {
+            self.say_watching(session, link);
         }
     }
 
@@ -91,7 +116,13 @@ impl File {
             session.turn.effects.push(Effect::CatchUp(self.id, None));
         }
         self.watch.callers.drain(..).for_each(|it| session.turn.done(it, Ok(Answer::at(0))));
-        self.watch = Watch::new(session);
+        self.watch.wanted_since = None;
+    }
+
+    /// See [`Core::cover`](crate::Core::cover).
+    pub fn cover(&mut self, session: &mut Session) -> Option<Range<Tick>> {
+        self.check_cover(session);
+        self.is_watching(session).then(|| self.watch.cover.clone())
     }
 
     /// Has the upper cache catch up if the file is covered again after a time when it was not.
@@ -99,20 +130,33 @@ impl File {
         if !self.is_watching(session) {
             return;
         }
-        let until = if self.keeps_its_hold() {
-            session.stay_in_touch_with_owner(self.id)
-        } else {
-            let Session { turn, links, cache, .. } = session;
-            cache.inode(turn, links, self.id).map_or(Tick(0), |(_, until)| until)
+        let (now, was_until) = (session.turn.now, self.watch.covered_until);
+        let until = match self.keeps_its_hold() {
+            true => session.stay_in_touch_with_owner(self.id),
+            false => self.cover_without_a_hold(session),
         };
-        let now = session.turn.now;
-        if self.watch.covered_until <= now && now < until {
+        if was_until <= now && now < until {
             session.turn.effects.push(Effect::CatchUp(self.id, None));
+            if self.watch.cover.end <= now {
+                self.watch.cover.start = now;
+            }
         }
         // An eviction breaks the link and ends the hold, and only a renewal would tell us that.
-        if self.keeps_its_hold() && until == Tick(0) && self.watch.covered_until > until {
+        if self.keeps_its_hold() && until == Tick(0) && was_until > until {
             self.renew(session);
         }
         self.watch.covered_until = until;
+        self.watch.cover.end = self.watch.cover.end.max(until);
+    }
+
+    fn cover_without_a_hold(&mut self, session: &mut Session) -> Tick {
+        let Session { turn, links, cache, .. } = session;
+        if let Some((_, until)) = cache.inode(turn, links, self.id) {
+            return until;
+        }
+        self.keep_watching(session);
+        let heard_until = session.stay_in_touch_with_owner(self.id);
+        let lease = shorten_for_drift(session.config.leases.read);
+        self.watch.said.map_or(Tick(0), |(_, at)| heard_until.min(at + lease))
     }
 }

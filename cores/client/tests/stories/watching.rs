@@ -123,3 +123,30 @@ fn a_hold_is_renewed_while_a_question_about_its_file_waits_for_another_clients_f
     }
     assert!(story.requests().iter().any(|(_, it)| matches!(it.op, Op::RenewHold { .. })));
 }
+
+#[test]
+fn the_shard_hears_that_a_file_is_open_before_its_whole_directory_is_given_up() {
+    let mut story = mount();
+    story.learn(vec![listing_fact()]);
+    story.act(|core| core.open(frame().id, Access::Read));
+    story.said();
+    story.hear(A, ToClient::Revoke { number: 1, cap: Cap::Home(shot()) });
+    assert_eq!(story.said()[0], (A, ToShard::Watching { id: frame().id }));
+}
+
+#[test]
+fn a_file_whose_hold_is_late_or_refused_goes_on_being_watched() {
+    for is_refused in [false, true] {
+        let mut story = mount();
+        open(&mut story);
+        let acquire = story.request(A);
+        if is_refused {
+            story.refuse(&acquire, baton_protocol::Error::TooLarge);
+        }
+        for _ in 0..5 {
+            story.wait(1100);
+            story.hear(A, ToClient::Renewed { nonce: u64::MAX, lease: LEASE });
+            assert!(story.said().contains(&(A, ToShard::Watching { id: frame().id })));
+        }
+    }
+}

@@ -247,7 +247,10 @@ impl Exporter {
             {
                 let moved = (MoveId { exporter: cx.config.id, number }, &whole.region, to);
                 let writers = whole.subtree.holds.keys().map(|(_, session)| *session);
-                let caps = clients.caps.export(cx, &mut clients.sessions, moved, writers);
+                let watchers = clients.callbacks.export_watchers(cx, &whole.region);
+                let told = writers.chain(watchers.iter().map(|it| it.session));
+                let caps = clients.caps.export(cx, &mut clients.sessions, moved, told);
+                let caps = ExportedCaps { watchers, ..caps };
                 cx.io.report(Event::Exported { dir: whole.region.root, to });
                 *export =
                     Export::Delivering(commit.clone(), (Arc::new(caps), now), Resend::default());

@@ -17,6 +17,16 @@ pub struct ExportedCaps {
     pub tables: Vec<ExportedCapTable>,
     /// The revocations under way, with how much longer each holder would be waited for.
     pub revocations: Vec<(Cap, Vec<(ClientId, Duration)>)>,
+    pub watchers: Vec<ExportedWatcher>,
+}
+
+/// A session that has said `Watching`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportedWatcher {
+    pub session: SessionId,
+    /// The file, and the credential against which it counts. `None` stands for every file.
+    pub file: Option<(Id, u64)>,
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,21 +1,25 @@
 //! What the shard asks of holders: to flush for a reader, to give the buffer up, or to bring their
-//! kernels up to date with a writer. Losing any of it in a move or a takeover costs only time.
+//! kernels up to date with a writer. A move carries those who watch a file without a hold. To lose the
+//! rest in a move, or any of it in a takeover, costs only time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::message::ToClient;
-use baton_protocol::{Error, Id, SessionId, Tick};
+use baton_protocol::{Error, Id, Region, SessionId, Tick};
 
 use super::debts::{Debts, Owed};
 use super::liveness::Liveness;
 use crate::context::Context;
+use crate::peer::ExportedWatcher;
 use crate::sessions::Sessions;
 use crate::shared_map::SharedMap;
 use crate::state::ServiceTime;
 use crate::waiting::{Admitted, Wait};
 
-/// Credentials share these. Beyond its share, a session counts as watching a file only once it has its hold.
+/// Credentials share these. Beyond its share, a session counts as watching every file.
 const EXPECTED_HOLDS_MAX: usize = 1 << 19;
+/// A move carries so many of them. The sessions of the rest count as watching every file.
+const WATCHERS_CARRIED: usize = 20_000;
 
 /// One conversation with a buffering writer. Arrivals and nonces share one counter, so an answer
 /// covers every read that arrived before its flush request was sent.
@@ -44,6 +48,8 @@ pub struct Callbacks {
     catching_up: BTreeMap<(Id, SessionId), (u64, ServiceTime)>,
     /// Since when a session that has the file open has been about to take a hold.
     expected_holds: SharedMap<(Id, SessionId), ServiceTime>,
+    /// The same for the sessions that have said so of more files than there is room for.
+    watching_all: BTreeMap<SessionId, ServiceTime>,
     /// The files that were flushed while another session held them, until their writer sends
     /// `CatchUp`: since when, and the arrivals before the last such flush.
     unannounced: BTreeMap<Id, (ServiceTime, u64)>,
@@ -126,15 +132,52 @@ impl Callbacks {
     }
 
     pub fn expect_hold(&mut self, cx: &Context, id: Id, (credential, session): (u64, SessionId)) {
-        if self.expected_holds.has_room(&(id, session), credential, EXPECTED_HOLDS_MAX) {
-            self.expected_holds.insert((id, session), cx.served(), credential, 1);
+        self.watch((session, Some((id, credential))), cx.served());
+    }
+
+    fn watch(&mut self, (session, file): (SessionId, Option<(Id, u64)>), since: ServiceTime) {
+        let has_room = |&(id, credential): &(Id, u64)| {
+            self.expected_holds.has_room(&(id, session), credential, EXPECTED_HOLDS_MAX)
+        };
+        if let Some((id, credential)) = file.filter(has_room) {
+            let since = self.expected_holds.get(&(id, session)).map_or(since, |it| since.max(*it));
+            self.expected_holds.insert((id, session), since, credential, 1);
+        } else {
+            let latest = self.watching_all.entry(session).or_insert(since);
+            *latest = since.max(*latest);
+        }
+    }
+
+    /// Those who are watching files of a region that is moving away.
+    pub fn export_watchers(&self, cx: &Context, region: &Region) -> Vec<ExportedWatcher> {
+        let age = |since: &ServiceTime| cx.served().since(*since);
+        let below = self.expected_holds.charged_from((region.root, SessionId(0)));
+        let below = below.take_while(|((id, _), ..)| id.is_under(&region.root));
+        let mut of_one = below.filter(|((id, _), ..)| region.contains(id));
+        let exported = |(&(id, session), since, credential): (&_, &_, _)| ExportedWatcher {
+            session,
+            file: Some((id, credential)),
+            age: age(since),
+        };
+        let mut watchers = Vec::from_iter(of_one.by_ref().take(WATCHERS_CARRIED).map(exported));
+        let mut of_all = self.watching_all.clone();
+        of_all.extend(of_one.map(|((_, session), ..)| (*session, cx.served())));
+        let exported = |(&session, since)| ExportedWatcher { session, file: None, age: age(since) };
+        watchers.extend(of_all.iter().map(exported));
+        watchers
+    }
+
+    pub fn import_watchers(&mut self, cx: &Context, watchers: &[ExportedWatcher]) {
+        for &ExportedWatcher { session, file, age } in watchers {
+            self.watch((session, file), cx.served().earlier_by(age));
         }
     }
 
     /// The sessions that are expected to take a hold on the file.
     pub fn expected_holders(&self, id: Id) -> impl Iterator<Item = SessionId> {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
-        self.expected_holds.range(all).map(|((_, session), _)| *session)
+        let of_the_file = self.expected_holds.range(all).map(|((_, session), _)| *session);
+        of_the_file.chain(self.watching_all.keys().copied())
     }
 
     /// How many sessions a request for the file may have to look at.
@@ -312,8 +355,12 @@ impl Callbacks {
 
         self.flush_requests.retain(|key, _| holds.holds.contains_key(key));
         self.expected_holds.retain(|_, since| served.since(*since) < cx.timing().read_lease());
-        let is_watching =
-            |key: &_| holds.holds.contains_key(key) || self.expected_holds.contains_key(key);
+        self.watching_all.retain(|_, since| served.since(*since) < cx.timing().read_lease());
+        let is_watching = |key: &(Id, SessionId)| {
+            holds.holds.contains_key(key)
+                || self.expected_holds.contains_key(key)
+                || self.watching_all.contains_key(&key.1)
+        };
         self.caught_up.retain(|key, _| is_watching(key));
         self.catching_up.retain(|key, _| is_watching(key));
         self.recalls.retain(|_, sent| served.since(*sent) < cx.timing().callback_resend());

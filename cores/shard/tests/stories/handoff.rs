@@ -322,3 +322,16 @@ fn a_read_after_a_resignation_waits_for_a_buffering_writer_that_was_heard_just_b
     stage.pass(LEASES.read / 2);
     assert_eq!(stage.reply(READER, successor, &read), None, "the writer had no time to link");
 }
+
+#[test]
+fn a_sync_after_a_move_waits_for_a_watcher_that_has_no_hold_yet() {
+    let mut stage = Stage::new();
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    let id = stage.make(A, shot, "log", Kind::File).id;
+    stage.call(READER, A, Op::GetAttr { id, whole: false });
+    stage.send(READER, A, ToShard::Watching { id });
+    stage.hand_over(shot, A, B);
+    let sync = stage.ask(WRITER, B, Op::CatchUp { id });
+    assert_eq!(stage.reply(WRITER, B, &sync), None);
+    stage.await_reply(WRITER, B, &sync);
+}
