@@ -26,7 +26,7 @@ A revalidation that ends after that listing undoes it, and a busy name always ha
 
 Where names are **short**, a revalidated directory or a hot file gets 0.25 s as a lease of its own, which a revocation waits out. We call that name
 *loose*. It is the one place where a healthy mount relies on a margin, of 0.65 s. The same serves kernels whose notice is unsafe: those without
-the expire-only flag, and Linux 6.19 to 7.1, whose notice missed absent names. The mount tries that at its start. We could boot neither kind.
+the expire-only flag, and Linux 6.19 to 7.1, whose notice missed absent names. The mount tries that at its start. We could boot neither kind. [Loose names have since been removed](bugs/W10-loose-names.md).
 
 ## One gate for every name
 Short names now use [the gate](long-names.md#the-gate) too, and so do our own changes. While a change is in our hands, its thread has the lock and is asleep, so
