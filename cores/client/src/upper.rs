@@ -23,7 +23,6 @@ pub(crate) struct Upper {
 struct Acknowledgement {
     link: LinkId,
     revocation: u64,
-    cap: Cap,
     after: Vec<u64>,
 }
 
@@ -68,7 +67,7 @@ impl Upper {
     pub fn acknowledge(&mut self, turn: &mut Turn, link: LinkId, revocation: u64, cap: Cap) {
         let unfinished = self.forgetting.iter().filter(|(_, caps)| concerns(cap, caps));
         let after = unfinished.map(|(number, _)| *number).collect();
-        let due = Acknowledgement { link, revocation, cap, after };
+        let due = Acknowledgement { link, revocation, after };
         if !due.send(turn) && self.acknowledgements.len() < ACKNOWLEDGEMENTS_MAX {
             self.acknowledgements.push(due);
         }

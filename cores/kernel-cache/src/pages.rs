@@ -3,6 +3,8 @@
 //! The kernel drops pages by itself when size or mtime change. That is not enough: both can stay
 //! the same while the bytes change, and mappings never ask. So we go by the data version.
 
+use std::ops::Range;
+
 use baton_protocol::{Inode, Tick};
 
 use crate::size::Size;
@@ -34,6 +36,15 @@ pub struct Pages {
     seems_a_hole: bool,
     trusted_until: Tick,
     is_being_checked: bool,
+    /// The fetches that may still read again. Their pages are locked, and show nothing yet.
+    fetches: Vec<Range<u64>>,
+    /// How many of them are waiting for the kernel to take in a size.
+    sizing_fetches: u32,
+    /// Until then no other mount's sync can overlook this one.
+    covered_until: Tick,
+    is_being_guarded: bool,
+    /// When the latest stretch of cover began in which the size and the pages have been set right.
+    caught_up_with: Tick,
 }
 
 /// How things stood when a drop was begun.
@@ -65,6 +76,11 @@ impl Pages {
             seems_a_hole: is_a_hole(inode),
             trusted_until: Tick(0),
             is_being_checked: false,
+            fetches: Vec::new(),
+            sizing_fetches: 0,
+            covered_until: Tick(0),
+            is_being_guarded: false,
+            caught_up_with: Tick(0),
         }
     }
 
@@ -163,7 +179,9 @@ impl Pages {
         self.size.told(inode);
         let hides_stores = self.would_hide_stores(inode);
         self.seems_a_hole |= is_a_hole(inode) && !hides_stores;
-        (self.confirm(inode, until) || self.handles == 0) && !hides_stores
+        // Until it has taken in the answer to a truncate, the kernel would keep its old size with them.
+        let is_truncating = self.is_being_truncated() || self.size.may_yet_be_set();
+        (self.confirm(inode, until) || self.handles == 0) && !hides_stores && !is_truncating
     }
 
     /// The kernel is getting a page that a mapping may store into. Returns whether it must forget the
@@ -245,6 +263,64 @@ impl Pages {
         self.is_being_checked = false;
     }
 
+    /// Returns whether the caller should look after the file's cover, and then call [`Pages::end_guard`].
+    pub(crate) fn start_guard(&mut self, horizon: Tick) -> bool {
+        let is_due = self.is_open() && self.covered_until < horizon && !self.is_being_guarded;
+        self.is_being_guarded |= is_due;
+        is_due
+    }
+
+    pub fn end_guard(&mut self, covered_until: Tick) {
+        (self.is_being_guarded, self.covered_until) = (false, covered_until);
+    }
+
+    pub fn caught_up(&mut self, cover: &Range<Tick>) {
+        self.caught_up_with = self.caught_up_with.max(cover.start);
+    }
+
+    /// Whether the size and the pages may lack what another mount has synced.
+    pub fn may_be_behind(&self, cover: &Range<Tick>, now: Tick) -> bool {
+        cover.end <= now || self.caught_up_with < cover.start
+    }
+
+    pub fn start_fetch(&mut self, bytes: Range<u64>) {
+        self.fetches.push(bytes);
+    }
+
+    pub fn end_fetch(&mut self, bytes: &Range<u64>) {
+        let at = self.fetches.iter().position(|it| it == bytes);
+        at.into_iter().for_each(|at| _ = self.fetches.swap_remove(at));
+    }
+
+    pub fn has_fetches(&self) -> bool {
+        !self.fetches.is_empty()
+    }
+
+    pub fn start_sizing(&mut self) {
+        self.sizing_fetches += 1;
+    }
+
+    pub fn end_sizing(&mut self) {
+        self.sizing_fetches = self.sizing_fetches.saturating_sub(1);
+    }
+
+    /// Meanwhile attributes must not wait for all pages to be dropped.
+    pub fn is_being_sized(&self) -> bool {
+        self.sizing_fetches > 0
+    }
+
+    /// The bytes from this one on, less those of the fetches.
+    pub fn around_fetches(&self, mut from: u64) -> Vec<Range<u64>> {
+        let (mut locked, mut free) = (self.fetches.clone(), Vec::new());
+        locked.sort_unstable_by_key(|bytes| bytes.start);
+        for bytes in locked {
+            free.extend((from < bytes.start).then_some(from..bytes.start));
+            from = from.max(bytes.end);
+        }
+        free.push(from..u64::MAX);
+        free
+    }
+
     pub fn start_drop(&self) -> Dropping {
         Dropping { fills: self.fills, missed_writes: self.missed_writes }
     }
@@ -292,6 +368,18 @@ mod tests {
         pages.wrote(false);
         pages.end_drop(dropping, Some(1));
         assert!(pages.is_stale(&version(1)));
+    }
+
+    #[test]
+    fn no_attributes_are_trusted_until_the_kernel_has_taken_in_a_truncate() {
+        let (mut pages, longer) = (Pages::new(&version(1)), Inode { size: 100, ..version(2) });
+        pages.start_truncate();
+        assert!(!pages.told(&longer, Tick(1)));
+        pages.end_truncate();
+        pages.size().will_be_set(100, 7);
+        assert!(!pages.told(&longer, Tick(1)));
+        pages.size().heard_from(7);
+        assert!(pages.told(&longer, Tick(1)));
     }
 
     #[test]

@@ -9,6 +9,9 @@
 //! known to have been taken in. Its thread holds the inode's lock until then, so the proof is
 //! another request from that thread, anybody else's getting the lock, or a look at the inode that
 //! finds a mark which only that answer carries.
+//!
+//! Some reads end at the kernel's size without asking. While other mounts can lengthen the file
+//! without waiting for us, we **invent** a size that is too great, so that those reads ask for a page.
 
 use baton_protocol::{Inode, Timestamp};
 
@@ -39,6 +42,12 @@ pub struct Size {
     pass: Option<(Late, Span)>,
     /// How many truncates in a row have been refused without their size being ruled out.
     vain_corrections: u8,
+    /// The last size that we have invented, and whether the kernel may have yet to take it in.
+    invented: u64,
+    is_inventing: bool,
+    inventions: u64,
+    /// Requests in hand after which the kernel will give its size to a program.
+    askers: u32,
 }
 
 /// The least and the greatest of some sizes.
@@ -66,6 +75,8 @@ struct LateAnswer {
     span: Span,
     /// The false atime by which it can be seen in the kernel.
     mark: Option<Timestamp>,
+    /// Somebody has waited for the mark in vain, so others only look for it.
+    is_overdue: bool,
     /// Nobody should wait for it. Either we cannot get the lock, or it answers a piece of a write
     /// whose next piece has arrived, and takes effect with that one.
     is_beyond_proof: bool,
@@ -89,6 +100,10 @@ impl Size {
             last_mark: 0,
             pass: None,
             vain_corrections: 0,
+            invented: 0,
+            is_inventing: false,
+            inventions: 0,
+            askers: 0,
         }
     }
 
@@ -221,6 +236,7 @@ impl Size {
             is_beyond_proof: false,
             sweeps: 0,
             mark: None,
+            is_overdue: false,
         });
     }
 
@@ -240,6 +256,27 @@ impl Size {
     /// A request has arrived that no thread makes in the middle of a write or a change. Returns as above.
     pub fn heard_from(&mut self, thread: u32) -> bool {
         thread != 0 && self.late.as_ref().is_some_and(|late| late.thread == thread) && self.settle()
+    }
+
+    /// Whether a late answer may be about to change the size.
+    pub(crate) fn may_yet_be_set(&self) -> bool {
+        self.at_least < self.at_most
+            && self.late.as_ref().is_some_and(|it| it.sets && !it.is_beyond_proof)
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.late.as_ref().is_some_and(|late| late.is_overdue)
+    }
+
+    /// The answer's mark has not come in time, and may come yet.
+    pub fn missed_mark(&mut self, answer: Late) {
+        let late = self.late.as_mut().filter(|_| answer == Late(self.late_answers));
+        late.into_iter().for_each(|late| late.is_overdue = true);
+    }
+
+    /// Whether a late answer could cut the file short of this, with any stores beyond its own size.
+    pub fn may_fall_below(&self, size: u64) -> bool {
+        self.late.as_ref().is_some_and(|it| it.sets && it.size < size && !it.is_beyond_proof)
     }
 
     /// Nothing more is to be learnt from the answer's mark. Returns as above.
@@ -323,6 +360,54 @@ impl Size {
         if began == Mark(self.ends_told) {
             self.at_least = self.at_least.max(late.map_or(size, |late| late.size.min(size)));
         }
+    }
+
+    /// `None` if the kernel is sure to believe an invented size already. Otherwise the least size that
+    /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
+    pub fn before_inventing(&self) -> Option<(u64, Mark)> {
+        let is_believed = self.invented > 0 && self.at_least == self.invented;
+        (!is_believed && !self.is_inventing).then_some((self.at_least, Mark(self.ends_told)))
+    }
+
+    /// The size to give the kernel, unless it has been told of the file's end meanwhile or is about to be.
+    /// Its last byte lies in a page of its own, which no fetch has locked.
+    pub fn start_inventing(&mut self, began: Mark, page: u64) -> Option<u64> {
+        if began != Mark(self.ends_told) || self.askers > 0 || self.is_inventing {
+            return None;
+        } else if self.invented == 0 || self.at_most != self.invented {
+            self.invented = self.at_most.checked_next_multiple_of(page)? + 1;
+        }
+        (self.is_inventing, self.inventions) = (true, self.inventions + 1);
+        self.start_lengthening(self.invented);
+        Some(self.invented)
+    }
+
+    pub fn end_inventing(&mut self, began: Mark, has_grown: bool) {
+        self.is_inventing = false;
+        self.end_lengthening(began, if has_grown { self.invented } else { 0 });
+    }
+
+    /// The invented size that is on its way to the kernel.
+    pub fn being_invented(&self) -> Option<u64> {
+        self.is_inventing.then_some(self.invented)
+    }
+
+    pub fn inventions(&self) -> u64 {
+        self.inventions
+    }
+
+    /// Whether this is an invented size that the kernel may still believe.
+    pub fn is_invented(&self, size: u64) -> bool {
+        size > 0 && size == self.invented && self.may_be_believed(size)
+    }
+
+    pub fn start_asking(&mut self) {
+        self.askers += 1;
+    }
+
+    pub fn end_asking(&mut self) {
+        self.askers = self.askers.saturating_sub(1);
+        self.ends_told += 1;
     }
 
     pub fn start_look(&mut self) {
@@ -423,6 +508,37 @@ mod tests {
         size.start_pass();
         size.end_pass(true);
         assert!(!size.may_be_believed(100) && !size.has_doubts());
+    }
+
+    #[test]
+    fn no_size_is_invented_behind_a_padded_page_or_under_a_seek() {
+        let mut size = Size::new(&inode(1, 100));
+        let (_, mark) = size.before_inventing().unwrap();
+        size.may_end_at(100);
+        assert_eq!(size.start_inventing(mark, 4096), None);
+        size.start_asking();
+        let (_, mark) = size.before_inventing().unwrap();
+        assert_eq!(size.start_inventing(mark, 4096), None);
+        size.end_asking();
+        for _ in 0..2 {
+            let (from, mark) = size.before_inventing().unwrap();
+            assert_eq!((from, size.start_inventing(mark, 4096)), (100, Some(4097)));
+            size.end_inventing(mark, true);
+            assert!(size.before_inventing().is_none() && size.may_seem_longer_than(100));
+            size.told(&inode(1, 100));
+        }
+    }
+
+    #[test]
+    fn an_answer_whose_mark_is_overdue_can_still_cut_the_file_short() {
+        let mut size = Size::new(&inode(1, 100));
+        size.will_be_set(100, 7);
+        size.mark_answer(&mut Timestamp(0));
+        let (answer, _) = size.marked().unwrap();
+        size.missed_mark(answer);
+        assert!(size.may_fall_below(101) && !size.may_fall_below(100) && size.marked().is_some());
+        size.looked_for(answer, true);
+        assert!(!size.may_fall_below(101));
     }
 
     #[test]

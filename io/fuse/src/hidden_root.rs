@@ -9,7 +9,7 @@
 //! Nobody ever locks that directory, which makes it a [`SideDoor`] to the kernel's inodes too.
 
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -95,22 +95,30 @@ fn answer_walk(kernel: &Kernel, request: &[u8]) {
     }
 }
 
-/// Reaches regular files without the privilege that file handles take, as in a user namespace. In
+/// Reaches regular files without the privilege that file handles take, as in a user namespace, and
+/// when the mount is attached nowhere. In
 /// the hidden directory, each has its node id for a name. Unlike a handle, that name is looked up
 /// each time, and so gives the kernel new attributes.
 #[derive(Clone)]
-pub struct SideDoor(Kernel);
+pub struct SideDoor(Kernel, Option<PathBuf>);
 
 impl SideDoor {
     /// `None` if there is no hidden directory, or it cannot be mounted again. Sends no request.
-    pub(crate) fn new(kernel: Kernel) -> Option<SideDoor> {
-        Some(SideDoor(kernel)).filter(|door| door.0.root == REAL_ROOT && door.open().is_ok())
+    pub(crate) fn new(kernel: Kernel, loop_device: Option<PathBuf>) -> Option<SideDoor> {
+        let opens = |door: &SideDoor| door.0.root == REAL_ROOT && door.open().is_ok();
+        let on_the_device = loop_device.map(|path| SideDoor(kernel.clone(), Some(path)));
+        on_the_device.into_iter().chain([SideDoor(kernel, None)]).find(opens)
     }
 
     /// Given the device of a connection that is in use, Linux mounts the same file system again. We
     /// attach that nowhere, and do not keep it, since it would outlast an unmount.
     fn open(&self) -> Result<OwnedFd, Errno> {
-        let context = rustix::mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        let kind = if self.1.is_some() { "fuseblk" } else { "fuse" };
+        let context = rustix::mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+        // Without the other options of a mount, Linux can find the file system but not make a new one.
+        if let Some(loop_device) = &self.1 {
+            rustix::mount::fsconfig_set_string(&context, "source", loop_device)?;
+        }
         rustix::mount::fsconfig_set_string(&context, "fd", self.0.device.as_raw_fd().to_string())?;
         rustix::mount::fsconfig_create(&context)?;
         rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())

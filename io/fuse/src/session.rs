@@ -34,7 +34,7 @@ pub struct Session {
     /// There too, and wherever we cannot tell, for want of a loop device.
     write_backs: Option<Arc<WriteBacks>>,
     inode_probe: Option<InodeProbe>,
-    /// Only for want of an inode probe.
+    /// For want of an inode probe, or when that fails.
     side_door: Option<SideDoor>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
@@ -56,7 +56,8 @@ impl Session {
         });
         attach::raise_read_ahead(mountpoint);
         let inode_probe = InodeProbe::new(mountpoint, kernel.root);
-        let side_door = inode_probe.is_none().then(|| SideDoor::new(kernel.clone())).flatten();
+        let side_door =
+            SideDoor::new(kernel.clone(), loop_device.as_ref().map(|it| it.path.clone()));
         let abilities = Abilities {
             shortens_files: inode_probe.is_some() || side_door.is_some(),
             prunes: kernel.notify(Notice::Prune(&[])),

@@ -6,12 +6,13 @@
 //! for that, and otherwise it follows in the background, as it does when the store refuses a flush.
 //! `journal/old-sizes.md` has the reasons.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_protocol::{Id, Op};
+use baton_protocol::{Id, Op, Tick};
 use futures::future::{select, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -82,6 +83,11 @@ impl Driver {
 }
 
 impl Client {
+    /// See [`Core::cover`](baton_client_core::Core::cover).
+    pub fn cover(&self, id: Id) -> Option<Range<Tick>> {
+        self.driver().with(|core| core.cover(id))
+    }
+
     /// Returns once every other mount that has the file open has run
     /// [`UpperCache::catch_up`](crate::UpperCache::catch_up), or has been silent for a read lease.
     pub async fn let_others_catch_up(&self, id: Id) -> Result<()> {

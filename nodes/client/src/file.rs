@@ -51,6 +51,11 @@ impl File {
         self.client.getattr_for_reading(self.id).await
     }
 
+    /// Whether no other client can be changing the file.
+    pub fn is_sole_writer(&self) -> bool {
+        self.client.driver().with(|core| core.is_sole_writer(self.id))
+    }
+
     /// The size, if it is cached and no other client can be changing it.
     pub fn size_while_sole_writer(&self) -> Option<u64> {
         self.client.driver().with(|core| {

@@ -492,6 +492,15 @@ impl Ledger {
         doubtful
     }
 
+    /// The open files that are not known to be covered until then, and that nobody is looking after.
+    pub fn unguarded_files(&mut self, horizon: Tick) -> Vec<(NodeId, Id)> {
+        let if_due = |node: &NodeId| {
+            let known = self.nodes.get_mut(node).expect("only known nodes are live");
+            known.pages.start_guard(horizon).then_some((*node, known.id))
+        };
+        self.live.iter().filter_map(if_due).collect()
+    }
+
     /// The open files whose size a late answer may still lower, each named once for that answer.
     pub fn unsettled_sizes(&mut self) -> Vec<NodeId> {
         let is_due = |node: &NodeId| {

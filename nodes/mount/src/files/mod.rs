@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `reads` | the kernel's fetches of pages, and the size at which its reads end |
 //! | `writes`, `truncate` | the calls that change a file's bytes or its size |
+//! | `cover` | the files whose writers on other mounts may overlook this one |
 //! | `twins` | the other nodes of a file that was open through an expiry |
 //! | `kept` | the files of which another mount keeps writes |
 //! | `publish` | the stores that must be in a file before it gets another name |
@@ -11,6 +12,7 @@
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops of pages that may have been stored into |
 
+mod cover;
 mod kept;
 mod mappings;
 mod open_file;
@@ -209,9 +211,11 @@ impl Files {
 
     /// Sets the kernel's size and pages right, for the calls that use them without asking us.
     pub async fn catch_up(&self, node: NodeId, id: Id) {
+        let cover = self.client.cover(id);
         if let Ok(attr) = self.client.getattr(id).await {
             self.caches.show_owner(node, &attr.value).await;
             self.caches.show_file(node, &attr.value).await;
+            cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
         }
         if self.any_of(node, OpenFile::is_writable) {
             self.caches.rule_out_old_sizes(node, Duration::ZERO).await;

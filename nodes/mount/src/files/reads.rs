@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_client::Attr;
 use baton_fuse::{Caller, Errno, HandleId, NodeId};
-use baton_kernel_cache::{Pages, Size, Transit};
+use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::{Files, OpenFile};
 use crate::caller;
 use crate::convert::Result;
-use crate::kernel::{LOCK_PATIENCE, Transfer};
+use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 
 /// How long a caller that we cannot see waits for the inode's lock, which it may itself be holding.
 const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
@@ -31,6 +31,7 @@ impl Files {
         inode: &Inode,
     ) -> Result<()> {
         let open = self.get(handle)?;
+        let _asking = Transfer::asking(&self.caches, open.node);
         self.caches.size(open.node, |size| size.rely_on(inode));
         self.caches.look_for_mark(open.node).await;
         // No late answer may change the size under a reader. `lseek` has the inode's lock, so for
@@ -57,6 +58,8 @@ impl Files {
     ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
         let _transfer = Transfer::start(&self.caches, node);
+        let (mut fetching, mut has_caught_up) =
+            (Fetching::start(&self.caches, node, asked.clone()), false);
         let held = self.revocations.hold(node, Transit::Fetch, asked.clone());
         let fetch = self.mappings.begin_fetch(node, asked.clone(), caller.thread).await;
         loop {
@@ -68,19 +71,21 @@ impl Files {
             if !held.begin_reading() {
                 continue;
             }
-            let began_at = self.caches.size(node, |size| size.newest_version());
+            let began_at = fetching.begin_reading();
             let pieces = open.file.read_pieces(offset, len).await?;
             let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
             if end < asked.end {
                 self.check_end(open, end)?;
             }
-            // A short read would take back a greater size that some reader has since been told.
-            let is_overtaken = |size: &mut Size| {
-                size.may_end_at(end);
-                size.newer_than(began_at).is_some_and(|newer| newer > end)
-            };
-            if (end == asked.end || !self.caches.size(node, is_overtaken))
-                && self.prepare_for_stores(node, began_at, offset..end).await
+            if !has_caught_up && self.may_be_behind(open) {
+                fetching.catch_up(&open.file.attr().await?.value).await?;
+                has_caught_up = true;
+            } else if fetching.would_show_padding(end).await? {
+                if open.file.attr().await?.value.size <= end {
+                    fetching.shorten(end).await?;
+                }
+            } else if self.prepare_for_stores(&fetching, (node, began_at), offset..end).await?
+                && fetching.settle(began_at, end)
                 && held.end_reading()
             {
                 self.mappings.end_fetch(fetch, &pieces);
@@ -91,15 +96,21 @@ impl Files {
 
     /// The kernel is about to get these bytes, which are no older than this data version. Returns
     /// false if they must be read again.
-    async fn prepare_for_stores(&self, node: NodeId, data_version: u64, bytes: Range<u64>) -> bool {
+    async fn prepare_for_stores(
+        &self,
+        fetching: &Fetching<'_>,
+        (node, data_version): (NodeId, u64),
+        bytes: Range<u64>,
+    ) -> Result<bool> {
         if bytes.is_empty() || !self.mappings.may_be_stored_into(node) {
-            return true;
+            return Ok(true);
         }
+        fetching.until_no_answer_cuts(bytes.end).await?;
         if self.caches.pages(node, Pages::expect_stores) {
             self.caches.forget_attrs(node);
         }
         // A mapping can store into all of a page, but the write-back ends at the kernel's size.
-        self.caches.let_mappings_reach(node, data_version, bytes.end).await
+        Ok(self.caches.let_mappings_reach(node, data_version, bytes.end).await)
     }
 
     /// The attributes for a `stat`, or a check of permissions.
@@ -121,7 +132,9 @@ impl Files {
         if open.is_direct && !self.maps_direct_files {
             self.follow_stores(open.node).await;
         }
-        Ok(open.file.read_pieces(offset, len).await?)
+        let pieces = open.file.read_pieces(offset, len).await?;
+        self.prepare_for_next_read(open).await?;
+        Ok(pieces)
     }
 
     /// Finds data or a hole. What a mapping has stored into a hole is data.

@@ -6,6 +6,7 @@
 
 mod driver;
 mod errands;
+mod fetches;
 mod pages;
 mod size;
 mod trial;
@@ -25,6 +26,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+pub use self::fetches::Fetching;
 pub use self::pages::Transfer;
 use self::pages::Try;
 use self::trial::Trial;
@@ -35,7 +37,7 @@ use crate::threads::Pool;
 pub const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 /// Each fails only if something else touches the inode at that very time.
 const OWNER_ATTEMPTS: usize = 16;
-const SWEEP_EVERY: Duration = Duration::from_millis(50);
+pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// With long names the kernel is asked to keep no more inodes than this, and sheds so many at a time.
 const INODES_MAX: usize = 500_000;
 const PRUNED_AT_ONCE: usize = 32 << 10;

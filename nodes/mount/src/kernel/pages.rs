@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_client::{Client, Stale};
 use baton_fuse::{ALL_PAGES, Errno, NodeId, Notice};
-use baton_kernel_cache::{MARGIN, Pages};
+use baton_kernel_cache::{MARGIN, Pages, Size};
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Inode};
 use futures::FutureExt;
@@ -26,7 +26,7 @@ pub(super) enum Try {
     Collect,
 }
 
-/// A request during which the kernel cannot drop pages that it will then keep.
+/// A request during which the kernel cannot drop pages that it will then keep, or must keep its size.
 pub struct Transfer<'a>(&'a Caches, NodeId, fn(&mut Pages));
 
 impl<'a> Transfer<'a> {
@@ -38,6 +38,16 @@ impl<'a> Transfer<'a> {
     pub fn truncate(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
         caches.pages(node, Pages::start_truncate);
         Transfer(caches, node, Pages::end_truncate)
+    }
+
+    pub(super) fn sizing(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+        caches.pages(node, Pages::start_sizing);
+        Transfer(caches, node, Pages::end_sizing)
+    }
+
+    pub fn asking(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+        caches.size(node, Size::start_asking);
+        Transfer(caches, node, |pages| pages.size().end_asking())
     }
 
     /// Waits for other mounts to catch up, for which they drop their pages. One of them may have a
@@ -213,8 +223,14 @@ impl Caches {
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         self.look_for_mark(node).await;
-        if self.pages(node, |pages| pages.would_show_padding(inode)) {
-            self.drop_pages(node, Some(inode.data_version)).await;
+        match self.pages(node, |pages| (pages.would_show_padding(inode), pages.is_being_sized())) {
+            (true, false) => self.drop_pages(node, Some(inode.data_version)).await,
+            // A fetch may be waiting for these very attributes.
+            (true, true) => {
+                self.size(node, |size| size.rely_on(inode));
+                self.drop_around_fetches(node, 0).await;
+            }
+            (false, _) => {}
         }
     }
 

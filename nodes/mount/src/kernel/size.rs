@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_fuse::{Errno, NodeId, Notice};
-use baton_kernel_cache::{Pages, Size};
+use baton_fuse::{Errno, NodeId, Notice, Visited, page_size};
+use baton_kernel_cache::{MARGIN, Pages, Size, duties::Driver};
 use baton_protocol::Inode;
 use futures::future::select;
 use tokio::time::{sleep, timeout};
@@ -18,7 +18,7 @@ use crate::threads::Pool;
 const SHORTENING_ATTEMPTS: usize = 1000;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
 const MARK_PATIENCE: Duration = Duration::from_secs(1);
-const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
+pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
 impl Caches {
     pub fn size<T: Default>(&self, node: NodeId, act: impl FnOnce(&mut Size) -> T) -> T {
@@ -55,7 +55,7 @@ impl Caches {
         unsettled.into_iter().for_each(|node| self.pass_lock(node));
     }
 
-    fn pass_lock(self: &Arc<Self>, node: NodeId) {
+    pub(super) fn pass_lock(self: &Arc<Self>, node: NodeId) {
         if self.inode_probe.is_none() {
             self.size(node, |size| size.start_pass().then(|| size.end_pass(false)));
             self.settled.notify_waiters();
@@ -102,17 +102,23 @@ impl Caches {
             let file = caches.inode_probe.as_ref()?.visit(node).ok()?;
             let began = Instant::now();
             while file.believed_atime().ok()? != convert::timespec(mark) {
-                let is_late = caches.size(node, |size| size.marked()) == Some((answer, mark));
-                if !is_late || began.elapsed() > MARK_PATIENCE {
-                    return None;
+                let is_awaited =
+                    |it: &mut Size| it.marked() == Some((answer, mark)) && !it.is_overdue();
+                if !caches.size(node, is_awaited) || began.elapsed() > MARK_PATIENCE {
+                    return Some(false);
                 }
                 std::thread::sleep(MARK_LOOK_EVERY);
             }
-            Some(())
+            Some(true)
         };
-        let was_found =
-            self.inode_probe.is_some() && matches!(Pool::Looks.run(look).await, Ok(Some(())));
-        self.hear_of_size(node, |size| size.looked_for(answer, was_found));
+        let was_found = match self.inode_probe {
+            Some(_) => Pool::Looks.run(look).await.ok().flatten(),
+            None => None,
+        };
+        match was_found {
+            Some(false) => self.size(node, |size| size.missed_mark(answer)),
+            _ => self.hear_of_size(node, |size| size.looked_for(answer, was_found.is_some())),
+        }
     }
 
     /// The kernel is about to read or seek, as far as it believes the file to go.
@@ -126,6 +132,12 @@ impl Caches {
     /// Sets size and pages right for the calls that read without asking us. A size that is too great
     /// would give them zeros, since the kernel ignores a short read as it does attributes.
     pub async fn show_file(self: &Arc<Self>, node: NodeId, inode: &Inode) {
+        // A sync does not wait for a starved thread, so the new bytes are shown before its answer too.
+        if timeout(LOCK_PATIENCE, self.until_settled(node, inode)).await.is_err()
+            && self.size(node, |size| size.may_fall_below(inode.size))
+        {
+            self.drop_and_lengthen(node, inode).await;
+        }
         self.until_settled(node, inode).await;
         // Our own truncate will set the size, and may be waiting for the mount that waits for us.
         self.set_right(node, inode, Pages::is_being_truncated).await;
@@ -137,11 +149,12 @@ impl Caches {
         inode: &Inode,
         gives_way: fn(&Pages) -> bool,
     ) {
+        self.until_invented(node).await;
         let has_shrunk = self.size(node, |size| {
             size.rely_on(inode);
             size.may_seem_longer_than(inode.size)
         });
-        if has_shrunk && (self.inode_probe.is_some() || self.side_door.is_some()) {
+        if has_shrunk && self.can_shorten() {
             // The kernel drops pages when it takes the size in.
             self.notify_of_pages(node, move |caches| caches.shorten(node, gives_way)).await;
         }
@@ -212,7 +225,7 @@ impl Caches {
         matches!(Pool::Looks.run(look).await, Ok(Some(believed)) if believed >= size)
     }
 
-    fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
+    pub(super) fn lengthen(&self, node: NodeId, (data_version, wanted): (u64, u64)) {
         let (began, wanted) = self.size(node, |size| {
             // Buffered writes lengthen a file without changing its version.
             let newest = size.newer_than(data_version).unwrap_or(wanted);
@@ -230,14 +243,64 @@ impl Caches {
         }
     }
 
-    /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
-    fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
-        self.size(node, Size::start_look);
-        let visited = match (&self.inode_probe, &self.side_door) {
-            (Some(inode_probe), _) => inode_probe.visit(node),
-            (None, Some(side_door)) => side_door.visit(node),
-            (None, None) => Err(Errno::PERM),
+    pub fn can_shorten(&self) -> bool {
+        self.inode_probe.is_some() || self.side_door.is_some()
+    }
+
+    fn visit(&self, node: NodeId) -> Result<Visited, Errno> {
+        let by_handle = self.inode_probe.as_ref().map_or(Err(Errno::PERM), |it| it.visit(node));
+        by_handle.or_else(|error| self.side_door.as_ref().ok_or(error)?.visit(node))
+    }
+
+    /// Where the kernel ends a read. The caller may have pages locked.
+    pub(super) async fn believed_size(self: &Arc<Self>, node: NodeId) -> Option<u64> {
+        // If the side door brings a new size, that visit waits for those pages, but the next does not.
+        let mut patience = LOCK_PATIENCE;
+        loop {
+            let caches = self.clone();
+            let look = Pool::Looks.run(move || caches.visit(node)?.believed_size());
+            if let Ok(seen) = timeout(patience, look).await {
+                return seen.ok()?.ok();
+            }
+            patience *= 2;
+        }
+    }
+
+    /// Makes the kernel believe that the file goes on, so that a read at its end has to ask us.
+    pub async fn invent_a_size(self: &Arc<Self>, node: NodeId) {
+        let Some((least, began)) = self.size(node, |size| size.before_inventing()) else { return };
+        self.forget_attrs(node);
+        // An `lseek` to the end has the inode's lock from before it asks until it has taken the size.
+        // So may a call that waits for the cluster, and then none is left that has had its answer.
+        let passed = timeout(MARGIN, self.expire_names(node, Vec::new()));
+        // The last page is padded with zeros.
+        _ = futures::join!(passed, self.drop_around_fetches(node, least));
+        let invent = move |caches: &Caches| {
+            let page = page_size() as u64;
+            let Some(size) = caches.size(node, |it| it.start_inventing(began, page)) else {
+                return;
+            };
+            let has_grown = caches.kernel.notify(Notice::Attributes(node))
+                && caches.kernel.notify(Notice::AtLeast(node, size));
+            caches.size(node, |size| size.end_inventing(began, has_grown));
         };
+        self.notify_of_pages(node, invent).await;
+    }
+
+    /// Returns once no invented size is on its way, so that the size can be set right for good. Its
+    /// notice sets the size and may then wait for a page, so we look too.
+    pub(super) async fn until_invented(self: &Arc<Self>, node: NodeId) {
+        while let Some(size) = self.size(node, |size| size.being_invented())
+            && self.believed_size(node).await.is_some_and(|believed| believed < size)
+        {
+            sleep(MARK_LOOK_EVERY).await;
+        }
+    }
+
+    /// No notice shortens a file, so we have the kernel ask until we see that it has listened.
+    pub(super) fn shorten(&self, node: NodeId, gives_way: fn(&Pages) -> bool) {
+        self.size(node, Size::start_look);
+        let visited = self.visit(node);
         let seen = visited.and_then(|file| {
             let mut size = file.true_size()?;
             for _ in 0..SHORTENING_ATTEMPTS {

@@ -10,6 +10,7 @@ mod upper_cache;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use baton_client::{Client, Generation, Host};
 use baton_fuse::{
@@ -56,6 +57,7 @@ pub struct FileSystem {
     patience: Patience,
     handle_table: Option<Arc<HandleTable>>,
     waits: Arc<Recorder>,
+    read_lease: Duration,
     long_names: bool,
     squash: Option<Squash>,
     sees_callers: bool,
@@ -99,6 +101,7 @@ impl FileSystem {
                 .handle_table
                 .or_else(|| HandleTable::in_memory().ok().map(Arc::new)),
             waits: Arc::default(),
+            read_lease: leases.read,
             squash: Squash::new(client.clone(), caches.clone()),
             client,
             caches,
@@ -142,7 +145,8 @@ impl FileSystem {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.long_names.then(|| self.caches.clone().shed());
         let (locks, losses) = (self.locks.watch_for_abandoned_locks(), self.client.log_losses());
-        tokio::join!(sweep, OptionFuture::from(shed), locks, losses);
+        let guard = self.files.guard_open_files(self.read_lease);
+        tokio::join!(sweep, guard, OptionFuture::from(shed), locks, losses);
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.

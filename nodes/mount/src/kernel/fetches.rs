@@ -1,0 +1,192 @@
+//! Sets the kernel's size right while a fetch has some of the file's pages locked.
+//!
+//! The kernel pads a short fetch with zeros, and may ignore that it was short. And a read that began
+//! without asking us ends at the kernel's size, however long it has waited for its pages. So the size
+//! must be right before the answer. Whatever sets it goes on to wait for the locked pages, so we start
+//! that and then look at the inode.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_fuse::{Errno, NodeId};
+use baton_kernel_cache::{Pages, Size};
+use baton_protocol::Inode;
+use tokio::time::{sleep, timeout};
+
+use super::size::MARK_LOOK_EVERY;
+use super::{Caches, LOCK_PATIENCE, Transfer};
+use crate::convert::Result;
+
+/// A fetch fails once the kernel has ignored so many corrections.
+const CORRECTIONS_MAX: u32 = 200;
+/// It also fails if it has waited this long for a thread to take in its answer.
+const LATE_ANSWER_PATIENCE: Duration = Duration::from_secs(20);
+const LATE_ANSWER_LOOK_EVERY: Duration = Duration::from_millis(2);
+
+/// A fetch in hand. Until it is settled, drops can go around its pages.
+pub struct Fetching<'a> {
+    caches: &'a Arc<Caches>,
+    node: NodeId,
+    bytes: Range<u64>,
+    is_settled: bool,
+    corrections: u32,
+    /// How many sizes had been invented when we last looked at the kernel's.
+    inventions: u64,
+}
+
+impl<'a> Fetching<'a> {
+    pub fn start(caches: &'a Arc<Caches>, node: NodeId, bytes: Range<u64>) -> Fetching<'a> {
+        caches.pages(node, |pages| pages.start_fetch(bytes.clone()));
+        Fetching { caches, node, bytes, is_settled: false, corrections: 0, inventions: 0 }
+    }
+
+    /// Returns a data version that is no newer than what will be read.
+    pub fn begin_reading(&mut self) -> u64 {
+        let was_settled = std::mem::take(&mut self.is_settled);
+        self.caches.pages(self.node, |pages| {
+            if was_settled {
+                pages.start_fetch(self.bytes.clone());
+            }
+            pages.size().newest_version()
+        })
+    }
+
+    /// Whether the kernel would show the zeros that it puts after this end. A mount that cannot look
+    /// has no way to know, and none to mend it.
+    pub async fn would_show_padding(&mut self, end: u64) -> Result<bool> {
+        let Fetching { caches, node, .. } = *self;
+        let is_in_doubt;
+        (self.inventions, is_in_doubt) =
+            caches.size(node, |size| (size.inventions(), size.may_seem_longer_than(end)));
+        if end == self.bytes.end || !is_in_doubt || !caches.can_shorten() {
+            return Ok(false);
+        }
+        let _sizing = Transfer::sizing(caches, node);
+        caches.until_invented(node).await;
+        Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
+    }
+
+    /// Has the kernel ask for the size, and gives it a moment to come down to this one.
+    pub async fn shorten(&mut self, end: u64) -> Result<()> {
+        let (caches, node) = (self.caches.clone(), self.node);
+        let _sizing = Transfer::sizing(self.caches, node);
+        // The kernel listens to nothing else until it has the answer to its own truncate.
+        if !caches.pages(node, |pages| pages.is_being_truncated()) {
+            self.count_correction()?;
+            let shorten = move |caches: &Caches| caches.shorten(node, Pages::is_being_truncated);
+            tokio::spawn(async move { caches.notify_of_pages(node, shorten).await });
+        }
+        self.watch_for(|believed| believed <= end).await.map(drop)
+    }
+
+    /// Drops the other pages if they are older than this inode, and has the kernel believe all of its size.
+    pub async fn catch_up(&mut self, inode: &Inode) -> Result<()> {
+        let (caches, node, wanted) = (self.caches, self.node, (inode.data_version, inode.size));
+        let _sizing = Transfer::sizing(caches, node);
+        caches.size(node, |size| size.rely_on(inode));
+        if caches.pages(node, |pages| pages.is_stale(inode)) {
+            caches.drop_around_fetches(node, 0).await;
+        }
+        let is_short = |size: &mut Size| {
+            let end = size.newer_than(inode.data_version).unwrap_or(inode.size);
+            size.may_seem_shorter_than(end).then_some(end)
+        };
+        while let Some(end) = caches.size(node, is_short) {
+            self.count_correction()?;
+            let (sender, lengthen) = (caches.clone(), move |it: &Caches| it.lengthen(node, wanted));
+            tokio::spawn(async move { sender.notify_of_pages(node, lengthen).await });
+            if !caches.can_shorten() {
+                sleep(LOCK_PATIENCE).await;
+                break;
+            } else if self.watch_for(|believed| believed >= end).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until no late answer can cut the file short of this, and so throw stores away. Its thread
+    /// may be waiting for our pages with the inode locked, but has then left its mark.
+    pub async fn until_no_answer_cuts(&self, end: u64) -> Result<()> {
+        let (caches, node, began) = (self.caches, self.node, Instant::now());
+        while caches.size(node, |size| size.may_fall_below(end)) {
+            if began.elapsed() > LATE_ANSWER_PATIENCE {
+                return Err(Errno::IO.into());
+            }
+            caches.pass_lock(node);
+            caches.look_for_mark(node).await;
+            sleep(LATE_ANSWER_LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the bytes up to `end`, which are no older than this data version, may be sent.
+    /// If so, nothing may be waited for before they are.
+    pub fn settle(&mut self, data_version: u64, end: u64) -> bool {
+        self.is_settled = self.caches.ledger().pages(self.node).is_none_or(|pages| {
+            if end < self.bytes.end {
+                let size = pages.size();
+                size.may_end_at(end);
+                // A short read would take back a greater size that some reader has since been told.
+                let is_overtaken = size.newer_than(data_version).is_some_and(|newer| newer > end);
+                if is_overtaken || size.inventions() != self.inventions {
+                    return false;
+                }
+            }
+            pages.end_fetch(&self.bytes);
+            true
+        });
+        self.is_settled
+    }
+
+    fn count_correction(&mut self) -> Result<()> {
+        self.corrections += 1;
+        if self.corrections > CORRECTIONS_MAX {
+            tracing::warn!(node = self.node.0, "a read fails, since the kernel keeps a wrong size");
+            return Err(Errno::IO.into());
+        }
+        Ok(())
+    }
+
+    /// Returns whether the kernel's size has passed the test within a moment.
+    async fn watch_for(&self, test: impl Fn(u64) -> bool) -> Result<bool> {
+        let began = Instant::now();
+        while !test(self.caches.believed_size(self.node).await.ok_or(Errno::IO)?) {
+            if began.elapsed() > LOCK_PATIENCE {
+                return Ok(false);
+            }
+            sleep(MARK_LOOK_EVERY).await;
+        }
+        Ok(true)
+    }
+}
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        if !self.is_settled {
+            self.caches.pages(self.node, |pages| pages.end_fetch(&self.bytes));
+        }
+    }
+}
+
+impl Caches {
+    /// Drops the pages from this byte on, but for those that fetches have yet to fill.
+    pub async fn drop_around_fetches(self: &Arc<Self>, node: NodeId, from: u64) {
+        let if_any = |pages: &mut Pages| {
+            (!pages.is_empty() || pages.has_fetches()).then(|| pages.around_fetches(from))
+        };
+        if let Some(mut ranges) = self.pages(node, if_any) {
+            let mut dropping = Box::pin(self.drop_some_pages(node, ranges.clone()));
+            while timeout(LOCK_PATIENCE, &mut dropping).await.is_err() {
+                let free = self.pages(node, |pages| pages.around_fetches(from));
+                let is_free =
+                    |it: &Range<u64>| free.iter().any(|f| f.start <= it.start && it.end <= f.end);
+                // It may be waiting for a page that has been locked since it began.
+                if !ranges.iter().all(is_free) {
+                    (dropping, ranges) = (Box::pin(self.drop_some_pages(node, free.clone())), free);
+                }
+            }
+        }
+    }
+}
