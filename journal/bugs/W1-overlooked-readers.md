@@ -10,10 +10,10 @@ when the whole directory was revoked, when its hold took over a read lease to co
 ## Fix
 A mount says `Watching` for every open file that a revocation covers, ahead of its answer, and again every quarter of a read lease for as long as the file has neither a capability nor a hold
 (`cores/client/src/files/watch.rs`). A move carries those who have said so. A session that says so of more files than the shard has room for counts as watching them all.
-A cover that ends with its lease is W3.
+A cover that ends with its lease is [W3](W3-reads-that-do-not-ask.md).
 
 ## Cost
 The wire's version is 11. A revoked directory costs a hold for each file of it that is open. While a session counts as watching every file, each sync on that shard waits for it, for a read lease at most.
 
 ## Tests
-The last two stories of `cores/client/tests/stories/watching.rs`, `a_sync_after_a_move_waits_for_a_watcher_that_has_no_hold_yet`, and the case `sendfile_misses_a_synced_append_with_no_fault`.
+The last two stories of `cores/client/tests/stories/watching.rs`, `a_sync_after_a_move_waits_for_a_watcher_that_has_no_hold_yet`, and the cases `sendfile_misses_a_synced_append_with_no_fault` and `sendfile_misses_a_synced_append_in_a_directory_that_is_being_filled`.

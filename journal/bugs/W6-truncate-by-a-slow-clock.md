@@ -13,4 +13,4 @@ That rule is gone. The shard raises mtime for a truncate as it does for a write.
 An mtime that a program has set in the future stays there through a truncate, as it already did through a write.
 
 ## Tests
-The cases `slow_clock_sets_mtime_back` and `truncate_turns_mtime_back`.
+`io_paths::a_truncate_does_not_set_even_a_future_mtime_back`, which replaces the test of that rule, and the cases `slow_clock_sets_mtime_back` and `truncate_turns_mtime_back`.

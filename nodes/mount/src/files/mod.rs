@@ -214,6 +214,9 @@ impl Files {
         let cover = self.client.cover(id);
         if let Ok(attr) = self.client.getattr(id).await {
             self.caches.show_owner(node, &attr.value).await;
+            if !self.may_be_stored_into(node) {
+                self.caches.show_ahead_of_late_answer(node, &attr.value).await;
+            }
             self.caches.show_file(node, &attr.value).await;
             cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
         }

@@ -7,22 +7,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use baton_fuse::{Errno, NodeId};
 use baton_kernel_cache::{Pages, Size};
 use baton_protocol::Inode;
 use tokio::time::{sleep, timeout};
 
-use super::size::MARK_LOOK_EVERY;
+use super::size::{MARK_LOOK_EVERY, MARK_PATIENCE};
 use super::{Caches, LOCK_PATIENCE, Transfer};
 use crate::convert::Result;
 
 /// A fetch fails once the kernel has ignored so many corrections.
 const CORRECTIONS_MAX: u32 = 200;
-/// It also fails if it has waited this long for a thread to take in its answer.
-const LATE_ANSWER_PATIENCE: Duration = Duration::from_secs(20);
-const LATE_ANSWER_LOOK_EVERY: Duration = Duration::from_millis(2);
 
 /// A fetch in hand. Until it is settled, drops can go around its pages.
 pub struct Fetching<'a> {
@@ -106,17 +103,23 @@ impl<'a> Fetching<'a> {
         Ok(())
     }
 
-    /// Waits until no late answer can cut the file short of this, and so throw stores away. Its thread
-    /// may be waiting for our pages with the inode locked, but has then left its mark.
+    /// Waits until no late answer can cut the file short of this, and so throw stores away.
     pub async fn until_no_answer_cuts(&self, end: u64) -> Result<()> {
-        let (caches, node, began) = (self.caches, self.node, Instant::now());
-        while caches.size(node, |size| size.may_fall_below(end)) {
-            if began.elapsed() > LATE_ANSWER_PATIENCE {
+        let (caches, node) = (self.caches, self.node);
+        if !caches.size(node, |size| size.may_fall_below(end)) {
+            return Ok(());
+        }
+        let was_overdue = caches.size(node, |size| size.is_overdue());
+        if !caches.outwait_late_answer(node, end).await {
+            return Err(Errno::IO.into());
+        }
+        // If the size was raised ahead of the answer, its thread is now waiting to cut our pages off.
+        let began = Instant::now();
+        while was_overdue && caches.size(node, |size| size.is_passing()) {
+            if began.elapsed() > MARK_PATIENCE {
                 return Err(Errno::IO.into());
             }
-            caches.pass_lock(node);
-            caches.look_for_mark(node).await;
-            sleep(LATE_ANSWER_LOOK_EVERY).await;
+            sleep(MARK_LOOK_EVERY).await;
         }
         Ok(())
     }

@@ -222,7 +222,7 @@ impl Caches {
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
     /// size before it drops that page. So the page must go first.
     pub async fn before_telling(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        self.look_for_mark(node).await;
+        self.outwait_late_answer(node, inode.size).await;
         match self.pages(node, |pages| (pages.would_show_padding(inode), pages.is_being_sized())) {
             (true, false) => self.drop_pages(node, Some(inode.data_version)).await,
             // A fetch may be waiting for these very attributes.

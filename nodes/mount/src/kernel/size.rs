@@ -17,7 +17,10 @@ use crate::threads::Pool;
 /// Each fails only if something else touches the inode at that very time.
 const SHORTENING_ATTEMPTS: usize = 1000;
 /// A thread that takes longer than this to run leaves its answer late, until the lock proves otherwise.
-const MARK_PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// After this, attributes go ahead of such a thread's answer, and a fetch for a mapping fails.
+const STARVED_PATIENCE: Duration = Duration::from_secs(20);
+const STARVED_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(super) const MARK_LOOK_EVERY: Duration = Duration::from_micros(200);
 
 impl Caches {
@@ -55,7 +58,7 @@ impl Caches {
         unsettled.into_iter().for_each(|node| self.pass_lock(node));
     }
 
-    pub(super) fn pass_lock(self: &Arc<Self>, node: NodeId) {
+    fn pass_lock(self: &Arc<Self>, node: NodeId) {
         if self.inode_probe.is_none() {
             self.size(node, |size| size.start_pass().then(|| size.end_pass(false)));
             self.settled.notify_waiters();
@@ -132,15 +135,36 @@ impl Caches {
     /// Sets size and pages right for the calls that read without asking us. A size that is too great
     /// would give them zeros, since the kernel ignores a short read as it does attributes.
     pub async fn show_file(self: &Arc<Self>, node: NodeId, inode: &Inode) {
-        // A sync does not wait for a starved thread, so the new bytes are shown before its answer too.
+        self.until_settled(node, inode).await;
+        // Our own truncate will set the size, and may be waiting for the mount that waits for us.
+        self.set_right(node, inode, Pages::is_being_truncated).await;
+    }
+
+    /// A sync does not wait for a starved thread, so this shows the new bytes ahead of its answer. That
+    /// answer then cuts them off again, so they must not be stored into.
+    pub async fn show_ahead_of_late_answer(self: &Arc<Self>, node: NodeId, inode: &Inode) {
         if timeout(LOCK_PATIENCE, self.until_settled(node, inode)).await.is_err()
             && self.size(node, |size| size.may_fall_below(inode.size))
         {
             self.drop_and_lengthen(node, inode).await;
         }
-        self.until_settled(node, inode).await;
-        // Our own truncate will set the size, and may be waiting for the mount that waits for us.
-        self.set_right(node, inode, Pages::is_being_truncated).await;
+    }
+
+    /// Waits until no late answer can cut the file short of this size, and so throw stores away.
+    /// Returns false if its thread has had no processor for too long. The caller may have the lock.
+    pub(super) async fn outwait_late_answer(self: &Arc<Self>, node: NodeId, size: u64) -> bool {
+        let began = Instant::now();
+        loop {
+            self.look_for_mark(node).await;
+            let may_cut = |it: &mut Size| it.may_fall_below(size) && it.marked().is_some();
+            if !self.size(node, may_cut) {
+                return true;
+            } else if began.elapsed() > STARVED_PATIENCE {
+                return false;
+            }
+            self.pass_lock(node);
+            sleep(STARVED_LOOK_EVERY).await;
+        }
     }
 
     async fn set_right(

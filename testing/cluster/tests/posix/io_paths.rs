@@ -448,12 +448,12 @@ fn bytes_that_are_still_buffered_in_a_hole_count_as_blocks() {
 }
 
 #[test]
-fn a_truncate_brings_an_mtime_back_from_the_future() {
+fn a_truncate_does_not_set_even_a_future_mtime_back() {
     let farm = Farm::start();
     let future = std::time::SystemTime::now() + Duration::from_secs(3600);
     File::create(farm.here.join("f")).unwrap().set_modified(future).unwrap();
     let truncated = File::create(farm.there.join("f")).unwrap();
-    assert!(truncated.metadata().unwrap().modified().unwrap() < future - Duration::from_secs(600));
+    assert!(truncated.metadata().unwrap().modified().unwrap() > future);
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# W3. `sendfile` and its like missed a synced append
+
+## How it showed
+They ended at the old size on a mount that was cut off, on one that had run out of holds, and beside a `chmod` whose thread had no processor.
+
+## Cause
+Those calls ask nothing at the end of a file, and a sync elsewhere passes a mount that is silent or that it does not know of. The starved `chmod` kept its mount from raising the size within the read lease that a sync waits.
+
+## Fix
+Just before a file's cover ends, the mount drops its last page and gives the kernel a size that is too great, so that every read asks (`nodes/mount/src/files/cover.rs`). [W2](W2-zeros-and-short-reads.md) keeps that size from
+showing as zeros, and `lseek` waits until it is taken back. A file that gets no hold [goes on being watched](W1-overlooked-readers.md). Beside a starved thread the size is raised at once, and again after its answer.
+
+Three parts are left. No size is invented for a file that is open with `O_APPEND` on that mount, since the offset after its next append would be wrong. None is raised ahead of a starved answer for a file that is open
+for reading and writing, since that answer would [throw stores away](L11-starved-chmod.md). And for a moment after such an answer is taken in, the size is the old one again.
+
+## Cost
+While a file has no cover, those calls wait at its end as `read` does, and `statx` with `AT_STATX_DONT_SYNC` shows the invented size, which is up to a page and a byte too great.
+
+## Tests
+The cases `cut_off_mount_misses_a_synced_append`, `open_file_without_a_hold_misses_a_synced_append` and `starved_chmod_hides_a_synced_append`. `outage_changes_what_an_untouched_file_seems_to_hold`
+and `no_size_is_invented_behind_a_padded_page_or_under_a_seek` guard against the fix itself.
