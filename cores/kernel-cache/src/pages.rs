@@ -263,14 +263,19 @@ impl Pages {
         self.is_being_checked = false;
     }
 
-    /// Returns whether the caller should look after the file's cover, and then call [`Pages::end_guard`].
+    /// Returns whether the caller should look after the file's cover, and then call [`Ledger::end_guard`](crate::Ledger::end_guard).
     pub(crate) fn start_guard(&mut self, horizon: Tick) -> bool {
-        let is_due = self.is_open() && self.covered_until < horizon && !self.is_being_guarded;
+        let is_due = self.guard_is_due_at().is_some_and(|at| at < horizon);
         self.is_being_guarded |= is_due;
         is_due
     }
 
-    pub fn end_guard(&mut self, covered_until: Tick) {
+    /// When its cover must next be looked at, if ever.
+    pub(crate) fn guard_is_due_at(&self) -> Option<Tick> {
+        (self.is_open() && !self.is_being_guarded).then_some(self.covered_until)
+    }
+
+    pub(crate) fn end_guard(&mut self, covered_until: Tick) {
         (self.is_being_guarded, self.covered_until) = (false, covered_until);
     }
 

@@ -11,7 +11,7 @@ mod names;
 mod tests;
 mod twins;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,6 +135,8 @@ pub struct Ledger {
     generation: Generation,
     last_stand_in: NodeId,
     live: Live,
+    /// When each open file's cover must be looked at. Some may have been closed since.
+    guards_due: BTreeSet<(Tick, NodeId)>,
     revocations: u64,
     /// The latest revocations, newest first.
     recent: VecDeque<Stale>,
@@ -161,6 +163,7 @@ impl Ledger {
             generation: Generation(0),
             last_stand_in: NodeId(STAND_INS),
             live: Live::default(),
+            guards_due: BTreeSet::new(),
             revocations: 0,
             recent: VecDeque::new(),
             naming: Naming::default(),
@@ -311,6 +314,7 @@ impl Ledger {
             known.pages.opened();
             self.live.insert(node);
         }
+        self.plan_guard(node);
     }
 
     /// When a lease ends, unless it was revoked while its answer was on the way to us.
@@ -494,11 +498,26 @@ impl Ledger {
 
     /// The open files that are not known to be covered until then, and that nobody is looking after.
     pub fn unguarded_files(&mut self, horizon: Tick) -> Vec<(NodeId, Id)> {
-        let if_due = |node: &NodeId| {
-            let known = self.nodes.get_mut(node).expect("only known nodes are live");
-            known.pages.start_guard(horizon).then_some((*node, known.id))
-        };
-        self.live.iter().filter_map(if_due).collect()
+        let mut due = Vec::new();
+        while let Some(&(at, node)) = self.guards_due.first()
+            && at < horizon
+        {
+            self.guards_due.pop_first();
+            let known = self.nodes.get_mut(&node);
+            due.extend(known.and_then(|it| it.pages.start_guard(horizon).then_some((node, it.id))));
+        }
+        due
+    }
+
+    /// The file is covered until then.
+    pub fn end_guard(&mut self, node: NodeId, until: Tick) {
+        self.each(&[node], |_, known| known.pages.end_guard(until));
+        self.plan_guard(node);
+    }
+
+    fn plan_guard(&mut self, node: NodeId) {
+        let at = self.nodes.get(&node).and_then(|known| known.pages.guard_is_due_at());
+        self.guards_due.extend(at.map(|at| (at, node)));
     }
 
     /// The open files whose size a late answer may still lower, each named once for that answer.

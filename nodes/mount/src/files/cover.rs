@@ -5,6 +5,7 @@
 //! [cover](baton_client::Client::cover). So before that ends we invent a greater size, which makes those
 //! calls ask. And whoever asks after a gap in the cover waits until the kernel has caught up.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,24 +13,49 @@ use baton_fuse::NodeId;
 use baton_kernel_cache::MARGIN;
 use baton_net::clock::tick as now;
 use baton_protocol::{Id, Tick};
-use tokio::time::sleep;
+use tokio::sync::Semaphore;
+use tokio::task::coop::consume_budget;
+use tokio::time::{sleep, timeout};
 
 use super::{Files, OpenFile};
 use crate::convert::Result;
-use crate::kernel::SWEEP_EVERY;
+use crate::kernel::{LOCK_PATIENCE, SWEEP_EVERY};
+
+/// So many files are seen to at a time, and a file that takes longer makes way for the next.
+const GUARDS_AT_WORK: usize = 64;
+/// Each further so many files without cover are looked at less often.
+const GUARDS_PER_SWEEP: usize = 1000;
+
+struct Guards {
+    /// A cover that ends sooner than this counts as ended.
+    margin: Duration,
+    turns: Semaphore,
+}
+
+impl Guards {
+    async fn in_turn(&self, work: impl Future<Output = ()>) {
+        let (turn, mut work) = (self.turns.acquire().await, pin!(work));
+        if timeout(LOCK_PATIENCE, &mut work).await.is_err() {
+            drop(turn);
+            work.await;
+        }
+    }
+}
 
 impl Files {
     /// Never returns.
     pub async fn guard_open_files(self: &Arc<Self>, read_lease: Duration) {
         let margin = MARGIN.min(read_lease / 4);
+        let guards = Arc::new(Guards { margin, turns: Semaphore::new(GUARDS_AT_WORK) });
         loop {
             sleep(SWEEP_EVERY).await;
             let unguarded = self.caches.ledger().unguarded_files(now() + margin);
             for (node, id) in unguarded {
                 match self.lasting_cover(id, margin) {
-                    Some(until) => self.caches.pages(node, |pages| pages.end_guard(until)),
-                    None => _ = tokio::spawn(self.clone().guard(node, id, margin)),
+                    Some(until) => self.caches.ledger().end_guard(node, until),
+                    None => _ = tokio::spawn(self.clone().guard(node, id, guards.clone())),
                 }
+                consume_budget().await;
             }
         }
     }
@@ -40,26 +66,30 @@ impl Files {
         (now() + margin < cover.end).then_some(cover.end)
     }
 
-    async fn guard(self: Arc<Self>, node: NodeId, id: Id, margin: Duration) {
+    async fn guard(self: Arc<Self>, node: NodeId, id: Id, guards: Arc<Guards>) {
+        let is_bare = || self.lasting_cover(id, guards.margin).is_none();
+        // The kernel would put the offset after an append beyond the invented size.
+        let must_be_true = |open: &OpenFile| open.appends() || open.file.is_sole_writer();
         let (mut has_invented, mut has_dropped) = (false, false);
-        while self.lasting_cover(id, margin).is_none() {
+        while is_bare() {
             // The sweep's drop of all pages stops at the first that a waiting fetch has locked.
             if !has_dropped && self.caches.pages(node, |pages| pages.has_fetches()) {
                 let caches = self.caches.clone();
                 tokio::spawn(async move { caches.drop_around_fetches(node, 0).await });
                 has_dropped = true;
             }
-            // The kernel would put the offset after an append beyond the invented size.
-            let must_be_true = |open: &OpenFile| open.appends() || open.file.is_sole_writer();
-            if self.caches.can_shorten() && !self.any_of(node, must_be_true) {
-                self.caches.invent_a_size(node).await;
-                has_invented = true;
-            }
-            sleep(SWEEP_EVERY).await;
+            let invent = async {
+                if is_bare() && self.caches.can_shorten() && !self.any_of(node, must_be_true) {
+                    has_invented = true;
+                    self.caches.invent_a_size(node).await;
+                }
+            };
+            guards.in_turn(invent).await;
+            sleep(SWEEP_EVERY * (1 + Arc::strong_count(&guards) / GUARDS_PER_SWEEP) as u32).await;
         }
-        self.caches.pages(node, |pages| pages.end_guard(Tick(0)));
+        self.caches.ledger().end_guard(node, Tick(0));
         if has_invented {
-            self.catch_up(node, id).await;
+            guards.in_turn(self.catch_up(node, id)).await;
         }
     }
 
