@@ -14,7 +14,7 @@ Three parts are left. No size is invented for a file that is open with `O_APPEND
 for reading and writing, since that answer would [throw stores away](L11-starved-chmod.md). And for a moment after such an answer is taken in, the size is the old one again.
 
 ## Cost
-While a file has no cover, those calls wait at its end as `read` does, and `statx` with `AT_STATX_DONT_SYNC` shows the invented size, which is up to a page and a byte too great.
+While a file has no cover, those calls wait at its end as `read` does, and `statx` with `AT_STATX_DONT_SYNC` shows the invented size, which is a page greater each time.
 
 ## Tests
 The cases `cut_off_mount_misses_a_synced_append`, `open_file_without_a_hold_misses_a_synced_append` and `starved_chmod_hides_a_synced_append`. `outage_changes_what_an_untouched_file_seems_to_hold`

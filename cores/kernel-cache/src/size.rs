@@ -370,13 +370,12 @@ impl Size {
     }
 
     /// The size to give the kernel, unless it has been told of the file's end meanwhile or is about to be.
-    /// Its last byte lies in a page of its own, which no fetch has locked.
+    /// Its last byte lies beyond every size that the kernel has had lately, where no fetch has a page locked.
     pub fn start_inventing(&mut self, began: Mark, page: u64) -> Option<u64> {
         if began != Mark(self.ends_told) || self.askers > 0 || self.is_inventing {
             return None;
-        } else if self.invented == 0 || self.at_most != self.invented {
-            self.invented = self.at_most.checked_next_multiple_of(page)? + 1;
         }
+        self.invented = self.at_most.max(self.invented).checked_next_multiple_of(page)? + 1;
         (self.is_inventing, self.inventions) = (true, self.inventions + 1);
         self.start_lengthening(self.invented);
         Some(self.invented)
@@ -520,9 +519,9 @@ mod tests {
         let (_, mark) = size.before_inventing().unwrap();
         assert_eq!(size.start_inventing(mark, 4096), None);
         size.end_asking();
-        for _ in 0..2 {
+        for invented in [4097, 8193] {
             let (from, mark) = size.before_inventing().unwrap();
-            assert_eq!((from, size.start_inventing(mark, 4096)), (100, Some(4097)));
+            assert_eq!((from, size.start_inventing(mark, 4096)), (100, Some(invented)));
             size.end_inventing(mark, true);
             assert!(size.before_inventing().is_none() && size.may_seem_longer_than(100));
             size.told(&inode(1, 100));

@@ -60,7 +60,12 @@ impl<'a> Fetching<'a> {
             return Ok(false);
         }
         let _sizing = Transfer::sizing(caches, node);
-        caches.until_invented(node).await;
+        // Its notice may be waiting for our pages, with a size that has been taken back unseen.
+        while timeout(MARK_PATIENCE, caches.until_invented(node)).await.is_err() {
+            if caches.believed_size(node).await < caches.size(node, |it| it.being_invented()) {
+                return Err(Errno::IO.into());
+            }
+        }
         Ok(caches.believed_size(node).await.ok_or(Errno::IO)? > end)
     }
 
