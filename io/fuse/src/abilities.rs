@@ -9,6 +9,9 @@ pub struct Abilities {
     pub hears_syncs: bool,
     /// A file that was opened as `direct` can be mapped with `MAP_SHARED`.
     pub maps_direct_files: bool,
+    /// The session has declined that, and must open as `direct` every file that can be written.
+    /// Nothing can then be stored into a mapping, which `syncfs` would not save.
+    pub refuses_stores: bool,
     /// `Notice::Name` spares the working directories and mount points below the name.
     pub expires_names: bool,
     /// The kernel knows `Notice::Prune`.

@@ -31,6 +31,8 @@ pub struct MountOptions {
     pub no_exec: bool,
     /// Make a plain FUSE mount even where a loop device is to be had.
     pub plain: bool,
+    /// Let files be mapped for writing even on a plain mount, where `syncfs` does not save their stores.
+    pub loose_mappings: bool,
 }
 
 #[derive(Debug, thiserror::Error)]

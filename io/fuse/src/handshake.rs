@@ -58,7 +58,7 @@ const NEEDED: u32 = ASYNC_READ
     | SETXATTR_EXT;
 
 /// Returns the abilities that the offer shows.
-pub(crate) fn shake_hands(kernel: &Kernel) -> Result<Abilities, MountError> {
+pub(crate) fn shake_hands(kernel: &Kernel, refuses_stores: bool) -> Result<Abilities, MountError> {
     let mut buffer = vec![0; BUFFER];
     let len = rustix::io::read(&kernel.device, &mut buffer).map_err(MountError::Handshake)?;
     let mut fields = Fields(&buffer[..len]);
@@ -71,15 +71,17 @@ pub(crate) fn shake_hands(kernel: &Kernel) -> Result<Abilities, MountError> {
         return Err(MountError::LacksFeatures(NEEDED & !offered));
     }
     let second_word = fields.u32().unwrap_or(0);
+    let maps_direct_files = second_word & DIRECT_IO_ALLOW_MMAP != 0 && !refuses_stores;
     let (read_ahead, time_granularity_ns) = (u32::MAX, 1);
     let mut out = Record::new();
     out.u32(PROTOCOL.0).u32(PROTOCOL.1).u32(read_ahead).u32(NEEDED | offered & INIT_EXT);
     out.u16(MAX_BACKGROUND).u16(MAX_BACKGROUND / 4 * 3).u32(MAX_TRANSFER);
     out.u32(time_granularity_ns).u16((MAX_TRANSFER / 4096) as u16).zeros(2);
-    out.u32(second_word & DIRECT_IO_ALLOW_MMAP).zeros(28);
+    out.u32(if maps_direct_files { DIRECT_IO_ALLOW_MMAP } else { 0 }).zeros(28);
     kernel.send(0, header.id.0, &[&out.0]).map_err(MountError::Handshake)?;
     Ok(Abilities {
-        maps_direct_files: second_word & DIRECT_IO_ALLOW_MMAP != 0,
+        maps_direct_files,
+        refuses_stores,
         expires_names: second_word & HAS_EXPIRE_ONLY != 0,
         ..Abilities::default()
     })

@@ -243,14 +243,15 @@ fn connect(
 ) -> Result<Connection, MountError> {
     let (device, hears_syncs) = attach::attach(mountpoint, loop_device, options)?;
     let kernel = Kernel::new(device, root);
-    let offered = match shake_hands(&kernel) {
-        Ok(offered) => offered,
-        Err(error) => {
-            drop(kernel);
-            let _ = attach::unmount(mountpoint);
-            return Err(error);
-        }
-    };
+    let offered =
+        match shake_hands(&kernel, !hears_syncs && !options.loose_mappings && !options.read_only) {
+            Ok(offered) => offered,
+            Err(error) => {
+                drop(kernel);
+                let _ = attach::unmount(mountpoint);
+                return Err(error);
+            }
+        };
     rustix::io::ioctl_fionbio(&kernel.device, true).map_err(MountError::Handshake)?;
     Ok((kernel, Abilities { hears_syncs, ..offered }))
 }

@@ -9,11 +9,17 @@ pub fn report(abilities: Abilities) {
         (
             abilities.hears_syncs,
             "without a loop device this mount cannot hear of sync and syncfs, so every write waits \
-             until it is durable, and only msync and fsync cover stores into mappings; mount as \
-             root, outside a user namespace and with loop devices, to make writes fast",
+             until it is durable; mount as root, outside a user namespace and with loop devices, to \
+             make writes fast",
         ),
         (
-            abilities.maps_direct_files,
+            !abilities.refuses_stores,
+            "syncfs could not save the stores into a mapping, so a file that is open for writing \
+             cannot be mapped shared, as SQLite's WAL mode needs; give this mount a loop device, \
+             or -o loose_mappings if its programs rely only on msync and fsync",
+        ),
+        (
+            abilities.maps_direct_files || abilities.refuses_stores,
             "this kernel cannot map a file that bypasses its page cache, so files that are open \
              for reading and writing go through that cache, which is slower when they are shared, \
              and a file that is open for appending cannot be mapped shared",

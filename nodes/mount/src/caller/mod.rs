@@ -5,6 +5,7 @@
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
 mod descriptor;
+mod memory;
 mod powers;
 mod signals;
 pub mod stacks;
@@ -20,6 +21,7 @@ use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
 pub use self::descriptor::Descriptor;
+pub use self::memory::{store_what_is_read, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 use crate::threads::Pool;

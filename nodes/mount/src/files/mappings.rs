@@ -102,6 +102,13 @@ impl Mappings {
         nodes
     }
 
+    /// The files of which a page may have been in a mapping that can be stored into.
+    pub fn ever_mapped(&self) -> Vec<NodeId> {
+        let mut nodes = self.originals.lock().nodes();
+        nodes.retain(|node| self.caches.pages(*node, |pages| pages.was_ever_filled()));
+        nodes
+    }
+
     pub async fn begin_fetch(&self, node: NodeId, bytes: Range<u64>, thread: u32) -> Fetch {
         let began = self.originals.lock().begin_fetch(node, bytes.clone(), thread);
         self.until_there_is_room(node, &bytes).await;

@@ -7,7 +7,7 @@
 //! | `cover` | the files whose writers on other mounts may overlook this one |
 //! | `twins` | the other nodes of a file that was open through an expiry |
 //! | `kept` | the files of which another mount keeps writes |
-//! | `publish` | the stores that must be in a file before it gets another name |
+//! | `publish` | the stores that must be in a file before it is synced or gets another name |
 //! | `open_file` | one handle |
 //! | `mappings` | the originals of pages, and the order of writes and write-backs |
 //! | `revocations` | the drops of pages that may have been stored into |
@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
-use baton_fuse::{Caller, HandleId, NodeId, Opened, Operation, WriteSource};
+use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, WriteSource};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
@@ -58,6 +58,8 @@ pub struct Files {
     sync_close: bool,
     /// The kernel can map a handle that bypasses the page cache.
     maps_direct_files: bool,
+    /// No handle that can write may be mapped shared.
+    refuses_stores: bool,
 }
 
 impl Files {
@@ -66,7 +68,7 @@ impl Files {
         caches: Arc<Caches>,
         attrs: Attrs,
         sync_close: bool,
-        maps_direct_files: bool,
+        abilities: Abilities,
         mapped_bytes: u64,
     ) -> Files {
         Files {
@@ -78,7 +80,8 @@ impl Files {
             handles: Handles::new(),
             kept_elsewhere: KeptElsewhere::default(),
             sync_close,
-            maps_direct_files,
+            maps_direct_files: abilities.maps_direct_files,
+            refuses_stores: abilities.refuses_stores,
         }
     }
 
@@ -136,6 +139,7 @@ impl Files {
     /// And so do readers beside a writer that could map it, whose fetches would need the right to buffer.
     /// Without an inode probe everybody does, since we could not tell the kernel of a truncate.
     /// Before Linux 6.6 that rules out shared mappings, which most readable files must allow.
+    /// A mount that refuses stores uses just that, on any kernel.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile::new(file, node, flags);
         open.reports_close |= self.caches.pages(node, |pages| pages.was_locked());
@@ -145,9 +149,11 @@ impl Files {
                 || self.caches.inode_probe().is_none()
                 || self.caches.ledger().is_contended(node, now())
         } else {
-            !open.uses_pages() || (open.is_writable() && flags & libc::O_APPEND != 0)
+            !open.uses_pages()
+                || open.is_writable() && (flags & libc::O_APPEND != 0 || self.refuses_stores)
         };
-        open.mappable = open.may_be_stored_into().then(|| self.mappings.open(node));
+        let may_be_stored_into = open.may_be_stored_into() && !self.refuses_stores;
+        open.mappable = may_be_stored_into.then(|| self.mappings.open(node));
         open
     }
 

@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_fuse::{Errno, NodeId};
+use baton_fuse::{ALL_PAGES, Caller, Errno, NodeId};
 use baton_protocol::{Entry, Id};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
-use super::Files;
+use super::{Files, OpenFile};
+use crate::caller;
 use crate::convert::{Failure, Result};
 
 /// How long the rename of a directory waits for the mapped files that may be elsewhere.
@@ -27,10 +28,34 @@ impl Files {
         self.mappings.with_stores()
     }
 
+    /// The kernel has written back the pages that the call names. After a write with `O_SYNC`, and for
+    /// `msync`, those need not be all.
+    pub async fn fsync(&self, open: &OpenFile, caller: Caller) -> Result<()> {
+        let (node, size) = (open.node, self.caches.size(open.node, |size| size.newest()));
+        if self.has_stores(node) && !caller::syncs_all_of(caller.thread, node.ino().0, size).await {
+            return self.sync_with_stores(open).await;
+        }
+        self.collect_stores_of_twins(node).await?;
+        Ok(open.file.sync().await?)
+    }
+
+    /// As `fsync`, for a caller that has the file's lock.
+    pub(super) async fn sync_with_stores(&self, open: &OpenFile) -> Result<()> {
+        if self.has_stores(open.node) {
+            self.revocations.drop_around_fetches(open.node, ALL_PAGES).await;
+        }
+        self.collect_stores_of_twins(open.node).await?;
+        Ok(open.file.sync().await?)
+    }
+
+    fn has_stores(&self, node: NodeId) -> bool {
+        self.may_be_stored_into(node) && self.caches.may_have_stores(node)
+    }
+
     /// For a call that must come after the file's stores, although the kernel does not see to that.
     /// Its caller has the file's lock, or has waited for the write-backs that were held back.
     pub(super) async fn follow_stores(&self, node: NodeId) {
-        if self.may_be_stored_into(node) && self.caches.may_have_stores(node) {
+        if self.has_stores(node) {
             self.caches.drop_pages(node, None).await;
             self.caches.until_written_back(node).await;
         }

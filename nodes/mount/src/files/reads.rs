@@ -128,12 +128,27 @@ impl Files {
     }
 
     /// Reads past the page cache. Before Linux 6.6 the kernel does not write the mappings back first.
-    pub async fn read(&self, open: &OpenFile, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+    ///
+    /// The kernel has pinned the caller's buffer. If that is a mapping of one of our files, its pages
+    /// may be dropped before they are filled. So we store the bytes there too, as the caller could.
+    pub async fn read(
+        &self,
+        open: &OpenFile,
+        offset: u64,
+        len: usize,
+        caller: Caller,
+    ) -> Result<Vec<Bytes>> {
         if open.is_direct && !self.maps_direct_files {
             self.follow_stores(open.node).await;
         }
         let pieces = open.file.read_pieces(offset, len).await?;
         self.prepare_for_next_read(open).await?;
+        let mapped = self.mappings.ever_mapped();
+        if !mapped.is_empty() {
+            let (from, mapped) = ((open.node.ino().0, offset), mapped.iter().map(|it| it.ino().0));
+            let stored = caller::store_what_is_read(caller.thread, from, &pieces, mapped.collect());
+            stored.await.map_err(|_| Errno::IO)?;
+        }
         Ok(pieces)
     }
 

@@ -30,7 +30,7 @@ impl Files {
     }
 
     /// For `fsync`, before which the kernel writes back the mappings of `node` alone.
-    pub async fn collect_stores_of_twins(&self, node: NodeId) -> Result<()> {
+    pub(super) async fn collect_stores_of_twins(&self, node: NodeId) -> Result<()> {
         let twins = self.caches.ledger().twins_of(node);
         for twin in twins.into_iter().filter(|twin| self.mappings.may_be_stored_into(*twin)) {
             // The kernel makes no `fsync` again.

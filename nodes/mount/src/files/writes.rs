@@ -92,7 +92,7 @@ impl Files {
         drop(changing);
         // The kernel follows up with an `fsync` only if the handle uses its pages.
         match (piece.flags & libc::O_DSYNC != 0, transfer) {
-            (true, _) if open.is_direct => Ok(open.file.sync().await?),
+            (true, _) if open.is_direct => self.sync_with_stores(open).await,
             (true, _) => Ok(()),
             (false, Some(it)) => it.wait_for_others(open.file.announce_if_written_through()).await,
             (false, None) => Ok(open.file.announce_if_written_through().await?),
@@ -241,7 +241,7 @@ impl Files {
         };
         self.mappings.bypass(to.node, write).await?;
         if to.is_synchronous() {
-            to.file.sync().await?;
+            self.sync_with_stores(to).await?;
         }
         to.file.announce_if_written_through().await?;
         Ok(len)

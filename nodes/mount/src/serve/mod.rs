@@ -88,7 +88,7 @@ impl FileSystem {
             caches.clone(),
             attrs.clone(),
             sync_close,
-            session.abilities().maps_direct_files,
+            session.abilities(),
             options.mapped_bytes,
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
@@ -364,7 +364,7 @@ impl FileSystem {
                 let open = files.get(handle)?;
                 Ok(Answer::Pieces(match fills_pages {
                     true => files.fetch(&open, offset, size as usize, caller).await?,
-                    false => files.read(&open, offset, size as usize).await?,
+                    false => files.read(&open, offset, size as usize, caller).await?,
                 }))
             }
             Write { handle, offset, data, source: WriteSource::Mapping, .. } => {
@@ -399,11 +399,7 @@ impl FileSystem {
                     }
                 })
             }
-            Fsync { handle } => {
-                let open = files.get(handle)?;
-                files.collect_stores_of_twins(open.node).await?;
-                done(open.file.sync().await)
-            }
+            Fsync { handle } => done(files.fsync(&*files.get(handle)?, caller).await),
             Flush { handle, lock_owner } => {
                 let open = files.get(handle)?;
                 let written = files.close(&open).await;

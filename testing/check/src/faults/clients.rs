@@ -83,6 +83,7 @@ impl Cluster<'_> {
         }
         let option = Some(self.flavour(seat)).filter(|&flavour| flavour != "plain");
         command.args(["--name", client]).args(option.map(|option| format!("--{option}")));
+        command.args((option == Some("no-loop")).then_some("--loose-mappings"));
         if self.has_fast_names(seat) {
             command.args(["--buffer-names", "--long-names"]);
         }

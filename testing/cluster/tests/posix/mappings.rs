@@ -273,11 +273,12 @@ fn a_store_into_a_page_that_a_write_has_filled_undoes_no_later_write() {
     assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
 }
 
-/// A lease is so long here that any wait for one would show.
+/// A lease is so long here that any wait for one would show. Before Linux 6.16, each write from the
+/// other's mapping can hold up a take-back for two seconds.
 #[test]
 fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on() {
     const PAGES: usize = 8;
-    let lease = Duration::from_secs(60);
+    let lease = Duration::from_secs(240);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
     farm.cluster.baton(&["balancer", "off"]);
     let files = shared(&farm, (PAGES + 2) * PAGE);
@@ -298,7 +299,7 @@ fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on(
 
 #[test]
 fn the_stores_into_one_page_are_seen_together() {
-    let farm = Farm::with_mount_options("no_loop");
+    let farm = Farm::with_mount_options("no_loop,loose_mappings");
     let [ours, theirs] = shared(&farm, 2 * PAGE);
     let mapping = Mapping::of(&ours, PAGE);
     for round in 1..=size(30) as u8 {

@@ -91,6 +91,10 @@ pub struct Args {
     /// Use no loop device. sync(2) then cannot reach the mount, so every write waits until durable
     #[arg(long)]
     no_loop: bool,
+    /// Without a loop device, still let files be mapped for writing. Only msync and fsync then save
+    /// their stores: sync and syncfs succeed without them
+    #[arg(long)]
+    loose_mappings: bool,
     /// Return once the mount works, and serve it in the background
     #[arg(long)]
     background: bool,
@@ -212,6 +216,7 @@ impl Args {
                 dev: self.dev,
                 no_exec: self.noexec,
                 plain: self.no_loop,
+                loose_mappings: self.loose_mappings,
                 ..Default::default()
             },
             client: baton_client::Options {

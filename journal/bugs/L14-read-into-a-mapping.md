@@ -1,0 +1,24 @@
+# L14. A `read` into a shared mapping lost bytes
+
+This is fixed for the calls whose buffers the mount can find, and open for the others.
+
+## How it showed
+A `read` through a descriptor that can write filled a shared mapping, while another process mapped the same file. `msync` succeeded, and the file lacked some of the bytes.
+
+## Cause
+Such a read bypasses the page cache, so Linux pins its buffer and fills it when the mount answers. A page that is dropped in between is filled after it has left its file.
+
+## Fix
+While any file may have been mapped for writing, the mount looks the buffer of such a read up in `/proc`. Where it lies in a shared mapping of one of those files, the mount first stores the same
+bytes there through `/proc/PID/mem`. That is an ordinary store, which faults a dropped page in again and is written back if it is dropped later.
+
+## What is left
+Nothing says where the buffer of io_uring or libaio is, nor that of a caller which the mount cannot see. And a mount hears nothing of a read on another file system.
+It cannot fail just those reads either, since [it is not told of pins, or of the kernel's own drops](../stores-in-order.md#a-read-into-a-mapping).
+
+## Cost
+While a file is mapped for writing, each read that bypasses the page cache reads its caller's `syscall` and `maps`. On a busy machine, a cached `pread` of a page then took 461 µs instead of 17 µs,
+and 300 commits in SQLite's WAL mode took 1.2 s instead of 0.65 s, with the cost of L1 included.
+
+## Tests
+The cases `read_into_a_mapping_is_lost_after_msync` and `every_call_that_reads_into_a_mapping`. The case `read_by_io_uring_into_a_mapping` is expected to fail.

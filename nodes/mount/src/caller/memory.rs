@@ -1,0 +1,127 @@
+//! The parts of a caller's memory that are shared mappings of files.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+
+use super::{SystemCall, system_call};
+use crate::threads::Pool;
+
+/// One line of `/proc/PID/maps`, of a shared mapping.
+struct Mapping {
+    addresses: Range<u64>,
+    is_writable: bool,
+    offset: u64,
+    ino: u64,
+}
+
+fn shared_mappings(thread: u32) -> io::Result<Vec<Mapping>> {
+    let parse = |line: &str| {
+        let hex = |word| u64::from_str_radix(word, 16).ok();
+        let mut words = line.split(' ');
+        let (start, end) = words.next()?.split_once('-')?;
+        let access = words.next().filter(|it| it.ends_with('s'))?;
+        Some(Mapping {
+            addresses: hex(start)?..hex(end)?,
+            is_writable: access.contains('w'),
+            offset: hex(words.next()?)?,
+            ino: words.nth(1)?.parse().ok()?,
+        })
+    };
+    let maps = fs::read(format!("/proc/{thread}/maps"))?;
+    Ok(String::from_utf8_lossy(&maps).lines().filter_map(parse).collect())
+}
+
+/// Whether the thread is known to be in a call that has written back all pages of this file.
+pub async fn syncs_all_of(thread: u32, ino: u64, size: u64) -> bool {
+    match system_call(thread).await {
+        Some(SystemCall { number: libc::SYS_fsync | libc::SYS_fdatasync, .. }) => true,
+        Some(SystemCall { number: libc::SYS_msync, arguments: [start, len, ..] }) => {
+            let mappings = Pool::Callers.run(move || shared_mappings(thread)).await;
+            mappings.into_iter().flatten().flatten().any(
+                |Mapping { addresses, offset, ino: of, .. }| {
+                    let end = addresses.start.saturating_add(size);
+                    (of, offset) == (ino, 0)
+                        && (start <= addresses.start && end <= addresses.end)
+                        && end <= start.saturating_add(len)
+                },
+            )
+        }
+        _ => false,
+    }
+}
+
+/// The thread is about to get `pieces`, which were read at `offset` of the file `ino`. This stores
+/// them into those parts of its buffers that are shared mappings of the files `mapped`.
+pub async fn store_what_is_read(
+    thread: u32,
+    (ino, offset): (u64, u64),
+    pieces: &[Bytes],
+    mapped: Vec<u64>,
+) -> io::Result<()> {
+    const READS: [i64; 5] =
+        [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+    // Opened first, so that it is never the memory of a program that the process has executed since we looked.
+    let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"));
+    let Some(call) = system_call(thread).await.filter(|it| READS.contains(&it.number)) else {
+        return Ok(());
+    };
+    let pieces = pieces.to_vec();
+    let store = move || {
+        let mut mappings = shared_mappings(thread)?;
+        mappings.retain(|it| it.is_writable && mapped.contains(&it.ino));
+        if mappings.is_empty() {
+            return Ok(());
+        }
+        let memory = memory?;
+        let Some(mut at) = start_of_read(thread, call, ino) else { return Ok(()) };
+        let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        let mut data = None;
+        for [address, len] in buffers_of_read(&memory, call)? {
+            // This buffer is for the file's bytes from `at` on, and the answer is for some of them.
+            let (from, to) = (at.max(offset), at.saturating_add(len).min(end));
+            for mapping in mappings.iter().filter(|_| from < to) {
+                let first = (address + (from - at)).max(mapping.addresses.start);
+                let last = (address + (to - at)).min(mapping.addresses.end);
+                if first < last {
+                    let data = data.get_or_insert_with(|| pieces.concat());
+                    let within = (at + (first - address) - offset) as usize;
+                    memory.write_all_at(&data[within..][..(last - first) as usize], first)?;
+                }
+            }
+            at = at.saturating_add(len);
+        }
+        Ok(())
+    };
+    Pool::Callers.run(store).await?
+}
+
+/// Where in the file the call began, if it is one on that file. A descriptor's offset moves only
+/// when the call ends.
+fn start_of_read(thread: u32, call: SystemCall, ino: u64) -> Option<u64> {
+    let [descriptor, _, _, offset, ..] = call.arguments;
+    let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", descriptor as i32)).ok()?;
+    let field = |name| info.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    match call.number {
+        _ if field("ino:") != Some(ino) => None,
+        libc::SYS_read | libc::SYS_readv => field("pos:"),
+        libc::SYS_preadv2 if offset == u64::MAX => field("pos:"),
+        _ => Some(offset),
+    }
+}
+
+/// The address and the length of each.
+fn buffers_of_read(memory: &File, call: SystemCall) -> io::Result<Vec<[u64; 2]>> {
+    let [_, address, count, ..] = call.arguments;
+    if matches!(call.number, libc::SYS_read | libc::SYS_pread64) {
+        return Ok(vec![[address, count]]);
+    }
+    let mut vector =
+        vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
+    memory.read_exact_at(&mut vector, address)?;
+    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
+    Ok(words.as_chunks().0.to_vec())
+}
