@@ -24,10 +24,10 @@ mod timing;
 mod trouble;
 mod unstored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use crate::history::{Call, History, Op, Reply, SECOND, Time};
+use crate::history::{Call, File, History, Op, Reply, SECOND, Through, Time};
 use crate::load::CROWD;
 use crate::promise::Promise;
 use creates::Buffering;
@@ -89,6 +89,8 @@ struct Case<'h> {
     trouble: Trouble<'h>,
     fates: Fates<'h>,
     buffering: Buffering,
+    /// For each file, the clients that opened it for writing, each with when it first began to.
+    writers: HashMap<File, BTreeMap<u32, Time>>,
 }
 
 impl<'h> Case<'h> {
@@ -108,6 +110,17 @@ impl<'h> Case<'h> {
             }
             _ => false,
         }
+    }
+
+    /// The file, if this is a read that may fetch a page which could be stored into. Such a page
+    /// is lent only under the right to buffer, so the read may wait and be refused as a write is.
+    fn borrowed_by(&self, read: &Op) -> Option<File> {
+        let (Call::Read(file, _) | Call::Tail(file, _) | Call::Peek(file, _)) = read.call else {
+            return None;
+        };
+        let opened = *self.writers.get(&file)?.get(&read.client())?;
+        let mount = self.history.clients[&read.client()].through == Through::Mount;
+        (mount && opened < read.end).then_some(file)
     }
 
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
@@ -134,7 +147,13 @@ pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
     let (fates, buffering) = (Fates::new(history, &trouble), Buffering::new(history));
-    let case = Case { history, fates, buffering, trouble };
+    let mut writers = HashMap::<File, BTreeMap<u32, Time>>::new();
+    for op in &history.ops {
+        if let Call::Open(file) = op.call {
+            writers.entry(file).or_default().entry(op.client()).or_insert(op.begin);
+        }
+    }
+    let case = Case { history, fates, buffering, trouble, writers };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::footprint::Footprint;
 use super::queues::{Queues, Span, steps_of};
 use super::{Case, Verdict};
-use crate::history::{Call, Effect, Fault, File, NEVER, Op, SECOND, Time};
+use crate::history::{Call, Effect, Fault, NEVER, Op, SECOND, Time};
 use crate::promise::Promise;
 
 /// The longest calls of clients that a kind of fault did not itself strike, when it came alone.
@@ -30,14 +30,6 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         cost.alone +=
             u32::from(trouble.during(fault.begin, fault.end).all(|other| other.kind == fault.kind));
     }
-    let mut writers = HashMap::<File, Vec<u32>>::new();
-    for op in &case.history.ops {
-        if let Call::Open(file) = op.call
-            && !writers.entry(file).or_default().contains(&op.client())
-        {
-            writers.entry(file).or_default().push(op.client());
-        }
-    }
     let killed: HashMap<u32, Time> =
         case.history.clients.keys().map(|&c| (c, trouble.killed_at(c))).collect();
     let (last_moment, queues) = (case.history.last_moment(), Queues::new(case.history));
@@ -56,13 +48,13 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
         // Too short to have waited for anybody's lease, and too many to ask about.
         let silent = took > SECOND / 2 && {
             let clients = case.history.clients.values();
-            let rivals = match (&op.call, op.call.writes()) {
+            let rivals = match (&op.call, op.call.writes().or(case.borrowed_by(op))) {
                 (Call::SyncAll, _) => clients.map(|client| client.number).collect(),
                 (Call::Plant(_) | Call::Settle(_) | Call::Raze(_), _) => {
                     clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
                 }
                 (&Call::Misfire(file), _) | (_, Some(file)) => {
-                    writers.get(&file).cloned().unwrap_or_default()
+                    case.writers.get(&file).into_iter().flat_map(|it| it.keys()).copied().collect()
                 }
                 _ => Vec::new(),
             };

@@ -204,3 +204,33 @@ fn only_a_page_fault_fails_without_saying_that_the_store_is_full() {
     fails(Write(CELLS, 0..1)).breaks(Promise::FullStore);
     fails(Peek(CELLS, 0)).breaks(Promise::FullStore);
 }
+
+#[test]
+fn a_read_waits_as_a_write_does_only_on_a_mount_that_has_opened_its_file_for_writing() {
+    let reads = |who, opens: bool, end, reply| {
+        let mut story = Story::new().and(BOB, 0, Open(CELLS), Done);
+        story.does(who, 0, Open(if opens { CELLS } else { LOG }));
+        story.long(who, 1100, end, Read(CELLS, 0), reply);
+        story
+    };
+    let waits = |who, opens, end| {
+        reads(who, opens, end, Reply::Absent).under(Effect::Killed(BOB), 1000, 1000)
+    };
+    waits(ANN, true, 21_000).is_lawful();
+    waits(ANN, true, 26_000).breaks(Promise::NoHang);
+    waits(ANN, false, 21_000).breaks(Promise::NoHang);
+    waits(CAT, true, 21_000).breaks(Promise::NoHang);
+    reads(ANN, true, 21_000, Reply::Absent).breaks(Promise::NoHang);
+}
+
+#[test]
+fn a_refused_log_fails_the_read_of_a_quiet_file_only_on_a_mount_that_has_opened_it_for_writing() {
+    let fails = |who, effect| {
+        let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(CAT, 0, Open(CELLS), Done);
+        story.and(who, 11_000, Read(CELLS, 0), Failed(libc::ENOSPC)).under(effect, 10_000, 20_000)
+    };
+    fails(ANN, Effect::StoreFull).is_lawful();
+    fails(ANN, Effect::ReserveOnly).breaks(Promise::FullStore);
+    fails(BOB, Effect::StoreFull).breaks(Promise::FullStore);
+    fails(CAT, Effect::StoreFull).breaks(Promise::FullStore);
+}
