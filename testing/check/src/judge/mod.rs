@@ -103,13 +103,8 @@ impl<'h> Case<'h> {
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.
     fn is_unreachable(&self, read: &Op) -> bool {
         let mut faults = self.trouble.during(read.begin, read.end);
-        match read.call {
-            Call::Peek(..) => faults.any(|fault| self.trouble.freezes(fault, read.client())),
-            _ if self.history.is_unasked(read) => {
-                faults.any(|fault| self.trouble.silences(fault, read.client()))
-            }
-            _ => false,
-        }
+        (matches!(read.call, Call::Peek(..)) || self.history.is_unasked(read))
+            && faults.any(|fault| self.trouble.freezes(fault, read.client()))
     }
 
     /// The file, if this is a read that may fetch a page which could be stored into. Such a page

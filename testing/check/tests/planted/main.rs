@@ -633,6 +633,7 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
         let synced = splices(&story.and(ANN, 110, SyncAll, Done), 120);
         synced.breaks(Promise::Fresh);
         synced.under(Effect::Takeover, 0, 900).breaks(Promise::Fresh);
+        synced.under(Effect::CutOff(BOB), 0, 900).breaks(Promise::Fresh);
         synced.under(Effect::Silent(BOB), 0, 900).is_lawful();
     }
 }
