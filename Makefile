@@ -9,7 +9,7 @@ DIR ?= run
 run: ## Build, and start three servers and two mounts under ./run
 	scripts/setup run
 	$(MAKE) build
-	$(BATON) up $(DIR)
+	$(BATON) up $(DIR) --tls
 
 stop: ## Stop that cluster, and keep its data
 	$(BATON) down $(DIR)

@@ -12,17 +12,20 @@ use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
 use futures::future::join_all;
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::News;
+use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
-use crate::memory::STRANGERS;
+use crate::memory::{STRANGERS, Seats};
 use crate::{Node, Roster, settlement};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
 const EVICTION: Duration = Duration::from_millis(1500);
+/// That is fewer than the seats that strangers may have, so the last address still finds one.
+const RELAYS_PER_GREETING: usize = 4;
 const CLIENT_NAME_MAX: usize = 255;
 const REPORT_MAX: usize = 16 << 10;
 
@@ -40,14 +43,35 @@ pub async fn greet_callers<F: Future<Output = Result<(), Error>> + Send>(
     places: usize,
     admit: impl Fn(Arrival, OwnedSemaphorePermit) -> F + Clone + Send + Sync + 'static,
 ) {
-    let greetings = Arc::new(Semaphore::new(places));
-    while let Ok(place) = greetings.clone().acquire_owned().await {
+    if !gate.wants_credentials() && listener.local_addr().is_ok_and(|it| it.ip().is_loopback()) {
+        tracing::warn!("TLS is off: every user of this machine can do anything");
+    }
+    // Whoever asks for a relay shows no credential, so addresses share those as credentials do seats.
+    let (greetings, relays) = (Greetings::new(places), Seats::new(RELAYS_PER_GREETING * places));
+    loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let (admit, gate) = (admit.clone(), gate.clone());
+                let (admit, gate, relays) = (admit.clone(), gate.clone(), relays.clone());
+                let (place, greeting, gives_way) = greetings.enter(source_of(from)).await;
                 tokio::spawn(async move {
+                    let judge = async move {
+                        stream.peek(&mut [0]).await?;
+                        greeting.has_spoken();
+                        let arrival = gate.accept(stream).await?;
+                        if let Arrival::Caller { .. } = arrival {
+                            greeting.has_got_in();
+                        }
+                        Ok::<_, Error>(arrival)
+                    };
                     let greet = async {
-                        admit(timeout(GREETING, gate.accept(stream)).await??, place).await
+                        let arrival = tokio::select! {
+                            biased;
+                            arrival = timeout(GREETING, judge) => arrival??,
+                            _ = gives_way => return Err(Error::Closed),
+                        };
+                        let is_relay = matches!(arrival, Arrival::Relay(_));
+                        let _relay = is_relay.then(|| relays.take(source_of(from))).transpose()?;
+                        admit(arrival, place).await
                     };
                     match greet.await {
                         Ok(()) | Err(Error::Io(_) | Error::Closed) => {}

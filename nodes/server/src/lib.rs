@@ -14,6 +14,7 @@ pub mod credentials;
 mod failover;
 mod gateway;
 mod gossip;
+mod greetings;
 mod guard;
 mod history;
 mod host;

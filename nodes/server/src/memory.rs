@@ -21,7 +21,7 @@ const SHARED_BYTES_MIN: u64 = 128 << 20;
 const CONNECTION_BYTES: u64 = 160 << 10;
 /// A server is sized to run its own shard, and to stand in for one other server.
 const SHARDS_EXPECTED: usize = 2;
-/// Connections that have yet to say what they want. More wait in the kernel's queue.
+/// Connections that have yet to say what they want.
 const GREETINGS_MAX: usize = 4096;
 /// Whoever asks for a relay shows no credential, so all of them share this one.
 pub const STRANGERS: u64 = u64::MAX;
@@ -64,7 +64,7 @@ impl Memory {
     }
 
     pub(crate) fn seats(&self) -> Seats {
-        Seats { limit: self.connections - self.greetings(), taken: Arc::default() }
+        Seats::new(self.connections - self.greetings())
     }
 }
 
@@ -94,6 +94,10 @@ pub struct Seat {
 }
 
 impl Seats {
+    pub fn new(limit: usize) -> Seats {
+        Seats { limit, taken: Arc::default() }
+    }
+
     pub fn take(&self, credential: u64) -> Result<Seat, Error> {
         self.take_some(credential, 1)
     }

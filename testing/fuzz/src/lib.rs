@@ -6,6 +6,7 @@
 mod mutation;
 mod rig;
 mod story;
+mod theft;
 
 use baton_net::greeting::{Hello, Purpose, Welcome};
 use baton_net::{Cluster, admin};
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 pub use crate::mutation::mutate;
 use crate::rig::{LEASES, Rig, SESSIONS};
 use crate::story::{STORY, create};
+pub use crate::theft::theft;
 
 pub struct Target {
     pub name: &'static str,

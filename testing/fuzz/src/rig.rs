@@ -27,6 +27,7 @@ pub struct Rig {
     now: Now,
     /// For each session.
     seqs: [Seq; 2],
+    other_links: BTreeMap<SessionId, LinkId>,
     answers: Vec<(LinkId, ToClient)>,
     /// Every message that a shard has sent, encoded.
     pub sent: Vec<Vec<u8>>,
@@ -74,10 +75,44 @@ impl Rig {
             inputs.push_back((shard, Input::Client { link, message }));
         }
         let (now, seqs) = (Now::default(), [Seq(life * 1000); 2]);
-        let mut rig =
-            Rig { objects, shards, inputs, now, seqs, answers: Vec::new(), sent: Vec::new() };
+        let mut rig = Rig {
+            objects,
+            shards,
+            inputs,
+            now,
+            seqs,
+            other_links: BTreeMap::new(),
+            answers: Vec::new(),
+            sent: Vec::new(),
+        };
         rig.wait(LEASES.read + STRIDE);
         rig
+    }
+
+    /// Makes new links to both shards for one more session, in place of any that it had.
+    pub fn link(&mut self, session: SessionId, rights: Rights) {
+        let last = self.other_links.values().map(|link| link.0).max().unwrap_or(100);
+        let link = LinkId(last + 1);
+        self.other_links.insert(session, link);
+        for shard in 0..2 {
+            let (name, rights) = (String::new(), rights.clone());
+            self.inputs.push_back((shard, Input::Linked { link, session, name, rights }));
+        }
+        self.tell_as(session, &ToShard::Deadline(Deadline::UNLIMITED));
+    }
+
+    /// Returns the replies that have come for that session.
+    pub fn tell_as(&mut self, session: SessionId, message: &ToShard) -> Vec<Reply> {
+        let link = self.other_links[&session];
+        let inputs = (0..2).map(|shard| (shard, Input::Client { link, message: message.clone() }));
+        self.inputs.extend(inputs);
+        self.settle();
+        let reply = |(_, it)| if let ToClient::Reply(reply) = it { Some(reply) } else { None };
+        self.answers.extract_if(.., |(on, _)| *on == link).filter_map(reply).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        self.shards.iter().flatten().for_each(Shard::check_invariants);
     }
 
     pub fn is_whole(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 use std::path::Path;
 
-use baton_fuzz::{TARGETS, Target, mutate};
+use baton_fuzz::{TARGETS, Target, mutate, theft};
 use fastrand::Rng;
 
 fn attack(name: &str, rounds: usize) {
@@ -30,6 +30,13 @@ fn no_bytes_on_a_socket_break_a_decoder() {
 #[test]
 fn nothing_that_a_client_says_stops_a_shard() {
     attack("requests", 6_000);
+}
+
+#[test]
+fn no_thief_changes_what_is_roots_or_leaves_the_tree_unsound() {
+    let seeds = std::env::var("THEFTS").map_or(500, |it| it.parse().unwrap());
+    let fatal = Vec::from_iter((0..seeds).filter(|seed| catch_unwind(|| theft(*seed)).is_err()));
+    assert!(fatal.is_empty(), "these seeds failed: {fatal:?}");
 }
 
 #[test]

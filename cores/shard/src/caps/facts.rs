@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::codec::encode;
+use baton_protocol::codec::{encode, encoded_len};
 use baton_protocol::message::{Cap, Fact, Listing};
 use baton_protocol::{Entry, Id, Inode, Layout, Name, NameHash, Region, SessionId, Tick};
 use bytes::Bytes;
@@ -234,7 +234,7 @@ impl<'a> Facts<'a> {
         }
         for inode in inodes {
             let (id, own) = (dir.file(inode.ino), self.view.own);
-            let xattrs = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
+            let xattrs = inode.xattrs.iter().map(encoded_len);
             let weight = (xattrs.sum::<usize>() + inode.target.len()) as u64;
             if inode.nlink == 0
                 || weight > budget

@@ -264,3 +264,18 @@ fn the_records_of_parts_count_against_their_credential_at_a_shard_that_it_has_no
     assert!((70..=80).contains(&linked), "{linked}");
     assert!(is_linked(HONEST, 300));
 }
+
+#[test]
+fn attributes_without_names_cannot_swell_a_listing() {
+    let mut stage = Stage::new();
+    let xattrs = vec![Default::default(); NEW_XATTRS_MAX];
+    for number in 0..2000 {
+        let new = NewInode { xattrs: xattrs.clone(), ..NewInode::default() };
+        let name = name(&number.to_string());
+        stage.call_once(A, Op::Create { dir: Id::ROOT, name, new, write: false }).outcome.unwrap();
+    }
+    stage.pass(2 * LEASES.read);
+    let reply = stage.call_once(A, Op::ReadDir { dir: Id::ROOT, after: NameHash(0) });
+    assert_eq!(reply.outcome, Ok(Outcome::Listed));
+    assert!(codec::encoded_len(&reply) < 2 * message::Listing::DATA_MAX as usize);
+}

@@ -63,6 +63,10 @@ impl Gate {
         });
     }
 
+    pub fn wants_credentials(&self) -> bool {
+        self.credential_required
+    }
+
     /// The credentials whose connections carry nothing, and never will again.
     pub fn revoked(&self) -> BTreeSet<u64> {
         self.known.lock().revoked.clone()

@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -40,12 +41,22 @@ struct Usage {
     bytes: u64,
 }
 
+/// A new pipe belongs to whoever a new file would.
+fn own_user() -> io::Result<u32> {
+    Ok(File::from(OwnedFd::from(io::pipe()?.0)).metadata()?.uid())
+}
+
 impl Disk {
     pub fn open(dir: &Path, capacity: u64) -> io::Result<Disk> {
         let dir = dir.join("blocks");
         // File data is stored as it is, so it is for our own user only.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
         let claim = File::open(&dir)?;
+        let (found, user) = (claim.metadata()?, own_user()?);
+        if found.uid() != user || found.mode() & 0o077 != 0 {
+            let why = format!("{} must belong to this user, with mode 700", dir.display());
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+        }
         claim.try_lock().map_err(|_| {
             let why =
                 format!("another client keeps its cache in {}; choose another", dir.display());

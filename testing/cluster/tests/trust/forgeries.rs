@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use baton_known_bugs::expect_failure;
 use baton_net::greeting::Purpose;
 use baton_net::{Receiver, Sender};
 use baton_protocol::message::{Deadline, Fact, Reply, Request, ToClient, ToShard};
 use baton_protocol::{
-    AsyncCreate, Entry, Extent, Flush, Id, Ino, Kind, Name, NewInode, Op, Outcome, Release, Rename,
-    Seq, SessionId, ShardId, Timestamp, Token, Watermark,
+    AsyncCreate, AttrChange, Entry, Extent, Flush, Id, Ino, Kind, Name, NameHash, NewInode, Op,
+    Outcome, Release, Rename, Seq, SessionId, ShardId, Timestamp, Token, Watermark,
 };
 use baton_testing::{Clients, Cluster};
 
@@ -262,6 +263,41 @@ fn the_watermarks_that_a_reader_leaves_behind_cannot_strand_a_move() {
         let _ = (mover.kill(), mover.wait());
         assert_eq!(polite.run(polite.client().paths().read("/shot/frame")), "pixels");
     }
+}
+
+/// Root's directory of mode 700, with a file of mode 666 in it, and a link of a thief's to its shard.
+fn with_a_locked_directory(attempt: impl FnOnce(&mut Link, Id)) {
+    let cluster = guarded(1);
+    make_directory(&cluster, "film", 0o700);
+    let frame = cluster.mount(0).join("film/frame");
+    publish(&frame, b"pixels");
+    fs::set_permissions(frame, Permissions::from_mode(0o666)).unwrap();
+    let thief = Thief::with(&cluster, "root-squashed");
+    let mut link = Link::new(&thief, 0);
+    let film = link.look_up(Id::ROOT, "film").id;
+    attempt(&mut link, film);
+}
+
+#[test]
+fn a_thief_cannot_read_a_directory_that_its_users_may_not() {
+    expect_failure("K55", "the shard has listed it", || {
+        with_a_locked_directory(|link, dir| {
+            let listed = link.try_to(Op::ReadDir { dir, after: NameHash(0) }).unwrap().outcome;
+            assert!(listed.is_err(), "the shard has listed it");
+        });
+    });
+}
+
+#[test]
+fn a_thief_cannot_change_a_file_below_a_directory_that_its_users_may_not_search() {
+    expect_failure("K56", "the shard has truncated it", || {
+        with_a_locked_directory(|link, dir| {
+            let id = link.look_up(dir, "frame").id;
+            let change = AttrChange { size: Some(0), ..AttrChange::default() };
+            let changed = link.try_to(Op::SetAttr { id, change }).unwrap().outcome;
+            assert!(changed.is_err(), "the shard has truncated it");
+        });
+    });
 }
 
 /// A cluster whose servers have little memory, and a lawful rename between two shards' directories
