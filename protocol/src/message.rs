@@ -31,7 +31,8 @@
 //!    included, from the reply to any other request first sent before the change is answered. The
 //!    answer may come from a new owner while the old owner's grant is still on its way.
 //! 7. Keep each request and resend it on a timer, with backoff, until it is answered. Never give a
-//!    change up, even if its caller has gone. Follow redirects, with backoff after the first few.
+//!    change up. If its caller has gone, send it again [withdrawn](Request::WITHDRAWN). Follow
+//!    redirects, with backoff after the first few.
 //! 8. Keep to the windows of [`flow`](crate::flow), and answer each [`ToClient::AckRequest`].
 //! 9. Send a [`Deadline`] ahead of every [guarded](Op::is_guarded) change, unless the link has
 //!    carried one that will still do. On `Error::Overdue`, keep the change and send it again.

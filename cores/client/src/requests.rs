@@ -52,6 +52,8 @@ pub(crate) struct Pending {
     pub withdrawn: Option<StoreRefusal>,
     /// Its caller has been given an error, and will not hear whether the change was made.
     pub is_abandoned: bool,
+    /// Its caller has gone, so it is withdrawn.
+    pub is_orphaned: bool,
     /// It has been sent ahead of its time, because a call has come to wait behind it.
     pub is_hurried: bool,
     /// The link that it went by, if there has been just one.
@@ -96,6 +98,9 @@ pub(crate) struct Requests {
     /// The requests that rest because the store refuses their shard, by target.
     stranded: BTreeSet<(Id, Seq)>,
     last: Seq,
+    /// The unanswered changes whose callers have gone, and the last deadline that any of them had.
+    orphans: BTreeSet<Seq>,
+    orphans_until: Tick,
     /// Some change has been taken as refused on a shard's word alone, without a stored record.
     has_voided: bool,
     read_lease: Duration,
@@ -112,6 +117,8 @@ impl Requests {
             permits: BTreeMap::new(),
             stranded: BTreeSet::new(),
             last: Seq(0),
+            orphans: BTreeSet::new(),
+            orphans_until: Tick(0),
             has_voided: false,
             read_lease,
         }
@@ -129,6 +136,7 @@ impl Requests {
             trusted: true,
             withdrawn: None,
             is_abandoned: false,
+            is_orphaned: false,
             is_hurried: false,
             only_link: None,
             lane: None,
@@ -222,7 +230,8 @@ impl Requests {
                 pending.only_link.take_if(|only| *only != link);
             }
             let age = (turn.now - *pending.first_sent.get_or_insert(turn.now)).as_secs() as u32;
-            let age = pending.withdrawn.map_or(age, |_| Request::WITHDRAWN);
+            let is_withdrawn = pending.withdrawn.is_some() || pending.is_orphaned;
+            let age = if is_withdrawn { Request::WITHDRAWN } else { age };
             let (handled, op) = (pending.handled.clone(), pending.op.clone());
             let handles = (op.target(), Handle(0))..=(op.target(), Handle(u64::MAX));
             let permit = self.permits.range(handles).next().map(|(_, permit)| *permit);
@@ -376,6 +385,28 @@ impl Requests {
         for shard in guarded.filter_map(|pending| pending.lane) {
             links.tell_deadline(turn, shard);
         }
+    }
+
+    /// Withdraws the guarded change with this purpose, if there is one, since its caller has gone.
+    pub fn orphan(&mut self, turn: &mut Turn, links: &mut Links, is_it: impl Fn(Purpose) -> bool) {
+        let mut all = self.pending.iter_mut();
+        if let Some((&seq, pending)) = all.find(|(_, it)| it.op.is_guarded() && is_it(it.purpose)) {
+            pending.is_orphaned = true;
+            self.orphans.retain(|seq| self.pending.contains_key(seq));
+            self.orphans.insert(seq);
+            self.orphans_until = turn.write_lease.told_until();
+            self.dispatch(turn, links, seq);
+        }
+    }
+
+    /// Whether a shard may still make a change whose caller has gone.
+    pub fn may_orphans_be_made(&self, turn: &mut Turn) -> bool {
+        let may = turn.now < self.orphans_until
+            && self.orphans.iter().any(|seq| self.pending.contains_key(seq));
+        if may {
+            turn.wake_by(turn.now + self.read_lease / 16);
+        }
+        may
     }
 
     /// Whether a shard may still make a change that was asked for before the client expired.

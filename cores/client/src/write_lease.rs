@@ -76,6 +76,11 @@ impl WriteLease {
         self.sure_until() <= now + self.length / 4
     }
 
+    /// Whether a claim that was last confirmed then would put the client in doubt.
+    pub fn would_be_in_doubt(&self, confirmed: Tick, now: Tick) -> bool {
+        confirmed + shorten_for_drift(self.length) <= now + self.length / 4
+    }
+
     /// For how long it has been possible that a shard has ended a claim.
     pub fn lapsed_for(&self, now: Tick) -> Option<Duration> {
         (self.sure_until() <= now).then(|| now - self.sure_until())
@@ -90,6 +95,10 @@ impl WriteLease {
     /// A shard has been given this deadline.
     pub fn told(&mut self, deadline: Tick) {
         self.told_until = self.told_until.max(deadline);
+    }
+
+    pub fn told_until(&self) -> Tick {
+        self.told_until
     }
 
     /// Until then a shard that has not heard of the expiry may make a change of an earlier generation.

@@ -19,8 +19,6 @@ pub struct Pages {
     truncates: u32,
     /// Notices under way, which may be waiting for one of those.
     notices: u32,
-    /// Somebody has asked this mount for an `fcntl` lock on the file.
-    was_locked: bool,
     /// No cached page is older than this. `None` if some may hold bytes of no version at all.
     version: Option<u64>,
     /// Counts the transfers that filled pages, and how many of them the last drop undid.
@@ -66,7 +64,6 @@ impl Pages {
             transfers: 0,
             truncates: 0,
             notices: 0,
-            was_locked: false,
             version: Some(inode.data_version),
             fills: 0,
             dropped_fills: 0,
@@ -141,14 +138,6 @@ impl Pages {
 
     pub fn has_notices(&self) -> bool {
         self.notices > 0
-    }
-
-    pub fn lock_requested(&mut self) {
-        self.was_locked = true;
-    }
-
-    pub fn was_locked(&self) -> bool {
-        self.was_locked
     }
 
     pub(crate) fn check_invariants(&self) {

@@ -167,3 +167,12 @@ pub(crate) fn raise_read_ahead(mountpoint: &Path) {
         tracing::debug!(%error, "read-ahead stays at the kernel's default");
     }
 }
+
+/// The node to which a link of `/proc` leads, if it is on that device. No request is sent.
+pub fn node_at(link: &Path, device: (u32, u32)) -> Result<Option<crate::NodeId>, Errno> {
+    use rustix::path::Arg;
+    if device_of(rustix::fs::CWD, link)? != device {
+        return Ok(None);
+    }
+    Ok(Some(crate::NodeId(link.into_with_c_str(crate::sys::node_of)?)))
+}

@@ -106,6 +106,12 @@ impl Kernel {
             || device[0].revents().contains(PollFlags::IN)
     }
 
+    /// Whether the connection has ended.
+    pub(crate) fn has_ended(&self) -> bool {
+        let mut device = [PollFd::new(&self.device, PollFlags::empty())];
+        poll(&mut device, Some(&Default::default())).is_ok_and(|ready| ready > 0)
+    }
+
     /// Waits for whoever has this regular file locked. A notice about a name in it takes the lock
     /// before the kernel sees that it is no directory.
     pub(crate) fn pass_through_lock(&self, file: NodeId) {
@@ -113,10 +119,10 @@ impl Kernel {
     }
 
     /// Puts a `NOTIFY_REPLY` at the end of the kernel's queue, by asking for no bytes of a regular
-    /// file. Fails with `ENOENT` if the kernel does not have that file.
-    pub(crate) fn ask_for_echo(&self, file: NodeId) -> Result<(), Errno> {
+    /// file. Fails with `ENOENT` if the kernel does not have that file. It has `number` for its id.
+    pub(crate) fn ask_for_echo(&self, file: NodeId, number: u64) -> Result<(), Errno> {
         const RETRIEVE: i32 = 5;
-        self.send(RETRIEVE, 0, &[&Record::new().zeros(8).u64(file.0).zeros(16).0])
+        self.send(RETRIEVE, 0, &[&Record::new().u64(number).u64(file.0).zeros(16).0])
     }
 
     /// The only notice that sets a size is one that stores bytes, and any byte of ours might land

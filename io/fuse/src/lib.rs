@@ -16,6 +16,7 @@ mod inode_probe;
 mod kernel;
 mod loop_device;
 mod own_file;
+mod queue;
 mod reply;
 mod request;
 mod sentinel;
@@ -26,11 +27,12 @@ mod wire;
 mod write_backs;
 
 pub use abilities::Abilities;
-pub use attach::{MountError, MountOptions, unmount};
+pub use attach::{MountError, MountOptions, node_at, unmount};
 pub use baton_kernel_cache::NodeId;
 pub use hidden_root::{ROOT_NAME, SideDoor};
 pub use inode_probe::{InodeProbe, Visited};
 pub use kernel::{ALL_PAGES, Kernel, Notice};
+pub use queue::Queue;
 pub use reply::{Attr, Entry, Listing, Opened, Reply, Space};
 pub use request::{
     Caller, Lock, LockKind, LockRequest, Operation, Request, SetAttr, SetTime, WriteSource,

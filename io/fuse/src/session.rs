@@ -15,8 +15,8 @@ use crate::request::{Header, OWN_FILE, opcode};
 use crate::sentinel::Sentinel;
 use crate::wire::Fields;
 use crate::{
-    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Reply, Request, SideDoor,
-    WriteBacks, abilities, hidden_root, watchdog,
+    Abilities, Caller, InodeProbe, Kernel, NodeId, Notice, Operation, Queue, Reply, Request,
+    SideDoor, WriteBacks, abilities, hidden_root, watchdog,
 };
 
 /// There is work for two after this many requests without a pause, or with a read this long.
@@ -36,6 +36,8 @@ pub struct Session {
     inode_probe: Option<InodeProbe>,
     /// For want of an inode probe, or when that fails.
     side_door: Option<SideDoor>,
+    queue: Arc<Queue>,
+    device: Option<(u32, u32)>,
     requests: AtomicU64,
     /// Held by the one thread that waits for the next request.
     watch: Mutex<()>,
@@ -75,6 +77,8 @@ impl Session {
         let write_backs = (sentinel.is_some() || !abilities.hears_syncs).then_some(write_backs);
         let (requests, watch) = Default::default();
         Ok(Session {
+            queue: Queue::new(kernel.clone()),
+            device: attach::device_of(rustix::fs::CWD, mountpoint).ok(),
             kernel,
             abilities,
             sentinel,
@@ -88,6 +92,24 @@ impl Session {
 
     pub fn kernel(&self) -> Kernel {
         self.kernel.clone()
+    }
+
+    pub fn queue(&self) -> Arc<Queue> {
+        self.queue.clone()
+    }
+
+    /// The number that `stat` gives for the mount's files.
+    pub fn device(&self) -> Option<(u32, u32)> {
+        self.device
+    }
+
+    /// Unmounts what is at this path, but only if that is this mount. It may have been detached, and
+    /// another may have taken its place.
+    pub fn unmount(&self, mountpoint: &Path) -> std::io::Result<()> {
+        let device = attach::device_of(rustix::fs::CWD, mountpoint).ok();
+        // Once the connection has ended, another mount may have got our number.
+        let is_ours = device.is_some() && device == self.device && !self.kernel.has_ended();
+        if is_ours { attach::unmount(mountpoint) } else { Ok(()) }
     }
 
     pub fn inode_probe(&self) -> Option<InodeProbe> {
@@ -134,11 +156,12 @@ impl Session {
                 );
                 continue;
             }
+            let handing = self.queue.begin_handing();
             let reading = self.write_backs.as_ref().map(|it| (it, it.begin_reading()));
             let len = match rustix::io::read(&self.kernel.device, &mut buffer) {
                 Ok(len) => len,
                 Err(Errno::AGAIN) => {
-                    drop(reading);
+                    drop((reading, handing));
                     watch.get_or_insert_with(|| self.watch.lock());
                     self.wait_for_work();
                     backlog = 0;
@@ -147,7 +170,8 @@ impl Session {
                 // `ENOENT`: the request was withdrawn while we read it.
                 Err(Errno::INTR | Errno::NOENT) => continue,
                 Err(Errno::NODEV) => {
-                    drop(reading);
+                    drop((reading, handing));
+                    self.queue.end();
                     self.write_backs.iter().for_each(|it| it.end());
                     sentinel.into_iter().for_each(Sentinel::stand_down);
                     return Ok(());
@@ -163,6 +187,8 @@ impl Session {
             let operation = Operation::decode(&header, &mut fields);
             if header.opcode == opcode::DESTROY {
                 self.kernel.note_unmount();
+            } else if header.opcode == opcode::NOTIFY_REPLY {
+                self.queue.hear_echo(header.id.0);
             }
             if let Some((write_backs, _reading)) = reading {
                 write_backs.note(&header, operation.as_ref().ok(), &mut reply);

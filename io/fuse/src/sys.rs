@@ -90,6 +90,23 @@ pub fn open_node(mount: &OwnedFd, node: u64, flags: OFlags) -> Result<OwnedFd, E
     }
 }
 
+/// The node of a FUSE file system to which this path leads. It sends that file system no request.
+pub fn node_of(path: &std::ffi::CStr) -> Result<u64, Errno> {
+    // `struct file_handle`, as above.
+    let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0i32);
+    let (cwd, follow) = (libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
+    // SAFETY: the kernel writes no more of `handle` than it says, and one number.
+    let status = unsafe {
+        let call = libc::SYS_name_to_handle_at;
+        libc::syscall(call, cwd, path.as_ptr(), &raw mut handle, &raw mut mount, follow)
+    };
+    if status == 0 {
+        Ok(u64::from(handle[2]) << 32 | u64::from(handle[3]))
+    } else {
+        Err(last_errno())
+    }
+}
+
 /// Gives the calling thread a copy of its mount namespace.
 pub fn unshare_mounts() -> Result<(), Errno> {
     // SAFETY: the table of descriptors stays shared, so every thread's descriptors remain valid.

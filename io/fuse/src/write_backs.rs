@@ -117,7 +117,7 @@ impl WriteBacks {
                 let file = self.state().mappable.get(to).copied();
                 take(file.map(|file| (file, Role::OtherHolder)))
             }
-            _ if header.opcode == opcode::NOTIFY_REPLY => {
+            _ if header.opcode == opcode::NOTIFY_REPLY && header.id.0 == 0 => {
                 self.state().echoes += 1;
                 self.changed.notify_all();
             }
@@ -188,7 +188,7 @@ impl WriteBacks {
     /// so many requests were under way that the kernel may have held others back.
     fn empty_the_queue(&self, files: &BTreeSet<NodeId>) -> Result<bool, Errno> {
         let mut state = self.state();
-        let mut asks = files.iter().map(|file| self.kernel.ask_for_echo(*file));
+        let mut asks = files.iter().map(|file| self.kernel.ask_for_echo(*file, 0));
         match asks.find(|it| *it != Err(Errno::NOENT)) {
             Some(asked) => asked?,
             // The kernel has none of the files any more, and so none of their pages.

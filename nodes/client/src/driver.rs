@@ -145,12 +145,40 @@ impl Driver {
         let begun = self.with_state(|state| {
             if is_guarded {
                 generation::check(&state.core)?;
+                crate::caller::note(Ticket(state.last_ticket + 1));
             }
             state.last_ticket += 1;
             state.callers.insert(Ticket(state.last_ticket), sender);
             Ok(call(&mut state.core, Ticket(state.last_ticket)))
         });
         (begun, answer.map(|answer| answer.unwrap_or(Err(Error::ShutDown))))
+    }
+
+    /// As `begin`, for a change through a handle, which has a generation of its own.
+    pub fn begin_change<F: FnOnce(&mut Core, Ticket)>(
+        self: &Arc<Self>,
+        change: F,
+    ) -> Result<(Ticket, impl Future<Output = Result<Answer>> + use<F>)> {
+        let (sender, answer) = oneshot::channel();
+        let ticket = self.with_state(|state| {
+            crate::caller::check()?;
+            state.last_ticket += 1;
+            let ticket = Ticket(state.last_ticket);
+            crate::caller::note(ticket);
+            state.callers.insert(ticket, sender);
+            change(&mut state.core, ticket);
+            Ok::<_, Error>(ticket)
+        })?;
+        Ok((ticket, answer.map(|answer| answer.unwrap_or(Err(Error::ShutDown)))))
+    }
+
+    /// Withdraws those of these changes that are still unanswered.
+    pub fn withdraw(self: &Arc<Self>, changes: impl FnOnce() -> Vec<Ticket>) {
+        self.with_state(|state| {
+            for ticket in changes().into_iter().filter(|it| state.callers.contains_key(it)) {
+                state.core.withdraw(ticket);
+            }
+        });
     }
 
     pub async fn ask(self: &Arc<Self>, op: Op) -> Result<Answer> {

@@ -102,7 +102,8 @@ impl File {
     pub(crate) async fn change(&self, write: Write) -> Result<u64> {
         let driver = self.client.driver();
         let mtime = driver.host.wall();
-        let ((), done) = driver.begin(|core, ticket| core.write(ticket, self.handle, write, mtime));
+        let (_, done) =
+            driver.begin_change(|core, ticket| core.write(ticket, self.handle, write, mtime))?;
         Ok(done.await?.offset)
     }
 
@@ -195,10 +196,10 @@ impl File {
     }
 
     async fn try_lock(&self, lock: Lock) -> Result<()> {
-        let (ticket, answer) = self.client.driver().begin(|core, ticket| {
-            core.lock(ticket, self.handle, lock);
-            ticket
-        });
+        let (ticket, answer) = self
+            .client
+            .driver()
+            .begin_change(|core, ticket| core.lock(ticket, self.handle, lock))?;
         let mut attempt = Attempt { file: self, unanswered: Some(ticket) };
         let answer = answer.await;
         attempt.unanswered = None;

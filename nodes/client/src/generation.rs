@@ -20,8 +20,9 @@ pub(crate) fn of_the_call(core: &Core) -> Generation {
     BEGAN.try_with(|began| *began).unwrap_or(core.generation())
 }
 
-/// Fails if the client has expired since the call that is being polled began.
+/// Fails if the client has expired since the call that is being polled began, or its caller has gone.
 pub(crate) fn check(core: &Core) -> Result<()> {
+    crate::caller::check()?;
     let is_current = of_the_call(core) == core.generation() || is_off(Defence::OldCallsAreVoid);
     if is_current { Ok(()) } else { Err(Error::Lost) }
 }

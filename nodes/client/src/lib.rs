@@ -31,6 +31,7 @@
 
 mod admin;
 mod blocks;
+mod caller;
 mod catch_up;
 mod client;
 mod driver;
@@ -54,6 +55,7 @@ mod write_back;
 
 pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
 pub use blocks::BlockCache;
+pub use caller::Caller;
 pub use client::{Client, Options};
 pub use file::File;
 pub use host::{Host, Link, Space, Upload, Uploaded, Uploading, UpperCache};

@@ -61,6 +61,7 @@ const READERS: usize = 4;
 
 pub struct Mount {
     mountpoint: PathBuf,
+    session: Arc<Session>,
     client: Client,
     files: Arc<Files>,
     readers: mpsc::Receiver<io::Result<()>>,
@@ -97,6 +98,7 @@ impl Mount {
         lacks::report_naming(file_system.choose_naming(session.abilities()), wants_long_names);
         Ok(Mount {
             mountpoint: at.into(),
+            session,
             client: file_system.client().clone(),
             files: file_system.files().clone(),
             readers,
@@ -119,10 +121,10 @@ impl Mount {
         self.readers.recv().await.unwrap_or(Ok(()))
     }
 
-    /// Takes the mount out of the namespace. Files that are open go on working.
+    /// Takes the mount out of the namespace, if it is still in its place. Files that are open go on working.
     pub async fn unmount(&self) -> io::Result<()> {
-        let mountpoint = self.mountpoint.clone();
-        Pool::Requests.run(move || baton_fuse::unmount(&mountpoint)).await?
+        let (session, mountpoint) = (self.session.clone(), self.mountpoint.clone());
+        Pool::Requests.run(move || session.unmount(&mountpoint)).await?
     }
 
     /// Flushes everything and ends the session. Fails if any file lacks a lost write.

@@ -60,6 +60,14 @@ impl Core {
         self.files.cancel_lock(&mut self.session, ticket, id);
     }
 
+    /// The caller of this change has gone without its answer. It is not begun, or else is withdrawn.
+    pub fn withdraw(&mut self, ticket: Ticket) {
+        self.files.withdraw(&mut self.session, ticket);
+        let session = &mut self.session;
+        let (turn, links) = (&mut session.turn, &mut session.links);
+        session.requests.orphan(turn, links, |purpose| purpose.caller() == Some(ticket));
+    }
+
     /// Done once the open file has a hold, or at once if that is long overdue.
     pub fn watch(&mut self, ticket: Ticket, id: Id) {
         self.files.watch(&mut self.session, id, Some(ticket));

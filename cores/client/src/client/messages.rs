@@ -179,6 +179,7 @@ fn error_for(refusal: Refusal, pending: &Pending, is_void: bool) -> Error {
         _ if is_void && pending.op.is_guarded() && is_for_now => Error::Lost,
         // Nor may the writes of an earlier generation be kept and sent again.
         _ if is_void && matches!(pending.op, Op::Flush(_)) => Error::Lost,
+        _ if pending.is_orphaned && (is_for_now || refusal == Refusal::Withdrawn) => Error::Lost,
         (_, Some(why)) if is_for_now || refusal == Refusal::Withdrawn => why.error(),
         (Refusal::Withdrawn, None) => Error::BadAnswer,
         (Refusal::Kept { is_full }, _) => Error::of_kept_writes(is_full),

@@ -43,9 +43,16 @@ impl File {
         let hold = self.hold.as_ref().filter(|_| !self.is_abandoned)?;
         // The directory's hold stands for a file whose create is still on its way to the shard.
         let is_unborn = self.unregistered > 0 && !self.id.is_directory();
-        let could_write = hold.grant.is_some() && !self.writers.is_empty();
-        let matters = could_write || self.may_have_lock() || self.has_unflushed();
+        let is_writing = hold.grant.is_some() && self.was_written && !self.writers.is_empty();
+        let matters = is_writing || self.may_have_lock() || self.has_unflushed();
         (matters && !is_unborn).then_some(hold.confirmed)
+    }
+
+    /// A first write makes a claim of a grant, which may have ended while it was none.
+    pub fn is_grant_in_doubt(&self, session: &Session) -> bool {
+        let (lease, now) = (&session.turn.write_lease, session.turn.now);
+        let granted = self.hold.as_ref().filter(|hold| hold.grant.is_some() && !self.was_written);
+        granted.is_some_and(|hold| lease.would_be_in_doubt(hold.confirmed, now))
     }
 
     fn may_have_lock(&self) -> bool {

@@ -59,6 +59,8 @@ pub(super) struct File {
     pub handles: usize,
     /// The handles that may write.
     pub writers: Vec<Handle>,
+    /// Something has been written, or a page lent, since there were last none of those.
+    pub was_written: bool,
     pub jobs: VecDeque<Job>,
     pub change: Option<Change>,
     pub hold: Option<Hold>,
@@ -110,6 +112,7 @@ impl File {
             id,
             handles: 0,
             writers: Vec::new(),
+            was_written: false,
             jobs: VecDeque::new(),
             change: None,
             hold: None,
@@ -139,6 +142,7 @@ impl File {
 
     pub fn opened(&mut self, session: &mut Session, handle: Handle, is_writer: bool) {
         self.was_locked &= self.handles > 0 || self.has_unflushed();
+        self.was_written &= !self.writers.is_empty();
         self.handles += 1;
         self.writers.extend(is_writer.then_some(handle));
         session.turn.wake_by(session.turn.now + session.config.leases.read / 4);
@@ -229,7 +233,8 @@ impl File {
     }
 
     fn try_next_job(&mut self, session: &mut Session, room: usize) -> Progress {
-        let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now);
+        let is_in_doubt = session.turn.write_lease.is_in_doubt(session.turn.now)
+            || matches!(self.jobs[0], Job::Write(..)) && self.is_grant_in_doubt(session);
         // Whatever was written before a change of attributes or locks goes before it, if it can.
         let is_its_turn = match self.is_kept() && self.jobs[0].overtakes_kept_writes() {
             true => self.change.is_none() && self.unregistered == 0,
@@ -253,6 +258,12 @@ impl File {
                 ticket.iter().for_each(|ticket| session.turn.done(*ticket, Ok(Answer::at(0))));
                 self.jobs.pop_front();
                 return Progress::Done;
+            }
+            // A change of a caller that has been killed must not come after the lock's next holder.
+            Job::Lock(_, Lock { mode: LockMode::Unlock, .. })
+                if session.requests.may_orphans_be_made(&mut session.turn) =>
+            {
+                return Progress::Waiting;
             }
             _ if !is_its_turn || self.must_reconcile() => return Progress::Waiting,
             Job::Lock(..) if self.hold.is_none() => {

@@ -157,7 +157,7 @@ impl File {
     /// The write at the head of the queue has been taken.
     fn wrote(&mut self, session: &Session) {
         self.jobs.pop_front();
-        self.guard.regained = false;
+        (self.guard.regained, self.was_written) = (false, true);
         self.hold.iter_mut().for_each(|hold| hold.last_write = session.turn.now);
     }
 

@@ -137,12 +137,15 @@ impl File {
         if self.loan.borrowers.is_empty() {
             return;
         }
-        if !self.loan.has_pages() && may_lend && !self.may_be_cut_off() {
+        if self.is_grant_in_doubt(session) {
+            self.renew_if_due(session);
+        } else if !self.loan.has_pages() && may_lend && !self.may_be_cut_off() {
             match self.loan.has_given_way {
                 true => self.reconcile_next(),
                 false => self.loan.stage = Stage::Out { since: session.turn.now },
             }
         }
+        self.was_written |= self.loan.has_pages();
         let stage = self.loan.stage;
         // Without a writer of this generation, no write-back would be accepted.
         let needs_no_right = self.writers.is_empty();

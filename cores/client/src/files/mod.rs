@@ -13,6 +13,7 @@ mod kept;
 mod loan;
 mod locks;
 mod openings;
+mod orphans;
 mod stranded;
 mod timers;
 mod watch;

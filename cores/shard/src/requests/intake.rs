@@ -42,6 +42,10 @@ impl Intake {
             clients.liveness.renew(cx, target, (rights.credential, session), token, heard);
         }
         if !client.begin_request(&request, &mut cx.io) {
+            if request.is_withdrawn() {
+                client.withdraw_request(request.seq);
+                cx.waiting.wake(Wait::File(target));
+            }
             return;
         }
         cx.io.counters.requests += 1;

@@ -82,6 +82,11 @@ impl ClientSession {
         self.deadline = Some(deadline);
     }
 
+    /// The client no longer wants a change that is waiting here.
+    pub fn withdraw_request(&mut self, seq: Seq) {
+        self.window.withdraw(seq);
+    }
+
     /// Whether the client still stands behind a guarded change that it has asked for. It does not
     /// once the request has gone with its link, because it may have been evicted or cut off since.
     pub fn vouches_for(&self, seq: Seq, now: Tick) -> Result<(), Error> {
@@ -89,6 +94,7 @@ impl ClientSession {
             Some(it) if seq < it.void_below && !is_off(Defence::OldCallsAreVoid) => {
                 Err(Error::Expired)
             }
+            _ if self.window.is_withdrawn(seq) => Err(Error::Withdrawn),
             Some(it) if it.until.has_come(now) && !is_off(Defence::ChangesHaveDeadlines) => {
                 Err(Error::Overdue)
             }

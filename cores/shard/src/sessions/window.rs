@@ -22,6 +22,8 @@ pub struct FlowWindow {
     /// Running totals of the bytes of bulk replies. Each is at least the next.
     made: u64,
     sent: u64,
+    /// Those of both kinds of which a withdrawn copy has come since.
+    withdrawn: Vec<Seq>,
     ack_requested: u64,
     acknowledged: u64,
     /// What the driver still holds of all messages, however small, and whatever the client says.
@@ -69,6 +71,18 @@ impl FlowWindow {
         position(&self.in_flight, seq).or(position(&self.parked, seq)).is_some()
     }
 
+    pub fn withdraw(&mut self, seq: Seq) {
+        let mut withdrawn = std::mem::take(&mut self.withdrawn);
+        withdrawn.retain(|it| *it != seq);
+        withdrawn.push(seq);
+        withdrawn.retain(|it| self.has(*it));
+        self.withdrawn = withdrawn;
+    }
+
+    pub fn is_withdrawn(&self, seq: Seq) -> bool {
+        self.withdrawn.contains(&seq)
+    }
+
     /// So much of the window is taken that the client may have no room to send what it needs to.
     pub fn is_crowded(&self) -> bool {
         self.in_flight.len() >= IN_FLIGHT_MAX / 2
@@ -94,6 +108,7 @@ impl FlowWindow {
         for requests in [&mut self.in_flight, &mut self.parked] {
             requests.retain(|(of, _)| *of != seq);
         }
+        self.withdrawn.retain(|it| *it != seq);
     }
 
     pub fn has_room_for_replies(&self) -> bool {

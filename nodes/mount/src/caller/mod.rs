@@ -4,9 +4,9 @@
 //! the difference matters. A mount that may not read the entry, because it runs without root or in
 //! another pid namespace, gets `None`, and `docs/limits.md` says what follows from that.
 
-mod descriptor;
 mod memory;
 mod powers;
+pub mod processes;
 mod signals;
 pub mod stacks;
 
@@ -20,7 +20,6 @@ use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
-pub use self::descriptor::Descriptor;
 pub use self::memory::{store_what_is_read, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
@@ -82,10 +81,6 @@ pub async fn needs_only_permissions(caller: Caller) -> bool {
 pub async fn truncates_to(thread: u32, size: u64) -> bool {
     let call = system_call(thread).await;
     call.is_some_and(|it| it.number == libc::SYS_ftruncate && it.arguments[1] == size)
-}
-
-pub fn belongs_to(thread: u32, process: u32) -> bool {
-    std::fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
 }
 
 /// Whether the thread is in one of the `chown` calls, if we can see it.

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_client::Generation;
-use baton_fuse::Kernel;
+use baton_fuse::{Kernel, Operation, Session};
 
+use super::held_back::HeldBack;
 use crate::kernel::Caches;
 
 const QUEUE_LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -23,6 +24,8 @@ pub struct Arrivals {
     kernel: Kernel,
     caches: Arc<Caches>,
     mountpoint: PathBuf,
+    /// `None` if `/proc` does not have the callers.
+    held_back: Option<Arc<HeldBack>>,
     generation: AtomicU64,
     /// The thread whose request is the marker. It is [`NO_THREAD`] again once that has been read.
     marker: AtomicU32,
@@ -31,15 +34,32 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(kernel: Kernel, caches: Arc<Caches>, mountpoint: PathBuf) -> Arc<Arrivals> {
+    pub fn new(session: &Session, caches: Arc<Caches>, mountpoint: PathBuf) -> Arc<Arrivals> {
+        let (kernel, held_back) =
+            (session.kernel(), session.abilities().sees_callers.then(Arc::default));
         let (generation, marker) = (AtomicU64::new(0), AtomicU32::new(NO_THREAD));
         let caught_up = Generation(0).into();
-        Arc::new(Arrivals { kernel, caches, mountpoint, generation, marker, caught_up })
+        Arc::new(Arrivals { kernel, caches, mountpoint, held_back, generation, marker, caught_up })
     }
 
     /// For the request that is about to be read.
     pub fn stamp(&self) -> Generation {
         Generation(self.generation.load(SeqCst))
+    }
+
+    /// The generation in which the call began that has sent this request.
+    pub async fn date(&self, thread: u32, operation: &Operation, stamp: Generation) -> Generation {
+        match &self.held_back {
+            Some(held_back) if stamp != Generation(0) => {
+                held_back.began(thread, operation).await.map_or(stamp, |began| began.min(stamp))
+            }
+            _ => stamp,
+        }
+    }
+
+    /// The thread's call fails, so its next is a new one, however like this it is.
+    pub fn failed(&self, thread: u32) {
+        self.held_back.iter().for_each(|it| it.end(thread));
     }
 
     /// A request of this thread has been read.
@@ -62,6 +82,9 @@ impl Arrivals {
         let mut caught_up = self.caught_up.lock().await;
         if generation <= *caught_up {
             return;
+        }
+        if let Some(held_back) = &self.held_back {
+            held_back.note_all(*caught_up).await;
         }
         if self.kernel.has_unread_requests() {
             self.send_marker().await;

@@ -4,14 +4,16 @@
 //! only the kernel knows:
 //!
 //! - how long a request has been in its queue ([`Arrivals`]);
+//! - which calls it has held back behind its own locks (`held_back`);
 //! - that a lookup may be followed by a change, in a new request of the same system call;
 //! - which descriptor or mapping is behind a request that names none. Its node says so, because
 //!   the ledger gives a file a new one for all that is opened after an expiry.
 //!
-//! A call is new unless one of its requests has waited through the expiry, in the kernel's queue or
-//! with us. Such a call fails, unless we can see that it only looks.
+//! A call is new unless it has waited through the expiry: for a lock, in the kernel's queue or with
+//! us. Such a call fails, unless we can see that it only looks.
 
 mod arrivals;
+mod held_back;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,6 +105,7 @@ impl Expiry {
         };
         if changed.is_some_and(|node| self.caches.ledger().is_old(node)) {
             self.catch_up().await;
+            self.arrivals.failed(thread);
             return Err(Error::Lost.into());
         }
         Ok(Admitted { node, thread, began, arrived: now(), stake })
@@ -131,6 +134,10 @@ impl Expiry {
         };
         if refusal.is_some() || errno == Some(Errno::IO) {
             self.catch_up().await;
+            // These are followed by a change even so.
+            if !matches!(request.stake, Stake::CapabilityCheck | Stake::Fill) {
+                self.arrivals.failed(request.thread);
+            }
         }
         refusal.map_or(answer, |errno| Err(errno.into()))
     }

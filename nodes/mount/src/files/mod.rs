@@ -41,7 +41,6 @@ pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
-use crate::caller;
 use crate::convert::Result;
 use crate::handles::Handles;
 use crate::kernel::{Caches, LOCK_PATIENCE};
@@ -108,17 +107,18 @@ impl Files {
     pub fn hand_out(
         &self,
         ledger: &mut Ledger,
-        mut file: OpenFile,
+        file: OpenFile,
         (thread, opened_in): (u32, Generation),
     ) -> std::result::Result<Opened, Box<OpenFile>> {
         if !ledger.admit(file.node, file.is_writable().then_some(opened_in)) {
             return Err(Box::new(file));
         }
-        file.reports_close |= !caller::Descriptor::can_be_watched(thread);
         if file.uses_pages() {
             ledger.opened(file.node);
         }
-        let (direct, flush_on_close) = (file.is_direct, file.reports_close);
+        // Any `close` ends its process's locks, and our own threads take none.
+        let (direct, flush_on_close) =
+            (file.is_direct, !Caller { uid: 0, gid: 0, thread }.is_the_mount());
         // We drop stale pages ourselves: the kernel would do it too late for a concurrent open.
         Ok(Opened {
             handle: self.handles.insert(file.node, file),
@@ -142,7 +142,6 @@ impl Files {
     /// A mount that refuses stores uses just that, on any kernel.
     pub fn opened(&self, file: File, node: NodeId, flags: i32) -> OpenFile {
         let mut open = OpenFile::new(file, node, flags);
-        open.reports_close |= self.caches.pages(node, |pages| pages.was_locked());
         open.is_direct = if self.maps_direct_files {
             open.is_writable()
                 || self.may_be_stored_into(node)
@@ -238,7 +237,7 @@ impl Files {
     }
 
     /// The file's node, if the kernel has it, and that node's twins.
-    fn nodes_of(&self, id: Id) -> Vec<NodeId> {
+    pub fn nodes_of(&self, id: Id) -> Vec<NodeId> {
         let ledger = self.caches.ledger();
         let with_twins = |node| ledger.twins_of(node).into_iter().chain([node]);
         ledger.node(id).into_iter().flat_map(with_twins).collect()

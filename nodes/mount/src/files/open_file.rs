@@ -10,12 +10,10 @@ use crate::convert::Result;
 
 pub struct OpenFile {
     /// It goes before the file does, and with that the right under which its pages were lent.
-    pub(super) mappable: Option<Mappable>,
     pub file: File,
     pub node: NodeId,
     pub is_direct: bool,
-    /// The kernel tells us of each `close`, and not only of the last.
-    pub reports_close: bool,
+    pub(super) mappable: Option<Mappable>,
     /// Set until the kernel is known to have taken in the answer that created this handle.
     pub(super) creation: Mutex<Option<Creation>>,
     flags: i32,
@@ -44,13 +42,12 @@ pub fn access(flags: i32) -> Access {
 }
 
 impl OpenFile {
-    /// It uses the page cache, and reports the `close` of a descriptor that can write.
+    /// It uses the page cache.
     pub(super) fn new(file: File, node: NodeId, flags: i32) -> OpenFile {
         OpenFile {
             file,
             node,
             is_direct: false,
-            reports_close: access(flags) == Access::Write,
             mappable: None,
             creation: Mutex::default(),
             flags,

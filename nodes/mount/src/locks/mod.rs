@@ -1,24 +1,21 @@
 //! File locks. The shard decides who gets one; we release them on `close`, and end a wait when a
 //! signal arrives.
 
-mod journals;
+mod lost;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_client::{Client, Generation};
-use baton_fuse::{Caller, Errno, HandleId, LockRequest};
+use baton_client::Client;
+use baton_fuse::{Caller, Errno, HandleId, LockRequest, NodeId, Queue};
 use baton_protocol::{Id, Lock, LockKind, LockMode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::caller::{Descriptor, Listener};
+pub use self::lost::Holders;
+use crate::caller::Listener;
 use crate::convert::{self, Failure, Result};
 use crate::files::{Files, OpenFile};
-use crate::kernel::Caches;
-
-/// How often we look for abandoned locks on behalf of those who wait for one.
-const WATCH_EVERY: Duration = Duration::from_millis(100);
+use crate::threads::Pool;
 
 /// Whoever may hold locks on one file, and the handle through which it last asked. It stays locked
 /// while an owner's locks are released, so that a late release cannot take a newer lock with it.
@@ -28,33 +25,32 @@ type Owners = Arc<tokio::sync::Mutex<Vec<Owner>>>;
 struct Owner {
     kind: LockKind,
     owner: u64,
-    pid: u32,
     handle: HandleId,
-    /// Set if the kernel will not say when this descriptor is closed.
-    watched: Option<Descriptor>,
 }
 
 pub struct Locks {
     client: Client,
-    caches: Arc<Caches>,
+    queue: Arc<Queue>,
     files: Arc<Files>,
     owners: Mutex<FxHashMap<Id, Owners>>,
-    /// The files that had owners when we first looked in this generation, and may still have old ones.
-    once_locked: Mutex<(Generation, Vec<Id>)>,
+    holders: Arc<Holders>,
 }
 
 impl Locks {
-    pub fn new(client: Client, caches: Arc<Caches>, files: Arc<Files>) -> Locks {
-        let once_locked = Mutex::new((client.generation(), Vec::new()));
-        Locks { client, caches, files, owners: Mutex::default(), once_locked }
+    pub fn new(
+        client: Client,
+        queue: Arc<Queue>,
+        files: Arc<Files>,
+        holders: Arc<Holders>,
+    ) -> Locks {
+        Locks { client, queue, files, owners: Mutex::default(), holders }
     }
 
     pub async fn test_lock(&self, request: LockRequest) -> Result<baton_fuse::Lock> {
         let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
-        self.release_abandoned(open.file.id()).await;
         let mut conflict = open.file.test_lock(lock).await?;
-        if conflict.is_some_and(|held| held.mode == LockMode::Shared) {
-            self.client.let_others_catch_up(open.file.id()).await?;
+        if conflict.is_some() {
+            self.let_everybody_release(open.file.id()).await;
             conflict = open.file.test_lock(lock).await?;
         }
         Ok(convert::conflict(conflict))
@@ -66,76 +62,76 @@ impl Locks {
         request: LockRequest,
         waiting: Option<&Listener>,
     ) -> Result<()> {
-        let (open, lock) = (self.files.get(request.handle)?, convert::lock(&request));
-        let (is_range, takes) = (lock.kind == LockKind::Range, lock.mode != LockMode::Unlock);
-        let mut watched = None;
-        if is_range && takes {
-            self.caches.pages(open.node, |pages| pages.lock_requested());
-            self.release_abandoned(open.file.id()).await;
-            if !open.reports_close {
-                watched = Descriptor::being_locked(caller.thread, lock.pid).await;
-            }
-        }
-        match self.set(&open, (request, watched), waiting).await {
-            // An abandoned lock is always a shared one, and only its own mount can tell.
-            Err(Failure(Errno::AGAIN)) if is_range && lock.mode == LockMode::Exclusive => {
-                self.client.let_others_catch_up(open.file.id()).await?;
-                self.set(&open, (request, watched), waiting).await?
+        let open = self.files.get(request.handle)?;
+        match self.set(&open, (caller, request), waiting).await {
+            Err(Failure(Errno::AGAIN)) => {
+                self.let_everybody_release(open.file.id()).await;
+                self.set(&open, (caller, request), waiting).await?
             }
             outcome => outcome?,
         }
-        if takes && open.uses_pages() {
+        if convert::lock(&request).mode != LockMode::Unlock && open.uses_pages() {
             // The last holder need not have synced what it wrote.
             self.files.catch_up(open.node, open.file.id()).await;
         }
         Ok(())
     }
 
-    /// Never returns.
-    pub async fn watch_for_abandoned_locks(&self) {
-        loop {
-            tokio::time::sleep(WATCH_EVERY).await;
-            let files: Vec<Id> = self.owners.lock().keys().copied().collect();
-            futures::future::join_all(files.into_iter().map(|it| self.release_abandoned(it))).await;
-        }
+    /// The last `close` of a file does not wait for its locks to be released. So nobody is told of
+    /// a conflict before the file's other holders have seen to that.
+    async fn let_everybody_release(&self, id: Id) {
+        // If the shard cannot ask them, neither could it release their locks.
+        let others = self.client.let_others_catch_up(id);
+        let _ = futures::join!(others, self.finish_releases(id));
     }
 
-    pub async fn release_abandoned(&self, id: Id) {
-        let Some(owners) = self.owners.lock().get(&id).cloned() else { return };
-        let is_abandoned = |known: &Owner| known.watched.is_some_and(|it| it.is_closed());
-        let handle = owners.lock().await.iter().find(|it| is_abandoned(it)).map(|it| it.handle);
-        drop(owners);
-        if let Some(Ok(open)) = handle.map(|handle| self.files.get(handle)) {
-            self.unlock(&open, is_abandoned).await;
+    /// Returns once the locks are gone of all descriptors of the file that have been closed here.
+    pub async fn finish_releases(&self, id: Id) {
+        if self.owners.lock().contains_key(&id) {
+            self.hear_of_releases(self.files.nodes_of(id)).await;
         }
+        let Some(owners) = self.owners.lock().get(&id).cloned() else { return };
+        drop(owners.lock().await);
+    }
+
+    async fn hear_of_releases(&self, nodes: Vec<NodeId>) {
+        let queue = self.queue.clone();
+        let _ = Pool::Looks.run(move || nodes.into_iter().for_each(|it| queue.wait_for(it))).await;
     }
 
     /// Waits for the lock if `waiting` is given, until that hears of a signal.
     async fn set(
         &self,
         open: &OpenFile,
-        (request, watched): (LockRequest, Option<Descriptor>),
+        (caller, request): (Caller, LockRequest),
         waiting: Option<&Listener>,
     ) -> Result<()> {
-        let lock = convert::lock(&request);
+        let (id, lock) = (open.file.id(), convert::lock(&request));
         if lock.mode == LockMode::Unlock {
+            self.holders.unlocked(id, lock);
             return Ok(open.file.lock(lock, false).await?);
         }
         // An old descriptor must not take the place of the one through which the owner has locks.
+        let generation = self.client.generation();
         open.file.check_generation()?;
-        let Lock { kind, owner, pid, .. } = lock;
-        let owner = Owner { kind, owner, pid, handle: request.handle, watched };
-        self.note(open.file.id(), owner).await;
-        match waiting {
-            None => open.file.lock(lock, false).await?,
+        let owner = Owner { kind: lock.kind, owner: lock.owner, handle: request.handle };
+        self.note(id, owner).await;
+        let locked = match waiting {
+            None => open.file.lock(lock, false).await.map_err(Failure::from),
             Some(listener) => tokio::select! {
                 biased;
-                locked = open.file.lock(lock, true) => locked?,
-                () = listener.until_interrupted() => return Err(Errno::INTR.into()),
+                locked = open.file.lock(lock, true) => locked.map_err(Failure::from),
+                () = listener.until_interrupted() => Err(Errno::INTR.into()),
             },
+        };
+        if locked.is_err() && lock.kind == LockKind::Flock && lock.mode == LockMode::Exclusive {
+            // A shared one has been given up for it.
+            self.holders.unlocked(id, lock);
         }
+        locked?;
+        self.holders.locked((id, open.node, request.handle), (caller, lock), generation);
         // Another thread of the owner may have closed the file meanwhile, and struck it out.
-        self.note(open.file.id(), owner).await;
+        self.note(id, owner).await;
         Ok(())
     }
 
@@ -148,10 +144,12 @@ impl Locks {
 
     /// A process loses its `fcntl` locks when it closes any descriptor of the file.
     pub async fn closed_by(&self, open: &OpenFile, owner: u64) {
+        self.holders.closed(open.file.id(), |kind, of, _| (kind, of) == (LockKind::Range, owner));
         self.unlock(open, |known| (known.kind, known.owner) == (LockKind::Range, owner)).await;
     }
 
     pub async fn released(&self, open: &OpenFile, handle: HandleId) {
+        self.holders.closed(open.file.id(), |_, _, through| through == handle);
         self.unlock(open, |known| known.handle == handle).await;
     }
 

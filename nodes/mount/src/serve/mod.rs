@@ -34,7 +34,7 @@ use crate::expiry::{Arrivals, Expiry};
 use crate::file_handles::HandleTable;
 use crate::files::{Files, Piece};
 use crate::kernel::Caches;
-use crate::locks::Locks;
+use crate::locks::{Holders, Locks};
 use crate::names::Names;
 use crate::options::Options;
 use crate::owners::for_user;
@@ -74,8 +74,10 @@ impl FileSystem {
         let Options { long_names, sync_close, .. } = options;
         let mountpoint = std::path::absolute(mountpoint).unwrap_or_else(|_| mountpoint.into());
         let caches = Caches::new(session, mountpoint.clone());
-        let arrivals = Arrivals::new(session.kernel(), caches.clone(), mountpoint);
-        let kernel_cache = Arc::new(KernelCache::new(caches.clone(), arrivals.clone()));
+        let arrivals = Arrivals::new(session, caches.clone(), mountpoint);
+        let holders = Holders::new(session.device());
+        let kernel_cache =
+            Arc::new(KernelCache::new(caches.clone(), arrivals.clone(), holders.clone()));
         options.client.upper_cache = Some(kernel_cache.clone());
         if long_names {
             options.client.cached_facts = options.client.cached_facts.max(FACTS_FOR_LONG_NAMES);
@@ -93,7 +95,7 @@ impl FileSystem {
         ));
         let names = Arc::new(Names::new(client.clone(), caches.clone(), files.clone()));
         let file_system = Arc::new(FileSystem {
-            locks: Locks::new(client.clone(), caches.clone(), files.clone()),
+            locks: Locks::new(client.clone(), session.queue(), files.clone(), holders),
             expiry: Expiry::new(client.clone(), caches.clone(), arrivals.clone(), files.clone()),
             signals: Arc::default(),
             patience: Patience::new(client.clone(), leases),
@@ -144,9 +146,8 @@ impl FileSystem {
     pub async fn keep_house(self: Arc<Self>) {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.long_names.then(|| self.caches.clone().shed());
-        let (locks, losses) = (self.locks.watch_for_abandoned_locks(), self.client.log_losses());
         let guard = self.files.guard_open_files(self.read_lease);
-        tokio::join!(sweep, guard, OptionFuture::from(shed), locks, losses);
+        tokio::join!(sweep, guard, OptionFuture::from(shed), self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -198,33 +199,44 @@ impl FileSystem {
         let listen = || Arc::new(self.signals.listen(reply.id()));
         let listener = (wait == Wait::Lock).then(listen);
         let (this, for_a_lock) = (self.clone(), listener.clone());
-        let mut answer = Box::pin(Client::began_in(began, async move {
-            let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
-            this.locks.guard_journals(context.id, caller.thread, &operation).await?;
-            let rewritten = this.rewritten_by(node, &operation);
-            let who = match &this.squash {
-                Some(squash) => squash.admit(node, caller, &operation).await?,
-                None => None,
-            };
-            let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
-            let answer = Client::acting_as(who, answer).await;
-            OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
-            this.expiry.review(admitted, answer).await
-        }));
+        let waiter = wait.may_take_effect().then(baton_client::Caller::default);
+        let its_waiter = waiter.clone();
+        let mut answer = Box::pin(async move {
+            let began = this.arrivals.date(caller.thread, &operation, began).await;
+            let call = Client::began_in(began, async move {
+                let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
+                if let Err(refusal) = this.locks.guard(context.id, caller, &operation).await {
+                    return this.expiry.review(admitted, Err(refusal)).await;
+                }
+                let rewritten = this.rewritten_by(node, &operation);
+                let who = match &this.squash {
+                    Some(squash) => squash.admit(node, caller, &operation).await?,
+                    None => None,
+                };
+                let answer = this.answer(context, caller, operation, for_a_lock.as_deref());
+                let answer = Client::acting_as(who, answer).await;
+                OptionFuture::from(rewritten.map(|node| this.files.show_to_twins(node))).await;
+                this.expiry.review(admitted, answer).await
+            });
+            Client::called_by(its_waiter, call).await
+        });
         if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return self.finish(&context, began, answer, reply);
         }
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
             tokio::select! {
-                biased;
-                answer = &mut answer => {
-                    this.finish(&context, began, answer, reply);
-                    tracing::trace!("waited {:?}", now() - arrived);
-                    return this.waits.record(now() - arrived);
-                }
-                () = this.patience.run_out(wait, caller.thread, &listener) => reply.error(wait.errno()),
+                            biased;
+                            answer = &mut answer => {
+                                this.finish(&context, began, answer, reply);
+                                tracing::trace!("waited {:?}", now() - arrived);
+                                return this.waits.record(now() - arrived);
+                            }
+                            () = this.patience.run_out(wait, caller.thread, &listener) => {
+             waiter.iter().for_each(|waiter| this.client.withdraw_call(waiter));
+             reply.error(wait.errno());
             }
+                        }
             drop(answer.await);
             if wait.may_take_effect() {
                 // The kernel believes that nothing has changed.

@@ -10,17 +10,19 @@ use futures::future::{BoxFuture, OptionFuture};
 use super::FileSystem;
 use crate::expiry::Arrivals;
 use crate::kernel::Caches;
+use crate::locks::Holders;
 
 /// What the client calls when it loses a capability or expires, and when another client has changed a file.
 pub struct KernelCache {
     caches: Arc<Caches>,
     arrivals: Arc<Arrivals>,
+    holders: Arc<Holders>,
     file_system: OnceLock<Weak<FileSystem>>,
 }
 
 impl KernelCache {
-    pub fn new(caches: Arc<Caches>, arrivals: Arc<Arrivals>) -> KernelCache {
-        KernelCache { caches, arrivals, file_system: OnceLock::new() }
+    pub fn new(caches: Arc<Caches>, arrivals: Arc<Arrivals>, holders: Arc<Holders>) -> KernelCache {
+        KernelCache { caches, arrivals, holders, file_system: OnceLock::new() }
     }
 
     pub fn serve(&self, file_system: &Arc<FileSystem>) {
@@ -56,6 +58,7 @@ impl UpperCache for KernelCache {
     }
 
     fn expired(&self, generation: Generation) {
+        self.holders.expired(generation);
         self.arrivals.expired(generation);
     }
 
@@ -64,7 +67,7 @@ impl UpperCache for KernelCache {
         let file_system = file_system.filter(|_| self.caches.ledger().node(id).is_some());
         Box::pin(async move {
             if let Some(file_system) = file_system {
-                file_system.locks.release_abandoned(id).await;
+                file_system.locks.finish_releases(id).await;
                 file_system.files.catch_up_all_nodes(id).await;
             }
         })

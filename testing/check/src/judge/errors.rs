@@ -10,7 +10,8 @@ use super::footprint::Footprint;
 use super::unstored::Unstored;
 use super::{Case, Verdict};
 use crate::history::{
-    Batch, Call, Effect, Fault, File, FrameName, Key, Means, Op, Reply, Stamp, Through, Time, Trial,
+    Batch, Call, Effect, Fault, File, FrameName, History, Key, Means, NEVER, Op, Reply, Stamp,
+    Through, Time, Trial,
 };
 use crate::load::tree::SLOTS;
 use crate::promise::Promise;
@@ -114,6 +115,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
     let refusals = history.faults.iter().filter(|fault| fault.refusal().is_some());
     let unstored: HashMap<_, _> =
         refusals.map(|fault| (fault.begin, Unstored::new(fault, history, trouble))).collect();
+    let tenures = tenures(history);
     let mut concerns = HashMap::<u32, Concerns>::new();
     // For each name that a later call will use, the calls that made it.
     let mut makers = HashMap::<Stamp, Vec<&Op>>::new();
@@ -164,7 +166,9 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                 EIO if op.call == Call::ReadRelic => {
                     expired_since(since) || trouble.relic_was_lost(since, op.end)
                 }
-                EIO => expired_since(since),
+                EIO => {
+                    expired_since(since) || locked_since(op, &tenures).is_some_and(expired_since)
+                }
                 // A lookup that waited through an expiry must fail so, or Linux would make it again.
                 ENOMEM => {
                     let mount = history.clients[&client].through == Through::Mount;
@@ -201,6 +205,37 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
             verdict.broken(promise, why, &[op]);
         }
     }
+}
+
+/// For each mount's process, when it asked for a lock that it got, and when it had given that up.
+fn tenures(history: &History) -> HashMap<u32, Vec<(Time, Time)>> {
+    let (mut all, mut held) = (HashMap::<u32, Vec<_>>::new(), HashMap::new());
+    for op in
+        history.ops.iter().filter(|op| history.clients[&op.client()].through == Through::Mount)
+    {
+        let tenures = all.entry(op.client()).or_default();
+        match op.call {
+            Call::Lock(lock) | Call::AwaitLock(lock) | Call::Share(lock) if op.done() => {
+                held.insert((op.client(), op.actor, lock), tenures.len());
+                tenures.push((op.begin, NEVER));
+            }
+            Call::Unlock(lock) => {
+                held.remove(&(op.client(), op.actor, lock)).inspect(|at| tenures[*at].1 = op.end);
+            }
+            _ => {}
+        }
+    }
+    all
+}
+
+/// Every change fails while its process counts on a lock that it has lost. This is when it asked for
+/// the oldest that it held during such a call.
+fn locked_since(op: &Op, tenures: &HashMap<u32, Vec<(Time, Time)>>) -> Option<Time> {
+    use Call::{AwaitLock, Close, Lock, Share, Unlock};
+    let is_exempt = matches!(op.call, Lock(_) | AwaitLock(_) | Share(_) | Unlock(_) | Close(_));
+    let changes = !is_exempt && !op.call.only_reads() && !op.call.is_sync();
+    let held = tenures.get(&op.client()).filter(|_| changes)?.iter();
+    held.filter(|(from, until)| *from < op.end && op.begin < *until).map(|(from, _)| *from).min()
 }
 
 /// The name that the call makes or uses, if no other client changes that name.

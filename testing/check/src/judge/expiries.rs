@@ -72,7 +72,7 @@ impl<'h> Expiries<'h> {
 }
 
 /// Whether a lock in the kernel may have kept this call by path from its mount until after the expiry.
-/// Its mount then cannot tell it from a new one. That takes another call of that mount which was
+/// A mount that cannot see its callers cannot tell it from a new one. That takes another call of that mount which was
 /// ahead of it, had the file or a directory on its path locked, and itself waited through the expiry.
 /// A lookup holds back no other, since lookups share their directory's lock.
 fn counts_as_new(change: &Op, expiry: Expiry, history: &History) -> bool {
@@ -84,7 +84,10 @@ fn counts_as_new(change: &Op, expiry: Expiry, history: &History) -> bool {
     let locks_it = |op: &Op| {
         op.call.writes() == Some(file) || footprint.waits_for(&Footprint::of(op, history))
     };
-    change.done() && waited(change) && ahead.any(|op| waited(op) && locks_it(op))
+    history.clients[&change.client()].unseen
+        && change.done()
+        && waited(change)
+        && ahead.any(|op| waited(op) && locks_it(op))
 }
 
 /// Each call that took a lock, with the first by which another client got it while it was held.

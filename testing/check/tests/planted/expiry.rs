@@ -181,21 +181,23 @@ fn only_a_path_on_a_mount_that_waited_through_an_expiry_fails_with_enomem() {
 }
 
 #[test]
-fn a_truncate_by_path_counts_as_new_only_behind_a_call_that_held_its_path_through_the_expiry() {
-    let lands_behind = |truncate, who, begin, end, call| {
-        let (mut story, ..) = succeeded();
-        story.long(who, begin, end, call, Failed(EIO));
-        story.long(ANN, 1500, 30_100, truncate, Done);
-        story.and(CAT, 31_000, Read(JOB, 0), Absent).verdict().0.contains(&Promise::Leased)
+fn a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry() {
+    let (mut story, ..) = succeeded();
+    story.long(ANN, 1400, 30_050, Chmod(JOB), Failed(EIO));
+    story.long(ANN, 1500, 30_100, TruncatePath(JOB), Done);
+    assert!(story.and(CAT, 31_000, Read(JOB, 0), Absent).verdict().0.contains(&Promise::Leased));
+}
+
+#[test]
+fn a_new_change_may_fail_only_while_its_process_holds_a_lock_that_it_has_lost() {
+    let fails_lawfully = |unlocked_at, call| {
+        let story = succeeded().0.and(ANN, unlocked_at, Unlock(job_lock(ANN)), Done);
+        !story.and(ANN, 90_000, call, Failed(EIO)).verdict().0.contains(&Promise::NoFailure)
     };
-    let (by_path, neighbour) = (|| TruncatePath(JOB), || Chmod(JOB));
-    assert!(!lands_behind(by_path(), ANN, 1400, 30_050, neighbour()));
-    assert!(lands_behind(by_path(), ANN, 1400, 30_050, Read(File::Job(BOB, Job::Idle), 0)));
-    assert!(lands_behind(Truncate(JOB), ANN, 1400, 30_050, neighbour()));
-    assert!(lands_behind(by_path(), BOB, 1400, 30_050, neighbour()));
-    assert!(lands_behind(by_path(), ANN, 2100, 30_050, neighbour()));
-    assert!(lands_behind(by_path(), ANN, 1400, 9000, neighbour()));
-    assert!(lands_behind(by_path(), ANN, 1400, 30_050, ReadAsset(0)));
+    let spare = || Stock(Stamp::new(ANN.into(), 1000));
+    assert!(fails_lawfully(91_000, spare()));
+    assert!(!fails_lawfully(89_000, spare()));
+    assert!(!fails_lawfully(91_000, ReadAsset(0)));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use baton_test_stores::Disk;
 use baton_testing::{Cluster, eventually};
 use rustix::io::Errno;
 
-use crate::{Frozen, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
+use crate::{Frozen, Job, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
 
 #[test]
 fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them() {
@@ -33,7 +33,7 @@ fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_t
             put(&path, b'0');
             put(&path.with_extension("draft"), b'A');
         }
-        let _lock = lock(&farm.here);
+        let held = lock(&farm.here);
         (0..calls.len()).for_each(|call| assert_holds(&path(&farm.here, call), b'0'));
         std::thread::scope(|scope| {
             let frozen = Frozen::new(&farm);
@@ -48,6 +48,7 @@ fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_t
             drop(frozen);
             waiting.into_iter().for_each(|call| assert_refused(call.join().unwrap()));
         });
+        drop(held);
         for (number, call) in calls.into_iter().enumerate() {
             assert_holds(&path(&farm.there, number), b'B');
             call(&path(&farm.here, number)).unwrap();
@@ -69,7 +70,7 @@ fn a_lookup_that_an_expiry_fails_detaches_nothing_and_spoils_no_later_call() {
     let mount = Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&scratch).status();
     assert!(mount.unwrap().success());
     let (_mounted, device) = (Mounted(&scratch), scratch.metadata().unwrap().dev());
-    let (_lock, dir) = (lock(&farm.here), &File::open(&farm.here).unwrap());
+    let (_job, dir) = (Job::start(&farm.here), &File::open(&farm.here).unwrap());
     dir.metadata().unwrap();
     // The kernel always looks a name up again before it makes a directory there.
     let make = |name| rustix::fs::mkdirat(dir, name, rustix::fs::Mode::RWXU);
@@ -86,35 +87,43 @@ fn a_lookup_that_an_expiry_fails_detaches_nothing_and_spoils_no_later_call() {
     assert_eq!(scratch.metadata().unwrap().dev(), device);
 }
 
-/// Only the call that has the directory's lock has sent us anything. The others count as new.
+/// Only the call that has the lock has sent us anything. Renames between directories all share one.
 #[test]
-fn of_the_calls_that_wait_for_one_directory_through_an_expiry_the_first_changes_nothing() {
+fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
     let farm = farm();
     let (here, there) = (&farm.here, &farm.there);
-    (0..4).for_each(|n| put(&here.join(format!("draft{n}")), b'A'));
-    let (_lock, dir) = (lock(here), &File::open(here).unwrap());
-    let rename = |n| rustix::fs::renameat(dir, format!("draft{n}"), dir, format!("frame{n}"));
-    dir.metadata().unwrap();
-    let outcomes = std::thread::scope(|scope| {
-        let frozen = Frozen::new(&farm);
-        let calls = [0, 1, 2, 3].map(|n| {
-            let call = scope.spawn(move || (rename(n), rename(n + 4)));
-            std::thread::sleep(Duration::from_millis(200));
-            call
+    for (from, to) in [("one", "one"), ("from#", "to#")] {
+        let of = |dir: &str, n: usize| dir.replace('#', &n.to_string());
+        let dirs = [0, 1, 2, 3].map(|n| {
+            let dirs = [from, to].map(|dir| here.join(of(dir, n)));
+            dirs.iter().for_each(|dir| fs::create_dir_all(dir).unwrap());
+            put(&dirs[0].join(format!("draft{n}")), b'A');
+            dirs.map(|dir| File::open(dir).unwrap())
         });
-        let _successor = lock(there);
-        (0..4).for_each(|n| put(&there.join(format!("frame{n}")), b'B'));
-        drop(frozen);
-        calls.map(|call| call.join().unwrap())
-    });
-    assert_refused(outcomes[0].0);
-    for (n, (waited, next)) in outcomes.into_iter().enumerate() {
-        assert_holds(&there.join(format!("frame{n}")), if waited.is_ok() { b'A' } else { b'B' });
-        assert_eq!(next, Err(Errno::NOENT));
+        let _job = Job::start(here);
+        // From a descriptor, and with its attributes cached, a call goes straight to the lock.
+        dirs.iter().flatten().for_each(|dir| _ = dir.metadata().unwrap());
+        let rename = |n: usize| {
+            let [from, to] = &dirs[n % 4];
+            rustix::fs::renameat(from, format!("draft{n}"), to, format!("frame{n}"))
+        };
+        let frame = |n| there.join(of(to, n)).join(format!("frame{n}"));
+        std::thread::scope(|scope| {
+            let frozen = Frozen::new(&farm);
+            let calls = [0, 1, 2, 3].map(|n| scope.spawn(move || (rename(n), rename(n + 4))));
+            let _successor = lock(there);
+            (0..4).for_each(|n| put(&frame(n), b'B'));
+            drop(frozen);
+            for (old, next) in calls.map(|call| call.join().unwrap()) {
+                assert_refused(old);
+                assert_eq!(next, Err(Errno::NOENT));
+            }
+        });
+        (0..4).for_each(|n| assert_holds(&frame(n), b'B'));
+        // A descriptor of a directory is only a place, like a working directory.
+        dirs[0][0].set_permissions(Permissions::from_mode(0o750)).unwrap();
+        fs::set_permissions(here, Permissions::from_mode(0o755)).unwrap();
     }
-    // A descriptor of a directory is only a place, like a working directory.
-    dir.set_permissions(Permissions::from_mode(0o750)).unwrap();
-    fs::set_permissions(here, Permissions::from_mode(0o755)).unwrap();
 }
 
 /// A shard whose log is refused renews no lease, so the mount cannot tell whether it has expired.

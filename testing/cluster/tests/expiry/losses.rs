@@ -114,7 +114,7 @@ fn a_process_that_has_lost_its_lock_on_a_database_leaves_its_successors_journal_
     assert_eio(File::create(&journal));
     assert_eio(File::create(&log));
     assert_holds(&journal, b'B');
-    put(&farm.here.join("other-journal"), b'C');
+    assert_eio(File::create(farm.here.join("other-journal")));
 
     let _new = with_shared_lock(&database);
     fs::remove_file(&journal).unwrap();

@@ -1,6 +1,7 @@
 //! A mount that expires while another takes its place, and a mount that loses writes.
 
 mod calls;
+mod holders;
 mod losses;
 mod nodes;
 
@@ -9,7 +10,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -61,6 +62,27 @@ fn lock(work: &Path) -> File {
     let file = read_write(&work.join("locks/job"));
     flock(&file, FlockOperation::LockExclusive).unwrap();
     file
+}
+
+/// Another process, which holds the job's lock until this is dropped. One that has lost a lock
+/// changes nothing, and the test itself is to carry on.
+struct Job(Child);
+
+impl Job {
+    fn start(work: &Path) -> Job {
+        let mut flock = Command::new("flock");
+        let flock = flock.arg(work.join("locks/job")).args(["sh", "-c", "echo; cat"]);
+        let mut child = flock.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        Job(child)
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        // This closes its input first.
+        let _ = self.0.wait();
+    }
 }
 
 fn put(path: &Path, byte: u8) {
@@ -174,7 +196,7 @@ fn nothing_that_an_expired_mount_began_or_opened_changes_its_successors_files() 
     }
     let path = |name: &str| here.join(name).join("f");
     put(&here.join("rename/draft"), b'A');
-    let _lock = lock(here);
+    let _job = Job::start(here);
     let [idle, waiting] = ["idle", "ftruncate"].map(|name| read_write(&path(name)));
     let reader = File::open(path("idle")).unwrap();
     let mapping = Mapping::of(&read_write(&path("mapped")));
@@ -242,7 +264,7 @@ fn a_mount_whose_queue_is_never_empty_carries_on_after_an_expiry() {
     File::create(&read).unwrap().set_len(1 << 20).unwrap();
     // Its reads bypass the page cache, and each keeps one of the mount's few readers busy.
     let (file, has_begun) = (read_write(&read), std::sync::Barrier::new(65));
-    let (_lock, is_busy) = (lock(&farm.here), AtomicBool::new(true));
+    let (_job, is_busy) = (Job::start(&farm.here), AtomicBool::new(true));
     std::thread::scope(|scope| {
         for _ in 0..64 {
             scope.spawn(|| {
@@ -280,7 +302,7 @@ fn no_new_name_or_mapped_page_hides_a_lost_write() {
     (0..SIZE).for_each(|at| mappings[1].store(at, b'A'));
     fs::rename(here.join("mapped"), here.join("shown")).unwrap();
     let files = ["renamed/deep/a", "b", "page"].map(|name| read_write(&here.join(name)));
-    let _lock = lock(here);
+    let _job = Job::start(here);
     files.iter().for_each(|file| file.write_all_at(b"lost", 0).unwrap());
     let frozen = Frozen::new(&farm);
     let _successor = lock(there);
@@ -385,7 +407,7 @@ fn an_evicted_mount_changes_nothing_through_an_old_descriptor() {
     let farm = farm();
     let [here, there] = [&farm.here, &farm.there].map(|work| work.join("f"));
     put(&here, b'0');
-    let (_lock, idle) = (lock(&farm.here), read_write(&here));
+    let (_job, idle) = (Job::start(&farm.here), read_write(&here));
     farm.cluster.baton(&["evict", "mount-0"]);
     let _successor = lock(&farm.there);
     put(&there, b'B');
@@ -404,7 +426,7 @@ fn a_lost_write_fails_every_sync_and_publication_until_its_file_is_rewritten_or_
         (here.join("scene"), here.join("draft"), here.join("take/deep/frame"));
     put(&scene, b'0');
     let files = [&draft, &frame].map(|path| read_write(path));
-    let _lock = lock(here);
+    let _job = Job::start(here);
     // These stay in the buffer for half a read lease.
     files.iter().for_each(|file| file.write_all_at(&[b'A'; SIZE], 0).unwrap());
     let frozen = Frozen::new(&farm);

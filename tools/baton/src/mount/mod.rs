@@ -161,16 +161,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     endpoint.serve((mount.client().clone(), mount.waits(), host.problems()));
     background::announce_ready();
 
-    let is_unmounted = tokio::select! {
-        ended = mount.unmounted() => ended.map(|()| true).context("cannot read /dev/fuse")?,
-        () = told_to_stop() => false,
+    let ended = tokio::select! {
+        ended = mount.unmounted() => Some(ended.context("cannot read /dev/fuse")),
+        () = told_to_stop() => None,
     };
     let stop = async {
-        if !is_unmounted {
-            mount.unmount().await.context("cannot unmount")?;
-            let _ = tokio::time::timeout(OPEN_FILES_GRACE, mount.unmounted()).await;
-        }
-        mount.shutdown().await.context("some writes were lost")
+        let unmounted = match ended {
+            Some(ended) => ended,
+            None => {
+                let unmounted = mount.unmount().await.context("cannot unmount");
+                let _ = tokio::time::timeout(OPEN_FILES_GRACE, mount.unmounted()).await;
+                unmounted
+            }
+        };
+        // What is buffered is saved, whatever has become of the mount point.
+        mount.shutdown().await.context("some writes were lost").and(unmounted)
     };
     tokio::select! {
         stopped = stop => stopped?,

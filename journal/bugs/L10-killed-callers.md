@@ -1,0 +1,19 @@
+# L10: a killed caller's change began long after its death
+
+## How it showed
+A rename waited for stores, and its process was killed. A write lease later it replaced a file that had been synced meanwhile. An `F_SETLK` made its second try after its process had gone, and nobody could release the lock.
+
+## Cause
+After letting a dying thread go, the mount ran its request to the end, whether or not anything had been sent.
+
+## Fix
+The request still runs to its end, but begins no change. One that waits in the client is dropped. One that has been sent is sent again as withdrawn, and a shard that has it waiting now takes note of that.
+Until it is answered or past its deadline, the client gives up no lock, so that the lock's next holder does not meet it.
+
+A write that has been taken into a batch is seen through, as a buffered one is. So is a change of names that waits behind buffered names (`-o buffer_names`).
+
+## Cost
+Unlocks on that mount wait for a withdrawn change's answer, for half a write lease at most.
+
+## Tests
+The cases `a_killed_rename_replaces_a_later_synced_file` and `a_killed_process_takes_a_lock_for_ever`, and `holders::a_change_that_waits_for_a_frozen_writer_is_not_made_once_its_caller_has_been_killed`.

@@ -1,0 +1,21 @@
+# L8: calls that waited for a lock of the kernel outlived an expiry
+
+## How it showed
+Eight renames began in one directory of a frozen mount. It expired, and when it woke, seven of them replaced its successor's synced files.
+
+## Cause
+Only the call that has the directory's lock has sent the mount anything. The others sent their first requests after the expiry, and counted as new. The test of this had been deleted, and the judge excused it.
+
+## Fix
+Before it fails any old request, the mount notes each thread of the machine that is in an uninterruptible sleep, with its system call. A request by path is old if its thread is still in that call.
+That covers any lock, also the one that renames between directories share, which no call of the mount's own on one directory would pass.
+[An earlier form of this](../old-nodes.md) took a thread's later, identical call for the old one. So a note now ends when its call fails, or is seen to be over.
+
+**It is not fixed where the mount cannot see its callers,** as in a pid namespace of its own, unless the caller's user has lost a lock there ([L9](L9-lost-locks.md)). The judge keeps its excuse for such mounts alone.
+
+## Cost
+An expiry reads the state of every thread of the machine, and calls count as old until that is done.
+
+## Tests
+The case `renames_behind_a_directorys_lock_outlive_an_expiry`. `calls::calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing` is back, with renames between directories too, and with the lock in another process.
+The judge's `a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry`.

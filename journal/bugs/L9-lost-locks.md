@@ -1,0 +1,20 @@
+# L9: a process that had lost its lock overwrote its successor's files
+
+## How it showed
+A process held a `flock` on one file, and rewrote another by path. Its mount expired, another took the lock and synced that file, and the first process then overwrote it.
+
+## Cause
+Its calls were new, and nothing had told it of the loss. Only SQLite's journals were guarded.
+
+## Fix
+The mount keeps the locks that it has granted, and at an expiry they become lost. While there is any, each change is checked against its caller: it fails if the process has a descriptor of the lock's old node,
+or was started by such a process while the lock was held. Unlocking, closing or locking anew ends that. A caller that the mount cannot see is judged by its user. This replaces the rule for SQLite's journals.
+
+A child that is started after the expiry, and has no such descriptor, is not stopped. Nothing tells it from a new job that a long-lived supervisor starts.
+
+## Cost
+A program that holds one lock for life can change nothing after an expiry until it takes the lock again. While a lost lock lasts, each change by path on that mount reads its caller's entries in `/proc`.
+
+## Tests
+The case `holder_of_a_lost_lock_overwrites_its_successor`. `holders::a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locked_anew` and
+`holders::a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do`. The tests in which the mount carries on now leave their lock to another process.

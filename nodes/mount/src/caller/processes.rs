@@ -1,0 +1,96 @@
+//! The process behind a thread, its ancestors and their descriptors, and the threads that are held up.
+
+use std::fs;
+use std::path::Path;
+
+use baton_fuse::{Errno, NodeId};
+use rustix::time::{ClockId, clock_gettime};
+
+/// No chain of processes is followed further.
+const ANCESTORS_MAX: usize = 64;
+
+/// In the ticks since the machine's start by which `/proc` dates a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(u64);
+
+impl Moment {
+    pub fn now() -> Moment {
+        let (now, ticks) =
+            (clock_gettime(ClockId::Boottime), rustix::param::clock_ticks_per_second());
+        Moment(now.tv_sec as u64 * ticks + now.tv_nsec as u64 * ticks / 1_000_000_000)
+    }
+}
+
+pub struct Process {
+    pub id: u32,
+    /// Its first thread may have ended, and then shows no descriptors.
+    thread: u32,
+    pub started: Moment,
+}
+
+/// A field of a thread's `stat`, by its number in proc(5).
+fn field(stat: &str, number: usize) -> Option<&str> {
+    // The third follows the command's name, which may itself hold anything.
+    stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
+}
+
+/// The thread's process, its parent, and so on. It is empty if we cannot see the thread.
+pub fn lineage(thread: u32) -> Vec<Process> {
+    const PARENT: usize = 4;
+    const STARTED: usize = 22;
+    let read = |id: u32, thread: u32| {
+        let stat = fs::read_to_string(format!("/proc/{id}/task/{id}/stat")).ok()?;
+        let started = Moment(field(&stat, STARTED)?.parse().ok()?);
+        Some((Process { id, thread, started }, field(&stat, PARENT)?.parse::<u32>().ok()?))
+    };
+    let status = fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
+    let id = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+    let first = id.and_then(|id| read(id, thread));
+    let all = std::iter::successors(first, |(_, parent)| read(*parent, *parent));
+    all.map(|(process, _)| process).take(ANCESTORS_MAX).collect()
+}
+
+impl Process {
+    /// Whether it has a descriptor of this node of that device. `None` if we may not look.
+    pub fn has_open(&self, device: (u32, u32), node: NodeId) -> Option<bool> {
+        let (thread, ino) = (format!("/proc/{}", self.thread), node.ino().0.to_string());
+        for entry in fs::read_dir(format!("{thread}/fdinfo")).ok()?.flatten() {
+            // Nothing else is followed, since it could lead to a file system that hangs.
+            let info = fs::read_to_string(entry.path()).unwrap_or_default();
+            if info.lines().find_map(|line| line.strip_prefix("ino:")).map(str::trim) != Some(&ino)
+            {
+                continue;
+            }
+            let link = Path::new(&thread).join("fd").join(entry.file_name());
+            match baton_fuse::node_at(&link, device) {
+                Ok(found) if found == Some(node) => return Some(true),
+                Ok(_) | Err(Errno::NOENT) => {}
+                Err(_) => return None,
+            }
+        }
+        Some(false)
+    }
+}
+
+/// The threads of other processes that sleep as they do when they wait for a lock in the kernel.
+pub fn held_up() -> Vec<u32> {
+    const STATE: usize = 3;
+    let numbers = |dir: String| {
+        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
+    };
+    let others = numbers("/proc".into()).filter(|process| *process != std::process::id());
+    let threads = others.flat_map(|process| numbers(format!("/proc/{process}/task")));
+    let is_held_up = |thread: &u32| {
+        let stat = fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat"));
+        stat.is_ok_and(|stat| field(&stat, STATE) == Some("D"))
+    };
+    threads.filter(is_held_up).collect()
+}
+
+/// What tells one of a thread's system calls from most others: its number, its arguments, and where
+/// it was made. It is empty if we may not look, and `None` while the thread runs.
+pub fn call_of(thread: u32) -> Option<String> {
+    let call = fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+    (!call.starts_with("running")).then_some(call)
+}
