@@ -38,7 +38,7 @@ impl LoopDevice {
 fn kernel_sends_syncfs() -> io::Result<bool> {
     let device = LoopDevice::in_memory()?;
     let (heard, syncs) = std::sync::mpsc::channel();
-    let file = own_file::in_a_file_system_of_its_own(Some(&device.path), move |operation| {
+    let (file, _) = own_file::in_a_file_system_of_its_own(Some(&device.path), move |operation| {
         if *operation == Operation::SyncFs {
             let _ = heard.send(());
         }

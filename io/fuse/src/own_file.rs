@@ -47,10 +47,11 @@ pub(crate) fn answer(operation: &Operation, reply: Reply, direct: bool) {
 
 /// Opens the file in a new file system, which is attached nowhere and ends when the file is closed.
 /// Every request waits for `admit`, and fails if that does. `admit` must use no descriptor.
+/// Also returns a clone of its connection, which keeps that from ending with us until it is closed.
 pub(crate) fn in_a_file_system_of_its_own(
     block_device: Option<&Path>,
     admit: impl FnMut(&Operation) -> Result<(), Errno> + Send + 'static,
-) -> io::Result<File> {
+) -> io::Result<(File, OwnedFd)> {
     let flags = OFlags::RDWR | OFlags::CLOEXEC;
     let device = rustix::fs::open("/dev/fuse", flags, Mode::empty())?;
     let kind = if block_device.is_some() { "fuseblk" } else { "fuse" };
@@ -63,12 +64,13 @@ pub(crate) fn in_a_file_system_of_its_own(
     fsconfig_set_string(&context, "user_id", rustix::process::getuid().as_raw().to_string())?;
     fsconfig_set_string(&context, "group_id", rustix::process::getgid().as_raw().to_string())?;
     rustix::mount::fsconfig_create(&context)?;
+    let clone = sys::clone_connection(&device)?;
     // When we are killed, closing our other descriptors can wait for this file system. So its
     // device must be closed by a thread that closes nothing else.
     sys::with_only(device, |device| serve(device, admit))?;
     let root =
         rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-    Ok(rustix::fs::openat(root, "baton", flags, Mode::empty())?.into())
+    Ok((rustix::fs::openat(root, "baton", flags, Mode::empty())?.into(), clone))
 }
 
 fn serve(device: OwnedFd, mut admit: impl FnMut(&Operation) -> Result<(), Errno>) {

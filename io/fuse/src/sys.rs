@@ -1,5 +1,5 @@
 //! What no safe wrapper offers: loop devices, mount namespaces, file handles, a thread's own
-//! descriptors, whose a thread is, a write that faults, and a process that outlives us.
+//! descriptors, whose a thread is, a write that faults, and processes that outlive us.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -224,4 +224,49 @@ pub fn when_we_die(
             let _ = rustix::io::retry_on_intr(wait);
         }
     })
+}
+
+/// Another descriptor of a FUSE connection. The connection lasts until all are closed, and the requests
+/// that were read through one fail when that one is.
+pub fn clone_connection(device: &OwnedFd) -> io::Result<OwnedFd> {
+    const FUSE_DEV_IOC_CLONE: libc::Ioctl = 0x8004_E500;
+    let clone = File::options().read(true).write(true).open("/dev/fuse")?;
+    let original = device.as_raw_fd() as u32;
+    // SAFETY: the kernel reads one number, which outlives the call.
+    match unsafe { libc::ioctl(clone.as_raw_fd(), FUSE_DEV_IOC_CLONE, &raw const original) } {
+        0 => Ok(clone.into()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Runs `work` in a tiny process that outlives this one. Its only descriptors are those given, as
+/// numbers 0 and 1, and the second is closed first. As above, `work` may neither allocate nor lock.
+pub fn beside_us(
+    descriptors: [BorrowedFd; 2],
+    work: &mut dyn FnMut([BorrowedFd; 2]),
+) -> io::Result<()> {
+    // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
+    let child = unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            let mut signals = std::mem::zeroed();
+            libc::sigfillset(&mut signals);
+            libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+            libc::setsid();
+            libc::chdir(c"/".as_ptr());
+            libc::prctl(libc::PR_SET_NAME, c"fuse-heir".as_ptr());
+            let [first, second] =
+                descriptors.map(|it| libc::fcntl(it.as_raw_fd(), libc::F_DUPFD, 2));
+            libc::dup2(first, 0);
+            libc::dup2(second, 1);
+            libc::syscall(libc::SYS_close_range, 2, u32::MAX, 0);
+            work([0, 1].map(|it| BorrowedFd::borrow_raw(it)));
+            libc::close(1);
+            libc::_exit(0);
+        }
+        child
+    };
+    let child = Pid::from_raw(child.max(0)).ok_or_else(io::Error::last_os_error)?;
+    let wait = move || rustix::process::waitpid(Some(child), WaitOptions::empty());
+    std::thread::Builder::new().spawn(move || rustix::io::retry_on_intr(wait)).map(drop)
 }

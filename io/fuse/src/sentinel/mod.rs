@@ -8,6 +8,7 @@
 //!
 //! `journal/sync-on-old-kernels.md` goes through the races.
 
+mod heir;
 mod trigger;
 
 use std::fs::File;
@@ -50,7 +51,7 @@ impl Sentinel {
     /// The file system must be mounted already, since mounting drops the device's pages.
     pub fn post(
         loop_device: File,
-        Trigger(firings): Trigger,
+        Trigger(firings, backing): Trigger,
         kernel: Kernel,
         inode_probe: Option<InodeProbe>,
         write_backs: Arc<WriteBacks>,
@@ -58,6 +59,9 @@ impl Sentinel {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (state, has_sync) = Default::default();
         let bell = bell.expect("descriptors can be opened");
+        if let Err(error) = heir::start(&loop_device, backing) {
+            tracing::warn!(%error, "if this mount dies, only the first sync after that will fail");
+        }
         let device = Device(loop_device);
         device.arm(None);
         let sentinel =

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
@@ -11,10 +12,11 @@ use rustix::io::Errno;
 use crate::{Operation, own_file};
 
 /// The mount's block size. Writing a whole block reads nothing first.
-const BLOCK: usize = 4096;
+pub(super) const BLOCK: usize = 4096;
 const SECOND_PAGE: u64 = own_file::SIZE / 2;
 
-pub(crate) struct Trigger(pub(super) Receiver<Firing>);
+/// It has a clone of the connection that serves the file, for the [heir](super::heir).
+pub(crate) struct Trigger(pub(super) Receiver<Firing>, pub(super) OwnedFd);
 
 pub(super) struct Device(pub File);
 
@@ -28,21 +30,25 @@ impl Trigger {
     /// Also returns the file that must be behind the loop device.
     pub fn new() -> io::Result<(File, Trigger)> {
         let (fire, firings) = mpsc::channel();
-        let backing = own_file::in_a_file_system_of_its_own(None, move |operation| {
+        let (backing, clone) = own_file::in_a_file_system_of_its_own(None, move |operation| {
             let Operation::Write { offset, .. } = *operation else { return Ok(()) };
             let (outcome, told) = mpsc::channel();
             let _ = fire.send(Firing { offset, outcome });
             told.recv().unwrap_or(Err(Errno::IO))
         })?;
-        Ok((backing, Trigger(firings)))
+        Ok((backing, Trigger(firings, clone)))
     }
 }
 
+/// Two pages take turns. The one that is being written will not do, because the kernel may have
+/// locked it to move it in memory, and then keeps the lock until the write has ended.
+pub(super) fn page_after(written: Option<u64>) -> u64 {
+    if written.is_some_and(|offset| offset < SECOND_PAGE) { SECOND_PAGE } else { 0 }
+}
+
 impl Device {
-    /// Two pages take turns. The one that is being written will not do, because the kernel may have
-    /// locked it to move it in memory, and then keeps the lock until the write has ended.
     pub fn arm(&self, after: Option<&Firing>) {
-        let offset = if after.is_some_and(|it| it.offset < SECOND_PAGE) { SECOND_PAGE } else { 0 };
+        let offset = page_after(after.map(|it| it.offset));
         // Only a lack of memory can fail this, and no sync may pass until it has worked.
         while let Err(error) = self.0.write_all_at(&[0; BLOCK], offset) {
             tracing::error!(%error, "cannot write to the loop device, so syncs must wait");

@@ -62,5 +62,5 @@ fn a_mount_that_is_killed_during_a_syncfs_fails_it_and_leaves_no_loop_device() {
 fn syncfs_fails_on_a_mount_that_died_with_unsynced_writes() {
     let (farm, file) = unsynced_write();
     farm.cluster.kill("mount-0");
-    assert!(syncfs(&file).is_err());
+    (0..20).for_each(|_| assert!(syncfs(&file).is_err()));
 }

@@ -1,0 +1,72 @@
+//! A tiny process that takes the sentinel's post when this one dies, so that every later sync fails.
+//!
+//! A sync fails only if it finds a page of the device that cannot be written, and each failure leaves
+//! that page clean. So the heir serves the file behind the device as we did: it dirties the next page,
+//! and only then fails the write. It ends once the mount has gone.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::process::{getpid, getppid};
+
+use super::trigger::{BLOCK, page_after};
+use crate::handshake::BUFFER;
+use crate::request::opcode;
+use crate::sys;
+
+/// How often it looks whether we have died, and whether the mount has gone. A sync waits meanwhile.
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+
+/// `backing` is a clone of the connection that serves the device's file. The device must be mounted.
+pub(super) fn start(device: &File, backing: OwnedFd) -> io::Result<()> {
+    let (parent, mut buffer) = (getpid(), vec![0; BUFFER]);
+    rustix::io::ioctl_fionbio(&backing, true)?;
+    sys::beside_us([device.as_fd(), backing.as_fd()], &mut |[device, backing]| {
+        while is_mounted() && getppid() == Some(parent) {
+            let _ = poll(&mut [], Some(&LOOK_EVERY));
+        }
+        // We may have died between a write and dirtying the next page.
+        if is_mounted() {
+            arm(device, None);
+        }
+        while is_mounted() && fail_next_request(device, backing, &mut buffer).is_ok() {}
+    })
+}
+
+/// A mount has its device for itself alone.
+fn is_mounted() -> bool {
+    let flags = OFlags::RDONLY | OFlags::EXCL;
+    matches!(rustix::fs::open(c"/proc/self/fd/0", flags, Mode::empty()), Err(Errno::BUSY))
+}
+
+fn arm(device: BorrowedFd, after: Option<u64>) {
+    let _ = rustix::io::pwrite(device, &[0; BLOCK], page_after(after));
+}
+
+fn fail_next_request(
+    device: BorrowedFd,
+    backing: BorrowedFd,
+    buffer: &mut [u8],
+) -> Result<(), Errno> {
+    // The places of fields in `fuse_in_header`, and in the `fuse_write_in` that follows it.
+    let (kind, id, offset) = (4..8, 8..16, 48);
+    let _ = poll(&mut [PollFd::new(&backing, PollFlags::IN)], Some(&LOOK_EVERY));
+    match rustix::io::read(backing, &mut *buffer) {
+        Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => return Ok(()),
+        read => read?,
+    };
+    if buffer[kind] == opcode::WRITE.to_ne_bytes() {
+        arm(device, buffer[offset..].first_chunk().copied().map(u64::from_ne_bytes));
+    }
+    let mut reply = [0; 16];
+    reply[..4].copy_from_slice(&16u32.to_ne_bytes());
+    reply[4..8].copy_from_slice(&(-libc::EIO).to_ne_bytes());
+    reply[8..].copy_from_slice(&buffer[id]);
+    // Some requests take no reply.
+    let _ = rustix::io::write(backing, &reply);
+    Ok(())
+}
