@@ -59,6 +59,6 @@ A truncate, `fsync` or `close` holds write-backs back, with the file's lock. The
   threads that call `syncfs` at once through one descriptor only one may be told. The write of the page does not say who wants it, so we must record every failure.
   We could use the record up with a `syncfs` of our own, but that would also hide a loss that is told only once. A false alarm is the lesser evil.
 - If the mount has left its mount point, we cannot open the file that has no name, and fail the device's write instead.
-- When the mount has died, nobody dirties the next page. The first `syncfs` fails, and later ones succeed.
+- When the mount has died, [another process](bugs/L15-syncs-of-a-dead-mount.md) dirties the next page. If that is killed too, the first `syncfs` fails, and later ones succeed.
 
 A `write` costs two more short locks. A `syncfs` can cost two syncs, since the kernel starts the device's write-back once before it waits.

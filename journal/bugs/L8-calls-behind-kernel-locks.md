@@ -11,7 +11,8 @@ Before it fails any old request, the mount notes each thread of the machine that
 That covers any lock, also the one that renames between directories share, which no call of the mount's own on one directory would pass.
 [An earlier form of this](../old-nodes.md) took a thread's later, identical call for the old one. So a note now ends when its call fails, or is seen to be over.
 
-**It is not fixed where the mount cannot see its callers,** as in a pid namespace of its own, unless the caller's user has lost a lock there ([L9](L9-lost-locks.md)). The judge keeps its excuse for such mounts alone.
+**It is not fixed where the mount cannot see its callers,** as in a pid namespace of its own, unless the caller's user has lost a lock there ([L9](L9-lost-locks.md)). The judge keeps its excuse for such mounts alone, and
+`calls::nor_do_they_on_a_mount_that_cannot_see_them` shows it. What is left to try is a call of the mount's own through each lock.
 
 ## Cost
 An expiry reads the state of every thread of the machine, and calls count as old until that is done.

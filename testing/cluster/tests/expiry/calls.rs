@@ -11,7 +11,7 @@ use baton_test_stores::Disk;
 use baton_testing::{Cluster, eventually};
 use rustix::io::Errno;
 
-use crate::{Frozen, Job, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
+use crate::{Farm, Frozen, Job, assert_holds, assert_refused, farm, farm_on, lock, put, truncate};
 
 #[test]
 fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them() {
@@ -90,7 +90,18 @@ fn a_lookup_that_an_expiry_fails_detaches_nothing_and_spoils_no_later_call() {
 /// Only the call that has the lock has sent us anything. Renames between directories all share one.
 #[test]
 fn calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing() {
-    let farm = farm();
+    wait_for_the_kernels_locks(farm());
+}
+
+/// It passes only where the job cannot be another user's.
+#[test]
+fn nor_do_they_on_a_mount_that_cannot_see_them() {
+    baton_known_bugs::allow_failure("L8", "Ok(())", || {
+        wait_for_the_kernels_locks(farm_on(Cluster::builder().mounts_in_pid_namespaces()))
+    });
+}
+
+fn wait_for_the_kernels_locks(farm: Farm) {
     let (here, there) = (&farm.here, &farm.there);
     for (from, to) in [("one", "one"), ("from#", "to#")] {
         let of = |dir: &str, n: usize| dir.replace('#', &n.to_string());

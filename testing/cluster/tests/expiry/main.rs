@@ -9,6 +9,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -70,9 +71,14 @@ struct Job(Child);
 
 impl Job {
     fn start(work: &Path) -> Job {
-        let mut flock = Command::new("flock");
-        let flock = flock.arg(work.join("locks/job")).args(["sh", "-c", "echo; cat"]);
-        let mut child = flock.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let spawn = |user| {
+            let mut shell = Command::new("sh");
+            let shell = shell.args(["-c", "flock 2 && echo && cat"]).uid(user);
+            let shell = shell.stderr(read_write(&work.join("locks/job")));
+            shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()
+        };
+        // A mount that cannot see its callers tells them apart by user. A namespace may have only one.
+        let mut child = spawn(60_001).or_else(|_| spawn(0)).unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         Job(child)
     }
