@@ -244,15 +244,28 @@ fn a_writer_that_has_slept_through_its_lease_buffers_nothing() {
             None,
             |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::RenewHold { .. })),
         ));
-        let shot = stage.shot;
+        let (shot, has_asked) = (stage.shot, std::rc::Rc::new(std::cell::Cell::new(false)));
+        let (asks, asked) = (
+            sent_by(
+                &writer,
+                None,
+                |it| matches!(it, ToShard::Request(it) if matches!(it.op, Op::Acquire { token: None, .. })),
+            ),
+            has_asked.clone(),
+        );
+        let _watch = Rule::watch(move |it| asked.set(asked.get() || asks(it)));
         let writing = writer.spawn(async move |writer| {
             let file = writer.create_open(shot, &name("frame")).await.unwrap();
             writer.stat(file.id).await.unwrap();
-            file.write(0..4).await
+            let written = file.write(0..4).await.map(drop);
+            assert!(has_asked.get(), "it has buffered a write under a hold that had ended");
+            (written, file.sync().await)
         });
         sleep(ms(1) / 2).await;
         stage.cluster.pause_client(&writer).lasting(WRITE_LEASE + secs(3)).await;
-        assert_eq!(writing.await, Some(Err(Error::Lost)));
+        // It had written nothing, and so had no claim to lose.
+        assert_eq!(writing.await, Some((Ok(()), Ok(()))));
+        assert_eq!(writer.client.stats().expiries, 0);
     });
 }
 
