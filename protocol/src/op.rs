@@ -373,6 +373,8 @@ pub enum Outcome {
     Owner {
         shard: ShardId,
         subtree: Id,
+        /// The id is a directory whose keys are all dirty, so the store need not have its head.
+        is_all_dirty: bool,
     },
     Holders(Vec<Holder>),
     /// The inode is as it was last committed, and lacks writes that the store does not take.

@@ -62,6 +62,8 @@ pub struct Sighting {
     pub term: u64,
     pub theirs: ForeignTick,
     pub ours: Tick,
+    /// The store had all of the shard's records before this one.
+    pub position: u64,
 }
 
 impl Sighting {

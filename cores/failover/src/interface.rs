@@ -34,6 +34,8 @@ pub struct Run {
     pub stalled_for: Duration,
     /// The store says no to it.
     pub is_refused: bool,
+    /// The store has all of its records before this one. Zero until its replay is over.
+    pub position: u64,
 }
 
 /// What a server tells every other, ten times a second.

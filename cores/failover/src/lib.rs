@@ -260,9 +260,10 @@ impl FailoverMonitor {
 
     fn sight(&mut self, heartbeat: &Heartbeat) {
         let (theirs, ours) = (heartbeat.sent, self.driver_now);
-        for (shard, &Run { term, .. }) in &heartbeat.runs {
+        for (shard, &Run { term, position, .. }) in &heartbeat.runs {
             if let Some(ward) = self.shards.get_mut(shard).filter(|ward| ward.host.term == term) {
-                ward.sighting = Some(Sighting { term, theirs, ours });
+                let position = ward.sighting.map_or(position, |it| it.position.max(position));
+                ward.sighting = Some(Sighting { term, theirs, ours, position });
             }
         }
     }

@@ -146,7 +146,9 @@ fn id_in(outcome: &Outcome) -> Id {
 fn main() {
     let files = CLIENTS * FILES_EACH;
     let mut store = HashMap::new();
-    execute(&mut store, baton_shard::format(Timestamp(0)));
+    for write in baton_shard::format(Timestamp(0)) {
+        execute(&mut store, write);
+    }
     let mut rig = Rig::start(store, Limits::default());
     let dirs = rig.round(|client| create(Id::ROOT, client, Kind::Directory));
     let dir = |client: u64| id_in(&dirs[&(client % CLIENTS + 1)]);

@@ -255,6 +255,11 @@ impl Io {
         all.any(|pending| pending.refusal.is_some() && needed(pending.purpose))
     }
 
+    pub fn is_under_way(&self, purpose: Purpose) -> bool {
+        let mut all = self.pending.values().chain(self.backing_off.iter().map(|(_, it)| it));
+        all.any(|pending| pending.purpose == purpose)
+    }
+
     pub fn retry(&mut self, now: Tick) {
         let due: Vec<_> = self.backing_off.extract_if(.., |(at, _)| *at <= now).collect();
         for (_, pending) in due {

@@ -39,7 +39,9 @@ mod txn;
 mod waiting;
 mod writers;
 
-pub use audit::{Inventory, Leftovers, PREFIXES, Suspects, inodes_in};
+pub use audit::{
+    Inventory, Leftovers, PREFIXES, Suspects, anchor_and_head, inodes_in, lack_in_head,
+};
 pub use format::{Claim, format};
 pub use interface::*;
 pub use log::anchor_key;

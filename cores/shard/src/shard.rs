@@ -401,6 +401,11 @@ impl Shard {
                 self.cx.waiting.wake(Wait::Log);
                 self.write_back_some();
             }
+            Purpose::WriteHeadAnchor(home) => {
+                self.write_back.anchor_written(&mut self.cx, &mut self.cache, home);
+                self.cx.waiting.wake(Wait::Log);
+                self.write_back_some();
+            }
             Purpose::Fetch(window, block) => {
                 self.cx.quarantine.show(MaintenanceJob::Compact(window).task());
                 self.compaction.fetched(&mut self.cx, window, block, answer);
@@ -408,7 +413,7 @@ impl Shard {
             }
             Purpose::Rewrite(window) => self.compaction.rewritten(&mut self.cx, window),
             Purpose::Collect(file, block) => self.collector.deleted(&mut self.cx, file, block),
-            Purpose::WriteHeadAnchor(_) | Purpose::Discard => {}
+            Purpose::Discard => {}
         }
     }
 
@@ -460,11 +465,10 @@ impl Shard {
     }
 
     fn do_without_anchor(&mut self) {
-        if let Stage::Recovering(recovery) = &self.stage
-            && recovery.gives_up_on_anchor(self.cx.now(), &self.cx.config)
+        if let Stage::Recovering(recovery) = &mut self.stage
+            && let Some(claim) = recovery.do_without_anchor(self.cx.now(), &self.cx.config)
         {
-            self.cx.io.cancel(|purpose| *purpose == Purpose::Log(LogIo::ReadAnchor));
-            self.logged(LogIo::ReadAnchor, Answer::Missing);
+            self.logged(LogIo::ReadClaim, claim);
         }
     }
 

@@ -44,6 +44,8 @@ pub enum Request {
     Settle(Vec<Unsettled>),
     /// From a server that waits for a writer's flush, to every gateway and every server.
     Delayed,
+    /// Whether the server's data store has the probe with this number, which the caller has just written.
+    SeesProbe(u64),
 }
 
 /// A shard's answer to one step of an eviction.
@@ -93,6 +95,7 @@ pub enum Reply {
     Delayed(Delayed),
     Done,
     Failed(String),
+    SeesProbe(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,7 +100,7 @@ impl AdminClient {
     /// The shard that serves `id`, and the root of the subtree that it is in.
     pub async fn locate(&mut self, id: Id) -> Result<(ShardId, Id), AdminError> {
         match self.ask(Op::Locate { id }).await?.0 {
-            Outcome::Owner { shard, subtree } => Ok((shard, subtree)),
+            Outcome::Owner { shard, subtree, .. } => Ok((shard, subtree)),
             _ => Err(Error::Junk.into()),
         }
     }

@@ -12,9 +12,16 @@ pub fn is_block(key: &str) -> bool {
 }
 
 /// A shard's anchor is kept with the blocks, but is tiny and must follow the log on a full store.
-/// The same goes for the owner, since a store that is full must still be adopted.
+/// The same goes for the owner and for probes, since a full store must still be adopted and swept.
 pub fn may_use_reserve(key: &str) -> bool {
-    !is_block(key) || key.starts_with("data/anchor.") || key == Owner::KEY
+    !is_block(key)
+        || key.starts_with("data/anchor.")
+        || key == Owner::KEY
+        || key.starts_with(PROBES)
+}
+
+pub fn is_head(key: &str) -> bool {
+    key.starts_with("dir/")
 }
 
 pub fn is_log(key: &str) -> bool {

@@ -40,7 +40,7 @@ use futures::stream::BoxStream;
 
 use crate::directory::Directory;
 pub use crate::owner::{Owner, open_data};
-pub use crate::probe::{answers, probe};
+pub use crate::probe::{answers, probe, probe_key};
 use crate::rados::Rados;
 pub use crate::rados::exit;
 use crate::s3::S3;

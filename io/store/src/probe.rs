@@ -88,3 +88,8 @@ pub async fn answers(store: &dyn Store) -> bool {
     let read = store.execute(StoreOp::GetRange { key, offset: 0, len: 1 }).await;
     !matches!(read, Err(StoreError::Unavailable(_)))
 }
+
+/// A scratch object among the blocks.
+pub fn probe_key(number: u64) -> String {
+    format!("{}{number:016x}", key::PROBES)
+}

@@ -8,7 +8,7 @@ impl Client {
     /// The shard that owns `id`, and the subtree by which it does.
     pub async fn locate(&self, id: Id) -> Result<(ShardId, Id)> {
         match self.driver().ask(Op::Locate { id }).await?.outcome {
-            Outcome::Owner { shard, subtree } => Ok((shard, subtree)),
+            Outcome::Owner { shard, subtree, .. } => Ok((shard, subtree)),
             _ => Err(Error::BadAnswer),
         }
     }

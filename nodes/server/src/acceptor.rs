@@ -10,6 +10,7 @@ use baton_net::security::Gate;
 use baton_net::{AdminClient, Cluster, Connection, Dialer, Error};
 use baton_protocol::message::Rights;
 use baton_protocol::{Eviction, SessionId, ShardId};
+use baton_store::probe_key;
 use futures::future::join_all;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -19,7 +20,7 @@ use crate::failover::News;
 use crate::greetings::{Greetings, source_of};
 use crate::host::{Command, Hosted};
 use crate::memory::{STRANGERS, Seats};
-use crate::{Node, Roster, settlement};
+use crate::{Node, Roster, ownership, settlement};
 
 pub const GREETING: Duration = Duration::from_secs(5);
 /// Less than an operator waits for a server, so that one stalled shard does not hide the others.
@@ -221,6 +222,12 @@ async fn answer(node: &Node, request: Request) -> Reply {
         }
         Request::Settle(uploads) => {
             Reply::Settled(settlement::settle(&node.dialer, &*node.store, uploads).await)
+        }
+        Request::SeesProbe(number) => {
+            match ownership::has(&*node.store, &probe_key(number)).await {
+                Ok(sees) => Reply::SeesProbe(sees),
+                Err(why) => Reply::Failed(why.to_string()),
+            }
         }
         Request::Delayed => Reply::Delayed(node.gateway.delayed()),
         Request::Order(order) => {

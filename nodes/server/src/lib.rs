@@ -53,7 +53,7 @@ pub use gateway::{GatewayOptions, GatewayProcess};
 pub use guard::Guarded;
 pub use host::record_last_task;
 pub use memory::Memory;
-pub use ownership::FileSystem;
+pub use ownership::{FileSystem, check_shared};
 use parking_lot::Mutex;
 pub use patrol::damaged_objects;
 pub use quarantine::Strikes;

@@ -8,8 +8,12 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use baton_net::Dialer;
+use baton_net::admin::{Reply, Request};
 use baton_protocol::{Identity, ShardId};
 use baton_store::{Condition, Owner, Store, StoreError, StoreOp, StoreReply};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use crate::{Superblock, objects};
 
@@ -98,6 +102,34 @@ pub async fn check_halves(url: &str, ours: &[u64]) -> anyhow::Result<()> {
              give each a store of its own"
         );
     }
+    Ok(())
+}
+
+/// `Ok` if a server finds what we write to this data store. A bucket's copy at another endpoint has
+/// the site of its original, and so has an image of a whole disk.
+pub async fn check_shared(dialer: &Dialer, store: &dyn Store) -> anyhow::Result<()> {
+    let (cluster, number) = (dialer.cluster(), fastrand::u64(..));
+    let key = baton_store::probe_key(number);
+    objects::put(store, &key, &(), Condition::Always).await?;
+    let ask =
+        |server| Box::pin(async move { dialer.ask(server, &Request::SeesProbe(number)).await });
+    let mut replies = FuturesUnordered::from_iter(cluster.servers.iter().map(ask));
+    let mut sees = None;
+    while sees.is_none()
+        && let Some(reply) = replies.next().await
+    {
+        if let Ok(Reply::SeesProbe(it)) = reply {
+            sees = Some(it);
+        }
+    }
+    objects::execute(store, StoreOp::Delete { key }).await?;
+    ensure!(
+        sees.context("no server can read the data store; see `baton status`")?,
+        "the servers run {}, but here {} leads to a copy of their data store, or they to a copy of \
+         ours; check this machine's CEPH_CONF, AWS_ENDPOINT or disks",
+        cluster.identity,
+        cluster.data_url
+    );
     Ok(())
 }
 

@@ -69,7 +69,9 @@ pub async fn format(url: &str, leases: Leases, has_witnesses: bool) -> anyhow::R
         superblock.id = credentials::read(&*store).await?.cluster();
         ownership::found(&*store, &superblock, url).await?;
         unless_lost(Roster::found(&*store).await)?;
-        unless_lost(objects::execute(&*store, baton_shard::format(clock::wall())).await.map(drop))?;
+        for write in baton_shard::format(clock::wall()) {
+            unless_lost(objects::execute(&*store, write).await.map(drop))?;
+        }
         unless_lost(objects::put(&*store, KEY, &superblock, Condition::Absent).await)?;
     }
     if Superblock::find(&*store).await?.as_ref() != Some(&superblock) {

@@ -36,7 +36,9 @@ pub struct Rig {
 impl Rig {
     pub fn formatted() -> Rig {
         let mut objects = Objects::new();
-        execute(&mut objects, baton_shard::format(Timestamp(0))).expect("the store is empty");
+        for write in baton_shard::format(Timestamp(0)) {
+            execute(&mut objects, write).expect("the store is empty");
+        }
         Rig::start(objects, 0)
     }
 

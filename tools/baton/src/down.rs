@@ -1,14 +1,21 @@
+use std::fs::File;
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use futures::future::try_join_all;
 use rustix::process::Signal;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout_at;
 
 use crate::local::{Local, Process};
+use crate::losses::kept_and_lost;
 use crate::output::progress;
 
 const SYNC: Duration = Duration::from_secs(60);
 const STOP: Duration = Duration::from_secs(5);
+const FILES_NAMED: usize = 10;
 
 /// Sync, unmount and stop a cluster that `baton up` started. Its data stays
 #[derive(clap::Args)]
@@ -31,17 +38,65 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
 
     progress("syncing and unmounting");
-    let unsynced = stop(&mounts, SYNC).await;
+    let deadline = Instant::now() + SYNC;
+    let running = mounts.iter().enumerate().filter(|(_, mount)| mount.is_running());
+    let running: Vec<_> =
+        running.map(|(number, mount)| (number, mount, mount.log_length())).collect();
+    let syncs = running.iter().map(|(number, ..)| sync(&local, *number, deadline));
+    let mut failures = try_join_all(syncs).await.inspect_err(|_| progress(""))?;
+    let killed = stop(&mounts, STOP.max(deadline.saturating_duration_since(Instant::now()))).await;
     progress("stopping the servers");
     stop(&gateways, STOP).await;
     stop(&servers, STOP).await;
     progress("");
     (0..mounts.len()).try_for_each(|number| local.detach(number))?;
 
-    let (dir, unsynced) = (args.dir.display(), unsynced.join(" and "));
-    ensure!(unsynced.is_empty(), "{unsynced} could not sync, and had to be killed; see {dir}/log");
+    // A program may have written since the sync.
+    for ((_, mount, logged), failure) in running.into_iter().zip(&mut failures) {
+        let name = &mount.name;
+        let why = match killed.contains(&name.as_str()) {
+            true => Some("could not sync, and had to be killed".into()),
+            false => {
+                failure.take().or(mount.last_words(logged).map(|why| format!("failed: {why}")))
+            }
+        };
+        *failure = why.map(|why| format!("{name} {why}"));
+    }
+    let (dir, failures) = (args.dir.display(), Vec::from_iter(failures.into_iter().flatten()));
+    ensure!(failures.is_empty(), "{}; see {dir}/log", failures.join("; "));
     say!("Stopped. `baton up {dir}` starts it again.");
     Ok(())
+}
+
+/// Fails if the mount has writes that stopping it would lose. Returns what is lost already.
+async fn sync(local: &Local, number: usize, deadline: Instant) -> anyhow::Result<Option<String>> {
+    let at = local.mountpoint(number);
+    if !local.is_mounted(number) {
+        return Ok(None);
+    }
+    let root = at.clone();
+    let synced = spawn_blocking(move || io::Result::Ok(rustix::fs::syncfs(File::open(root)?)?));
+    // One that does not answer gets its last chance when it is told to stop.
+    let Ok(Ok(Err(error))) = timeout_at(deadline.into(), synced).await else { return Ok(None) };
+    let Ok(Ok([kept, lost])) = timeout_at(deadline.into(), kept_and_lost(&at)).await else {
+        return Ok(Some(format!("could not sync: {error}")));
+    };
+    ensure!(
+        kept.is_empty(),
+        "nothing was stopped, since the store does not take the writes to {} ({error}); make room \
+         or mend the store, and try again, or give them up with `umount {}`",
+        some_of(&kept),
+        at.display()
+    );
+    Ok((!lost.is_empty()).then(|| format!("has lost writes to {}", some_of(&lost))))
+}
+
+fn some_of(files: &[String]) -> String {
+    let named = files[..files.len().min(FILES_NAMED)].join(", ").escape_debug().to_string();
+    match files.len().saturating_sub(FILES_NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
 }
 
 /// Returns the names of those that had to be killed.

@@ -66,7 +66,21 @@ enum State {
 }
 
 pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()> {
-    let Inside { mount, path: below } = mounts::find(&path)
+    let files = ask(&path, acknowledge).await?;
+    output.print(&serde_json::json!({ "files": files }), || describe(&files));
+    Ok(())
+}
+
+/// The names of a mount's files whose writes it is keeping, and of those whose writes it has lost.
+pub async fn kept_and_lost(mountpoint: &Path) -> anyhow::Result<[Vec<String>; 2]> {
+    let files = ask(mountpoint, false).await?;
+    let name = |file: &File| file.path.clone().unwrap_or_else(|| file.id.clone());
+    Ok([State::Kept, State::Lost]
+        .map(|state| files.iter().filter(|it| it.state == state).map(name).collect()))
+}
+
+async fn ask(path: &Path, acknowledge: bool) -> anyhow::Result<Vec<File>> {
+    let Inside { mount, path: below } = mounts::find(path)
         .with_context(|| format!("{} is not in a batonfs mount", path.display()))?;
     let mut stream = UnixStream::connect(socket_of(&mount))
         .await
@@ -85,8 +99,7 @@ pub async fn run(Args { path, acknowledge, output }: Args) -> anyhow::Result<()>
     for path in files.iter_mut().flat_map(|file| &mut file.path) {
         *path = mount.show(path.as_ref()).map_or(path.clone(), |it| it.display().to_string());
     }
-    output.print(&serde_json::json!({ "files": files }), || describe(&files));
-    Ok(())
+    Ok(files)
 }
 
 fn describe(files: &[File]) -> String {

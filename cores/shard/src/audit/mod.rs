@@ -8,7 +8,9 @@ use baton_protocol::{Entry, Extent, Id, Ino, Inode, Name};
 
 pub use self::inventory::Inventory;
 pub use self::leftovers::{Leftovers, Suspects};
-use crate::format::{Checkpoint, Claim, Head, Key, Page, open};
+use crate::format::{
+    Checkpoint, Claim, Head, Key, Page, PageId, head_anchor_key, open, writes_in_anchor,
+};
 use crate::log::Record;
 use crate::state::State;
 
@@ -43,4 +45,20 @@ pub fn inodes_in(key: &str, object: &[u8]) -> Result<Vec<(Id, Ino)>, Damaged> {
         }
     }
     Ok(inodes)
+}
+
+/// The keys of a directory's anchor and of its head, which must be read in that order.
+pub fn anchor_and_head(dir: Id) -> [String; 2] {
+    [head_anchor_key(dir), PageId::head(dir).key()]
+}
+
+/// What is wrong with the head of a directory that should have one, if it is lost or older.
+pub fn lack_in_head(dir: Id, [anchor, head]: [Option<&[u8]>; 2]) -> Option<String> {
+    let Some(head) = head else { return Some("it is missing".into()) };
+    let head = open::<Head>(&PageId::head(dir).key(), head).ok()?;
+    let is_older = Some(head.writes) < anchor.and_then(|anchor| writes_in_anchor(dir, anchor));
+    match head.is_blank() {
+        true => Some("it is blank".into()),
+        false => is_older.then(|| format!("it is older than {} says", head_anchor_key(dir))),
+    }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use baton_protocol::codec::{encode, seal};
+use baton_protocol::codec::{encode, seal, unseal};
 use baton_protocol::store::{Condition, StoreOp};
 use baton_protocol::{Id, Ino, Inode, Kind, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub struct Head {
     pub writes: u64,
     /// Makes every attempt to create the head differ from the others, too.
     pub attempt: u64,
+    /// It has once been found without its anchor, so it may stem from an older version.
+    pub may_have_gone_back: bool,
     /// All the keys, unless there are leaves.
     pub page: Page,
     /// The leaves, each with the least key that belongs to it. The first leaf also takes all the
@@ -87,6 +89,15 @@ impl Head {
     }
 }
 
+pub fn head_anchor_key(home: Id) -> String {
+    format!("anchor/{home}")
+}
+
+/// How often an anchor says that its head has been written, unless it is damaged.
+pub fn writes_in_anchor(home: Id, anchor: &[u8]) -> Option<u64> {
+    unseal(&head_anchor_key(home), anchor).ok().filter(|writes| are_counts([*writes]))
+}
+
 /// Those of a home's leaves that its head does not list, and that no write on its way can list.
 pub fn spent_leaves(home: Id, head: &Head, mut keys: Vec<String>) -> Vec<String> {
     let listed: BTreeSet<_> =
@@ -111,8 +122,8 @@ impl Stored for Page {
     }
 }
 
-/// The write that makes an empty file system.
-pub fn format(now: Timestamp) -> StoreOp {
+/// The writes that make an empty file system.
+pub fn format(now: Timestamp) -> [StoreOp; 2] {
     let root = Inode {
         ino: Ino::ROOT,
         kind: Kind::Directory,
@@ -125,6 +136,7 @@ pub fn format(now: Timestamp) -> StoreOp {
     };
     let page = Page::of(&[(Key::Directory, &encode(&root))]);
     let key = PageId::head(Id::ROOT).key();
-    let body = seal(&key, &Head { page, ..Head::default() });
-    StoreOp::Put { key, body, when: Condition::Absent }
+    let (head, anchor) = (Head { page, ..Head::default() }, head_anchor_key(Id::ROOT));
+    [(seal(&anchor, &head.writes), anchor), (seal(&key, &head), key)]
+        .map(|(body, key)| StoreOp::Put { key, body, when: Condition::Absent })
 }

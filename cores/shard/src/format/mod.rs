@@ -8,7 +8,9 @@ use baton_protocol::codec::{Damaged, unseal};
 use serde::de::DeserializeOwned;
 
 pub use self::claim::{Checkpoint, Claim, Trimmed};
-pub use self::head::{Head, LeafId, PageId, format, spent_leaves};
+pub use self::head::{
+    Head, LeafId, PageId, format, head_anchor_key, spent_leaves, writes_in_anchor,
+};
 pub use self::page::{Key, Layer, Page, merge, overlay};
 
 /// A good seal shows only that some server wrote the object. If a bug made it absurd, the shard
@@ -21,7 +23,9 @@ pub fn open<T: Stored>(key: &str, object: &[u8]) -> Result<T, Damaged> {
     Some(unseal(key, object)?).filter(T::is_sound).ok_or(Damaged::Malformed)
 }
 
+pub const COUNT_LIMIT: u64 = 1 << 50;
+
 /// Whether each number is small enough to be a real count, which can be raised without overflow.
 pub fn are_counts<const N: usize>(counts: [u64; N]) -> bool {
-    counts.iter().all(|count| *count < 1 << 50)
+    counts.iter().all(|count| *count < COUNT_LIMIT)
 }

@@ -5,35 +5,88 @@
 //! blocks, so it is not rolled back with the metadata, and a replay that stops short of it is refused.
 //!
 //! Only positions that are durable are written, so a late write can make it too low, but never too high.
+//!
+//! A successor that has heard its predecessor knows as much from its heartbeats, and so can begin
+//! while the data store is away. It leaves the anchor and all blocks alone until it has compared.
 
 use baton_protocol::codec::{seal, unseal};
 use baton_protocol::store::Condition;
 use baton_protocol::{ShardId, Tick};
+use serde::{Deserialize, Serialize};
 
-use crate::interface::Config;
+use super::record_key;
+use crate::interface::{Config, Stop};
 use crate::io::{Answer, Io, LogIo, Purpose};
 use crate::state::Lsn;
+
+pub const BEHIND: &str = "the log ends here, but it has been seen to go further: its end is lost, \
+    or the metadata is an older copy. To give up all that is newer, run `baton adopt`";
 
 pub fn anchor_key(shard: ShardId) -> String {
     format!("data/anchor.{shard}")
 }
 
-/// The position that replay must reach. An anchor that is missing or corrupt demands nothing, and
-/// is soon written anew.
-pub fn position_in(shard: ShardId, answer: Answer) -> u64 {
-    let Answer::Found(body, _) = answer else { return 0 };
-    unseal(&anchor_key(shard), &body).map_or(0, |(position, _): (u64, u64)| position)
+/// What is stored. An anchor that is missing or corrupt demands nothing, and is soon written anew.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Note {
+    /// Replay must reach it.
+    pub position: u64,
+    term: u64,
+    /// Shows `baton adopt` that a shard lives, even while its log stands still.
+    time: u64,
+}
+
+impl Note {
+    /// One of an earlier generation, whose write was under way during `baton adopt`, counts as missing.
+    pub fn of(config: &Config, answer: Answer) -> Note {
+        let Answer::Found(body, _) = answer else { return Note::default() };
+        let note = unseal::<Note>(&anchor_key(config.id), &body).ok();
+        note.filter(|note| note.term >= config.least_term()).unwrap_or_default()
+    }
 }
 
 /// Keeps the anchor close behind the log. Nothing waits for its writes.
 #[derive(Default)]
 pub struct Anchor {
+    /// The term of this start of the shard, and where its replay ended.
+    start: (u64, u64),
+    verdict: Verdict,
     is_writing: bool,
     /// When the last write began, and the last edit that it covered.
     last: Option<(Tick, Lsn)>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Verdict {
+    Unread,
+    #[default]
+    Reached,
+    /// The log has grown over the lost records, so it could soon pass for whole.
+    Missed,
+    /// The anchor is being set to where no log ever gets.
+    Condemning,
+}
+
 impl Anchor {
+    pub fn after_replay(term: u64, end: u64, note: Option<Note>) -> Anchor {
+        let mut anchor =
+            Anchor { start: (term, end), verdict: Verdict::Unread, ..Anchor::default() };
+        note.into_iter().for_each(|note| anchor.read(note));
+        anchor
+    }
+
+    pub fn read(&mut self, note: Note) {
+        // A successor of ours may have written it meanwhile.
+        let (term, end) = self.start;
+        let is_missed = note.term < term && note.position > end || note.position == u64::MAX;
+        self.verdict = if is_missed { Verdict::Missed } else { Verdict::Reached };
+    }
+
+    /// Until then, a block that looks like garbage may be one that the lost records need.
+    pub fn is_reached(&self) -> bool {
+        self.verdict == Verdict::Reached
+    }
+
     /// All records before `position` are in the store, and they hold the edits up to `durable`.
     pub fn poll(
         &mut self,
@@ -45,16 +98,24 @@ impl Anchor {
         let is_due = self.last.is_none_or(|(at, covered)| {
             now - at >= config.timing().anchor_interval(covered < durable)
         });
-        if is_due && !self.is_writing {
-            (self.is_writing, self.last) = (true, Some((now, durable)));
-            let key = anchor_key(config.id);
-            // The time shows `baton adopt` that a shard lives, even while its log stands still.
-            let body = seal(&key, &(position, now.0));
-            io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
-        }
+        let position = match self.verdict {
+            Verdict::Reached if is_due && !self.is_writing => position,
+            Verdict::Missed => {
+                self.verdict = Verdict::Condemning;
+                u64::MAX
+            }
+            _ => return,
+        };
+        (self.is_writing, self.last) = (true, Some((now, durable)));
+        let key = anchor_key(config.id);
+        let body = seal(&key, &Note { position, term: self.start.0, time: now.0 });
+        io.put(Purpose::Log(LogIo::WriteAnchor), key, body, Condition::Always);
     }
 
-    pub fn written(&mut self) {
+    pub fn written(&mut self, config: &Config, io: &mut Io) {
         self.is_writing = false;
+        if self.verdict == Verdict::Condemning {
+            io.stop(Stop::Damaged { key: record_key(config.id, self.start.1), why: BEHIND.into() });
+        }
     }
 }

@@ -34,8 +34,8 @@ use baton_protocol::{ForeignTick, ShardId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::anchor::Anchor;
 pub use self::anchor::anchor_key;
+use self::anchor::{Anchor, Note};
 use self::checkpoint::Checkpoints;
 pub use self::checkpoint::spent_checkpoints;
 pub use self::recovery::{Recovered, Recovery};
@@ -162,7 +162,7 @@ pub struct Log {
     pub latency: Duration,
     heartbeat_due: Tick,
     checkpoints: Checkpoints,
-    anchor: Anchor,
+    pub anchor: Anchor,
 }
 
 impl Log {
@@ -428,7 +428,8 @@ impl Log {
                 self.latency = (self.latency * 7 + took) / 8;
             }
             (LogIo::Append(_), _) => return io.stop(Stop::Deposed),
-            (LogIo::WriteAnchor, _) => self.anchor.written(),
+            (LogIo::WriteAnchor, _) => self.anchor.written(config, io),
+            (LogIo::ReadAnchor, answer) => self.anchor.read(Note::of(config, answer)),
             (LogIo::ReadClaim, answer) => {
                 if let Some(asked) = self.checkpoints.claim_read(answer, config, io) {
                     self.claim_confirmed = asked;

@@ -17,7 +17,7 @@ use baton_protocol::witness::{FromWitness, LogMark};
 use baton_protocol::{Id, SessionId, Tick, stretch_for_drift};
 use bytes::Bytes;
 
-use super::anchor::{anchor_key, position_in};
+use super::anchor::{Anchor, BEHIND, Note, anchor_key};
 use super::checkpoint::{Checkpoints, PARTS_IN_FLIGHT};
 use super::sealing::{Preamble, Sealing};
 use super::witnesses::Witnesses;
@@ -29,8 +29,6 @@ use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, State};
 
 const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
-const BEHIND: &str = "the log ends here, but the data store has seen it go further: its end is lost, \
-    or the metadata is an older copy. To give up all that is newer, run `baton adopt`";
 
 enum Phase {
     /// `log_exists` is known only once the claim has been found missing.
@@ -100,8 +98,9 @@ pub struct Recovery {
     last_dated: Tick,
     state: State,
     position: u64,
-    /// The position that replay must reach, once the anchor has been read.
-    anchor: Option<u64>,
+    anchor: Option<Note>,
+    /// The position that replay must reach, once the anchor has been read or is done without.
+    least_end: Option<u64>,
     /// The first read of the claim, if it was answered before the anchor's.
     early_claim: Option<Answer>,
     fences: Vec<u64>,
@@ -142,6 +141,7 @@ impl Recovery {
             state: State::new(config.id),
             position: 0,
             anchor: None,
+            least_end: None,
             early_claim: None,
             fences: Vec::new(),
             gap: None,
@@ -177,14 +177,15 @@ impl Recovery {
         }
     }
 
-    /// Whether to go on without the anchor, because the data store is down or refuses. Only a
-    /// successor that has seen its predecessor run may do so. After any other start the metadata
-    /// could be an older copy, and nothing but the anchor would show that.
-    pub fn gives_up_on_anchor(&self, now: Tick, config: &Config) -> bool {
-        self.anchor.is_none()
-            && self.early_claim.is_some()
-            && config.sighting.is_some()
-            && self.stalled_for(now) >= config.timing().anchor_patience()
+    /// Goes on without the anchor if the data store is down or refuses, and returns the answer that
+    /// has waited for it. Only a successor that has seen its predecessor run may do so. After any other
+    /// start the metadata could be an older copy, and nothing but the anchor would show that.
+    pub fn do_without_anchor(&mut self, now: Tick, config: &Config) -> Option<Answer> {
+        let is_overdue = self.stalled_for(now) >= config.timing().anchor_patience();
+        let sighting = config.sighting.filter(|it| is_overdue && it.position > 0)?;
+        let claim = self.early_claim.take()?;
+        self.least_end = Some(sighting.position);
+        Some(claim)
     }
 
     pub fn answered(
@@ -195,7 +196,7 @@ impl Recovery {
         io: &mut Io,
     ) -> Result<Option<Recovered>, Stop> {
         self.last_answer = now;
-        let (what, answer) = match (what, self.anchor) {
+        let (what, answer) = match (what, self.least_end) {
             (LogIo::Probe, _) => {
                 self.sealing.probed(now, config);
                 return Ok(None);
@@ -206,7 +207,9 @@ impl Recovery {
                 return Ok(None);
             }
             (LogIo::ReadAnchor, _) => {
-                self.anchor = Some(position_in(config.id, answer));
+                let note = *self.anchor.insert(Note::of(config, answer));
+                let seen = config.sighting.map_or(0, |it| it.position);
+                self.least_end = Some(note.position.max(seen));
                 let Some(claim) = self.early_claim.take() else { return Ok(None) };
                 (LogIo::ReadClaim, claim)
             }
@@ -226,7 +229,7 @@ impl Recovery {
                 self.phase = Phase::ProbingLog;
                 io.get(Purpose::Log(LogIo::Read(0)), record_key(config.id, 0));
             }
-            (Phase::ProbingLog, _, Answer::Missing) if self.anchor == Some(0) => {
+            (Phase::ProbingLog, _, Answer::Missing) if self.least_end == Some(0) => {
                 self.stake(Claim::default(), Condition::Absent, config, io)?;
             }
             (Phase::ProbingLog, ..) => {
@@ -362,7 +365,7 @@ impl Recovery {
             should_be_there |= record_at(later)?.is_some_and(|it| it.durable_below > self.position);
         }
         let key = record_key(config.id, self.position);
-        let is_behind = Some(self.position) < self.anchor;
+        let is_behind = Some(self.position) < self.least_end;
         if !should_be_there && !is_behind {
             self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {
@@ -465,6 +468,7 @@ impl Recovery {
             promised_until: started + config.leases.read,
             checkpoints: Checkpoints::new(self.claim.clone(), self.claim_version.clone(), fences),
             witnesses: Witnesses::new(state.inos_drawn),
+            anchor: Anchor::after_replay(self.claim.term, self.position - PIPELINE, self.anchor),
             ..Log::default()
         };
         let mut leases_end = self.last_dated + stretch_for_drift(config.leases.read);

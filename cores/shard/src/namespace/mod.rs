@@ -21,7 +21,7 @@ pub use self::data::layout_weight;
 pub use self::draft::{Change, Draft};
 pub use self::steps::{Plan, plan, trial};
 pub use self::window::{Wear, Written, window_range};
-use crate::format::{Key, are_counts};
+use crate::format::{COUNT_LIMIT, Key, are_counts};
 use crate::state::{Edit, NUMBERS_AT_RISK, Step};
 use crate::waiting::Halt;
 
@@ -74,6 +74,10 @@ impl Draft<'_> {
         if !dir.is_subtree() {
             // Past the depth cap, directories are numbered by their inodes.
             return Ok(dir.subdirectory(0, ino));
+        }
+        // Its allocator may have forgotten any number of serials, but none this high.
+        if !self.own.dirty.is_all_dirty(dir) && self.cache.head(dir)?.0.may_have_gone_back {
+            return Ok(dir.subdirectory(COUNT_LIMIT + ino.0, ino));
         }
         let mut allocator = self.dir_allocator(dir)?;
         allocator.subdirectories += 1;

@@ -132,8 +132,10 @@ impl Handler<'_> {
             Wait::Page(page) => cx.io.refusal_of(|it| it.loads() == Some(page)),
             Wait::AnyPage => cx.io.refusal_of(|it| it.loads().is_some()),
             Wait::Log if cx.is_too_dirty() => cx.log_refusal().or_else(|| {
-                use Purpose::{CreateHead, WriteHead, WriteLeaf};
-                cx.io.refusal_of(|it| matches!(it, CreateHead(_) | WriteHead(_) | WriteLeaf(_)))
+                use Purpose::{CreateHead, WriteHead, WriteHeadAnchor, WriteLeaf};
+                cx.io.refusal_of(|it| {
+                    matches!(it, CreateHead(_) | WriteHead(_) | WriteHeadAnchor(_) | WriteLeaf(_))
+                })
             }),
             Wait::Log | Wait::File(_) | Wait::Move | Wait::Revocation(_) => cx.log_refusal(),
             Wait::Claim | Wait::Grace | Wait::Ack(_) | Wait::Room(_) => None,

@@ -2,41 +2,30 @@
 //!
 //! Each write of a head is followed by a write of its **anchor**, a tiny object that says how often
 //! the head has been written. The two are read together, and a head that is behind its anchor is
-//! damaged. Nothing waits for an anchor's write. One that is late, lost or damaged says too little,
-//! and so never condemns a sound head.
+//! damaged. Keys stay dirty until the anchor is written. One that is late, lost or damaged says too
+//! little, and so never condemns a sound head. An operator deletes it to make do with an older one.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::codec::{seal, unseal};
+use baton_protocol::codec::seal;
 use baton_protocol::store::Condition;
 use baton_protocol::{Id, Region};
 
-use crate::format::are_counts;
+use crate::format::{head_anchor_key, writes_in_anchor};
 use crate::io::{Answer, Io, Purpose};
-
-/// Before its first write a head is blank, which is noticed without an anchor.
-const FIRST_ANCHORED_WRITE: u64 = 2;
-
-pub fn head_anchor_key(home: Id) -> String {
-    format!("anchor/{home}")
-}
 
 /// The store has the head as of its write with this number.
 pub fn write_anchor(home: Id, writes: u64, io: &mut Io) {
-    if writes >= FIRST_ANCHORED_WRITE {
-        let key = head_anchor_key(home);
-        let body = seal(&key, &writes);
-        io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
-        io.put(Purpose::WriteHeadAnchor(home), key, body, Condition::Always);
-    }
+    let key = head_anchor_key(home);
+    let body = seal(&key, &writes);
+    io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
+    io.put(Purpose::WriteHeadAnchor(home), key, body, Condition::Always);
 }
 
-/// The head has been deleted after this many writes.
-pub fn delete_anchor(home: Id, writes: u64, io: &mut Io) {
-    if writes >= FIRST_ANCHORED_WRITE {
-        io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
-        io.delete(Purpose::WriteHeadAnchor(home), head_anchor_key(home));
-    }
+/// The head has been deleted.
+pub fn delete_anchor(home: Id, io: &mut Io) {
+    io.cancel(|purpose| *purpose == Purpose::WriteHeadAnchor(home));
+    io.delete(Purpose::WriteHeadAnchor(home), head_anchor_key(home));
 }
 
 /// The reads of heads and their anchors.
@@ -50,7 +39,7 @@ pub struct Anchors {
 
 enum Half {
     Head(Answer),
-    Anchor(u64),
+    Anchor(Option<u64>),
 }
 
 pub enum Age {
@@ -61,22 +50,21 @@ pub enum Age {
 }
 
 impl Anchors {
-    /// Returns the head and what its anchor says, once both have been read.
-    pub fn head_read(&mut self, home: Id, head: Answer) -> Option<(Answer, u64)> {
+    /// Returns the head and what its anchor says, if it has one, once both have been read.
+    pub fn head_read(&mut self, home: Id, head: Answer) -> Option<(Answer, Option<u64>)> {
         self.join(home, Half::Head(head))
     }
 
     /// The same as [`Anchors::head_read`].
-    pub fn anchor_read(&mut self, home: Id, anchor: Answer) -> Option<(Answer, u64)> {
+    pub fn anchor_read(&mut self, home: Id, anchor: Answer) -> Option<(Answer, Option<u64>)> {
         let writes = match anchor {
-            Answer::Found(body, _) => unseal(&head_anchor_key(home), &body).ok(),
+            Answer::Found(body, _) => writes_in_anchor(home, &body),
             _ => None,
         };
-        let writes = writes.filter(|writes| are_counts([*writes])).unwrap_or(0);
         self.join(home, Half::Anchor(writes))
     }
 
-    fn join(&mut self, home: Id, half: Half) -> Option<(Answer, u64)> {
+    fn join(&mut self, home: Id, half: Half) -> Option<(Answer, Option<u64>)> {
         match (self.halves.remove(&home), half) {
             (Some(Half::Head(head)), Half::Anchor(writes))
             | (Some(Half::Anchor(writes)), Half::Head(head)) => Some((head, writes)),

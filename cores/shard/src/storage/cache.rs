@@ -8,10 +8,10 @@ use baton_protocol::store::Version;
 use baton_protocol::{Error, Id, Region, Tick};
 use rustc_hash::FxHashMap;
 
-use super::anchors::{Age, Anchors, head_anchor_key};
+use super::anchors::{Age, Anchors, write_anchor};
 use super::damage::DamagedPages;
 use crate::context::Context;
-use crate::format::{Head, Key, LeafId, Page, PageId, open};
+use crate::format::{Head, Key, LeafId, Page, PageId, head_anchor_key, open};
 use crate::interface::Event;
 use crate::io::{Answer, Io, Purpose};
 use crate::state::{Dirty, ids_in};
@@ -178,12 +178,15 @@ impl Cache {
     fn head_loaded(
         &mut self,
         home: Id,
-        (answer, anchor): (Answer, u64),
+        (answer, anchor): (Answer, Option<u64>),
         dirty: &Dirty,
         io: &mut Io,
     ) -> Loaded {
         let page = PageId::head(home);
         self.loading.remove(&page);
+        // Its first anchor is written before a directory's keys stop being all dirty.
+        let lacks_anchor = anchor.is_none() && !dirty.is_all_dirty(home);
+        let (has_anchor, anchor) = (anchor.is_some(), anchor.unwrap_or(0));
         // A lost head may be made again from dirty keys, and must then count on from its anchor.
         let Answer::Found(body, version) = answer else {
             return self.found_absent(home, Head { writes: anchor, ..Head::default() }, None);
@@ -196,8 +199,17 @@ impl Cache {
             Ok(head) if self.least_writes.get(&home).is_some_and(|it| head.writes < *it) => {
                 self.damage(page, "it is older than it was before".into(), dirty, io);
             }
-            Ok(head) => match self.anchors.judge(home, head.writes, anchor) {
+            Ok(mut head) => match self.anchors.judge(home, head.writes, anchor) {
                 Age::Sound => {
+                    // A missing anchor stays so until the head itself has been written with this mark.
+                    head.may_have_gone_back |= lacks_anchor;
+                    // A write of the anchor that was late may have undone a newer one.
+                    if has_anchor
+                        && anchor < head.writes
+                        && !io.is_under_way(Purpose::WriteHeadAnchor(home))
+                    {
+                        write_anchor(home, head.writes, io);
+                    }
                     let vanished = self.vanished.remove(&home);
                     let lost = vanished.filter(|leaf| head.leaves.iter().any(|it| it.1 == *leaf));
                     self.set_head(home, head, Some(version));

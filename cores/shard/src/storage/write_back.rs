@@ -1,7 +1,7 @@
 //! Folds dirty keys into pages: new leaves first, then the head by compare-and-swap.
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
-//! would. A key stays dirty until its head is known to be written.
+//! would. A key stays dirty until its head and the head's anchor are known to be written.
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
@@ -41,6 +41,8 @@ struct Job {
     new: Vec<(LeafId, Page)>,
     unwritten: usize,
     old: Vec<LeafId>,
+    /// The version of the new head, once only its anchor is left to write.
+    written: Option<Version>,
 }
 
 #[derive(Default)]
@@ -166,6 +168,7 @@ impl WriteBack {
             as_of,
             new: Vec::new(),
             unwritten: 0,
+            written: None,
             old: changed.iter().filter_map(|at| Some(head.leaves.get(*at)?.1)).collect(),
         };
         job.head.page = Page::default();
@@ -268,23 +271,35 @@ impl WriteBack {
     }
 
     pub fn head_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
+        if let (Some(job), Answer::Won(version)) = (self.jobs.get_mut(&home), &answer) {
+            job.written = Some(version.clone());
+            return write_anchor(home, job.head.writes, &mut cx.io);
+        }
         let Some(job) = self.end_job(cx, cache, home) else { return };
-        match answer {
-            Answer::Won(version) => {
-                write_anchor(home, job.head.writes, &mut cx.io);
-                cache.set_head(home, job.head, Some(version));
-                cx.forget_written(home, job.keys, job.as_of);
-            }
-            Answer::Deleted => {
-                delete_anchor(home, job.head.writes - 1, &mut cx.io);
-                // The keys stay dirty until the next turn has told the birthplace.
-                cache.set_head(home, Head::default(), None);
-                cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
-            }
+        if let Answer::Deleted = answer {
+            delete_anchor(home, &mut cx.io);
+            // The keys stay dirty until the next turn has told the birthplace.
+            cache.set_head(home, Head::default(), None);
+            cx.waiting.ready.push_back(Work::Maintenance(MaintenanceJob::WriteBack(home)));
+            Self::replace_leaves(cx, cache, home, job);
+        } else {
             // The last owner's final write came late. The next turn starts from that. The new
             // leaves are left to the sweep: ours may have won unseen, and been built upon since.
-            _ => return cache.expect_writes(home, job.head.writes - 1),
+            cache.expect_writes(home, job.head.writes - 1);
         }
+    }
+
+    pub fn anchor_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) {
+        if let Some(version) = self.jobs.get(&home).and_then(|job| job.written.clone())
+            && let Some(mut job) = self.end_job(cx, cache, home)
+        {
+            cache.set_head(home, std::mem::take(&mut job.head), Some(version));
+            cx.forget_written(home, job.keys.clone(), job.as_of);
+            Self::replace_leaves(cx, cache, home, job);
+        }
+    }
+
+    fn replace_leaves(cx: &mut Context, cache: &mut Cache, home: Id, job: Job) {
         for (leaf, page) in job.new {
             cache.set_leaf(home, leaf, page);
         }

@@ -1,5 +1,6 @@
 //! Objects that the store has lost, corrupted or rolled back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::*;
@@ -209,7 +210,7 @@ fn an_older_head_is_believed_once_an_operator_has_deleted_its_anchor() {
     let entry = stage.make(A, Id::ROOT, "shot", Kind::Directory);
     let (shot, anchor) = (entry.id, format!("anchor/{}", entry.id));
     stage.pass(SECOND);
-    assert!(!stage.store.contains_key(&anchor), "a head that is written once needs none");
+    assert!(stage.store.contains_key(&anchor), "or its deletion would not show");
     let older = stage.store[&head_of(shot)].clone();
     let frame = stage.make(A, shot, "frame", Kind::File).id;
     stage.pass(SECOND);
@@ -225,6 +226,122 @@ fn an_older_head_is_believed_once_an_operator_has_deleted_its_anchor() {
     stage.call_once(A, Op::Unlink { dir: Id::ROOT, name: name("shot"), entry });
     stage.pass(LEASES.write * 2);
     assert!(!stage.store.contains_key(&anchor), "it goes with its head");
+}
+
+#[test]
+fn a_directory_that_makes_do_with_an_older_head_never_repeats_an_id() {
+    for is_root in [false, true] {
+        let mut stage = Stage::with(forgetful());
+        let dir =
+            if is_root { Id::ROOT } else { stage.make(A, Id::ROOT, "tmp", Kind::Directory).id };
+        stage.pass(SECOND);
+        let (older, mut ids) = (stage.store[&head_of(dir)].clone(), BTreeSet::new());
+        for _ in 0..3 {
+            for name in ["one", "two"] {
+                assert!(ids.insert(stage.make(A, dir, name, Kind::Directory).id));
+                stage.pass(SECOND);
+            }
+            stage.store.insert(head_of(dir), older.clone());
+            stage.store.remove(&format!("anchor/{dir}"));
+            stage.pass(SECOND);
+        }
+    }
+}
+
+#[test]
+fn a_new_generation_repeats_no_id_and_no_inode_number_of_the_past_that_it_gives_up() {
+    let mut stage = Stage::with(forgetful());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.pass(SECOND);
+    let (backup, mut at) = (stage.store.clone(), A);
+    let (mut ids, mut inos) = (BTreeSet::new(), BTreeSet::new());
+    for generation in 1..4 {
+        for (dir, kind) in
+            [(Id::ROOT, Kind::Directory), (shot, Kind::Directory), (shot, Kind::File)]
+        {
+            let entry = stage.make(at, dir, &format!("{kind:?}"), kind);
+            assert!(ids.insert(entry.id) && inos.insert(entry.ino));
+        }
+        stage.pass(SECOND);
+        // The write of an anchor can outlast `baton adopt`.
+        let anchor = stage.store.remove_entry("data/anchor.0");
+        stage.store = backup.clone().into_iter().chain(anchor).collect();
+        (stage.generation, stage.paused) = (generation, Vec::from_iter(0..=at.max(B)));
+        at = stage.start(ShardId(0));
+        stage.pass(3 * SECOND);
+    }
+}
+
+#[test]
+fn the_roots_head_from_its_format_is_not_believed_after_its_first_write() {
+    let mut stage = Stage::with(forgetful());
+    let older = stage.store[&head_of(Id::ROOT)].clone();
+    let frame = stage.make(A, Id::ROOT, "frame", Kind::File).id;
+    stage.pass(SECOND);
+    stage.store.insert(head_of(Id::ROOT), older);
+    assert_eq!(stage.inode(A, frame), Err(Error::Corrupt));
+}
+
+#[test]
+fn a_head_whose_anchor_was_not_written_loses_nothing_by_going_back() {
+    let mut stage = Stage::with(forgetful());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.pass(SECOND);
+    let older = stage.store[&head_of(shot)].clone();
+    stage.is_store_slow = true;
+    stage.make(A, shot, "frame", Kind::File);
+    while stage.store[&head_of(shot)] == older {
+        stage.pass(Duration::from_millis(10));
+    }
+    stage.away = Some("anchor/");
+    stage.pass(10 * SECOND);
+
+    stage.store.insert(head_of(shot), older);
+    (stage.away, stage.paused) = (None, vec![A]);
+    let successor = stage.start(ShardId(0));
+    stage.pass(3 * SECOND);
+    assert_eq!(stage.names(successor, shot), ["frame"]);
+}
+
+#[test]
+fn an_anchor_that_a_late_write_has_set_back_is_mended_when_its_head_is_read() {
+    let mut stage = Stage::with(forgetful());
+    let shot = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+    stage.pass(SECOND);
+    let [head, anchor] =
+        [head_of(shot), format!("anchor/{shot}")].map(|key| (stage.store[&key].clone(), key));
+    let frame = stage.make(A, shot, "frame", Kind::File).id;
+    stage.pass(SECOND);
+    stage.store.insert(anchor.1, anchor.0);
+    stage.inode(A, frame).unwrap();
+    stage.pass(SECOND);
+    stage.store.insert(head.1, head.0);
+    assert_eq!(stage.inode(A, frame), Err(Error::Corrupt));
+}
+
+#[test]
+fn a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end() {
+    for has_heard_the_end in [true, false] {
+        let mut stage = Stage::new();
+        stage.pass(SECOND);
+        let (older, early) = (stage.store.clone(), stage.status(A).log_position);
+        stage.make(A, Id::ROOT, "frame", Kind::File);
+        stage.pass(SECOND);
+        let position = if has_heard_the_end { stage.status(A).log_position } else { early };
+        stage.sighting =
+            Some(Sighting { term: 1, theirs: Tick(0).into(), ours: Tick(0), position });
+        stage.store.retain(|key, _| !key.starts_with("log/0/") || older.contains_key(key));
+
+        stage.away = Some("data/");
+        assert_eq!(refused_by_a_successor(&mut stage).is_some(), has_heard_the_end);
+        // Its heartbeats take the log past the anchor.
+        stage.pass(20 * SECOND);
+        stage.away = None;
+        stage.pass(SECOND);
+        assert!(matches!(stage.stops[..], [(_, Stop::Damaged { .. })]));
+        stage.sighting = None;
+        assert!(refused_by_a_successor(&mut stage).is_some());
+    }
 }
 
 /// Whether a successor on this store refuses to serve, and if so the object that it names.

@@ -43,6 +43,11 @@ pub struct Stage {
     /// The length of the longest of each kind, and of all together.
     pub peer_bytes: BTreeMap<&'static str, (usize, usize)>,
     pub limits: Limits,
+    /// For the shards that start from now on.
+    pub generation: u64,
+    pub sighting: Option<Sighting>,
+    /// The store does not answer for keys that begin with this.
+    pub away: Option<&'static str>,
     /// Any other client has all of them.
     pub rights: BTreeMap<Client, Rights>,
     /// Shown with every request.
@@ -63,7 +68,9 @@ impl Stage {
 
     pub fn with(limits: Limits) -> Stage {
         let mut stage = Stage { limits, ..Stage::default() };
-        stage.execute(baton_shard::format(Timestamp(1))).unwrap();
+        for write in baton_shard::format(Timestamp(1)) {
+            stage.execute(write).unwrap();
+        }
         stage.start(ShardId(0));
         stage.start(ShardId(1));
         stage.pass(Duration::from_millis(100));
@@ -76,12 +83,12 @@ impl Stage {
         let (host, limits) = (format!("server-{nonce}"), self.limits);
         let mut shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
-            generation: 0,
+            generation: self.generation,
             id,
             host,
             nonce,
             succeeds: None,
-            sighting: None,
+            sighting: self.sighting,
             leases: LEASES,
             limits,
         });
@@ -150,7 +157,8 @@ impl Stage {
             Effect::Store { ticket, op } => {
                 let is_append = matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
                 let is_page = matches!(&op, StoreOp::Get { key } if key.starts_with("dir/"));
-                let mut result = match is_append && self.stalled.contains(&at) {
+                let is_away = self.away.is_some_and(|prefix| op.key().starts_with(prefix));
+                let mut result = match is_away || is_append && self.stalled.contains(&at) {
                     true => Err(StoreError::Unavailable("timed out".into())),
                     false => self.execute(op),
                 };

@@ -103,8 +103,8 @@ impl S3 {
             StoreOp::Delete { key } => (self.delete(key, &path).await, StoreReply::Deleted),
         };
         match result {
-            // A bucket that has gone must not pass for an empty one.
-            Err(error @ Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => Ok(if_missing),
+            // Neither a bucket that has gone, nor a proxy's 404, must pass for a missing object.
+            Err(error @ Error::NotFound { .. }) if says(&error, "NoSuchKey") => Ok(if_missing),
             other => other.map_err(failure),
         }
     }
@@ -118,13 +118,13 @@ impl S3 {
     async fn get_range(&self, path: &Path, offset: u64, len: u64) -> Result<StoreReply, Error> {
         // HTTP has no empty range, and calls one that starts past the end an error.
         let range = offset..offset.saturating_add(len).min(i64::MAX as u64);
-        if !range.is_empty() {
-            match self.get(path, GetOptions::new().with_range(Some(range))).await {
-                Err(error) if says(&error, "InvalidRange") => {}
-                other => return other,
-            }
+        // The answer to a `HEAD` has no body, and so does not say what it has not found.
+        let asked = if range.is_empty() { 0..1 } else { range.clone() };
+        match self.get(path, GetOptions::new().with_range(Some(asked))).await {
+            Err(error) if says(&error, "InvalidRange") => {}
+            Ok(_) if range.is_empty() => {}
+            other => return other,
         }
-        self.bucket.head(path).await?;
         Ok(StoreReply::Found { body: Bytes::new(), version: version(None) })
     }
 
@@ -135,7 +135,7 @@ impl S3 {
         if key::is_block(key) {
             return Ok(StoreReply::Deleted);
         }
-        self.bucket.head(path).await?;
+        self.get_range(path, 0, 0).await?;
         Err(Error::Generic { store: "S3", source: format!("{key} survived its deletion").into() })
     }
 
@@ -152,7 +152,11 @@ impl S3 {
             // Amazon's "somebody else is writing": nobody need have won.
             Err(error) if says(&error, "ConditionalRequestConflict") => Err(failure(error)),
             // `object_store` takes any 404 of a swap for a failed condition.
-            Err(error) if says(&error, "NoSuchBucket") => Err(failure(error)),
+            Err(error)
+                if error.to_string().contains("404 Not Found") && !says(&error, "NoSuchKey") =>
+            {
+                Err(failure(error))
+            }
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Err(StoreError::Lost),
             Err(error) if FULL.iter().any(|code| says(&error, code)) => Err(StoreError::Full),
             Err(error) => Err(failure(error)),
@@ -174,8 +178,12 @@ impl Store for S3 {
         if result == Err(StoreError::Full) && may_use_reserve && self.drop_ballast().await {
             result = self.attempt(&op).await;
         }
+        // The first try could land after the head has been deleted. Since a version is a hash of the
+        // content, it would then let in a late swap that was meant for the second.
+        let creates_a_head =
+            matches!(&op, StoreOp::Put { key, when: Condition::Absent, .. } if key::is_head(key));
         for pause in RETRIES {
-            if !matches!(result, Err(StoreError::Unavailable(_))) {
+            if creates_a_head || !matches!(result, Err(StoreError::Unavailable(_))) {
                 break;
             }
             tokio::time::sleep(pause).await;

@@ -342,6 +342,7 @@ impl Driver {
             serving: status.serving,
             stalled_for: status.stalled_for,
             is_refused: status.is_refused,
+            position: status.log_position,
         };
         let (shard, nonce) = (self.id, self.nonce);
         let input = baton_failover::Input::Running { shard, run };

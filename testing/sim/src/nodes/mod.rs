@@ -117,10 +117,9 @@ fn drift() -> u64 {
 impl Cluster {
     /// Formats the store and starts the servers.
     pub fn start(settings: Settings) -> Cluster {
-        world()
-            .store
-            .apply(Machine::Director, &baton_shard::format(Timestamp(0)))
-            .expect("an empty store");
+        for write in baton_shard::format(Timestamp(0)) {
+            world().store.apply(Machine::Director, &write).expect("an empty store");
+        }
         let cluster = Cluster(Rc::new(Shared {
             history: RefCell::new(History {
                 leases: settings.leases,

@@ -246,6 +246,6 @@ fn is_behind_its_anchor(key: &str) -> bool {
     let key = baton_shard::anchor_key(ShardId(shard.parse().expect("a shard")));
     let anchor = world().store.apply(Machine::Director, &StoreOp::Get { key: key.clone() });
     let Ok(StoreReply::Found { body, .. }) = anchor else { return false };
-    let (anchor, _): (u64, u64) = codec::unseal(&key, &body).expect("anchors are left alone");
+    let (anchor, ..): (u64, u64, u64) = codec::unseal(&key, &body).expect("anchors are left alone");
     u64::from_str_radix(position, 16).expect("a position") < anchor
 }

@@ -119,7 +119,7 @@ pub async fn run(Args { deep, store, target, output }: Args) -> Result<()> {
         true => check_contents(dialer, store, deep).await?,
         false => (Counts::default(), problems),
     };
-    // Only its shard can tell that a directory's head is lost, and the walk has made it look.
+    // The walk has made the shards look for the heads that they had not cached.
     for ClusterProblem { problem, .. } in dialer.status().await?.problems {
         let is_known = problems.iter().any(|known| known.subject == problem.subject);
         if problem.kind == Kind::Damaged && problem.subject.starts_with("dir/") && !is_known {

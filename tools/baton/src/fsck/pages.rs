@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use baton_net::{AdminClient, AdminError, Dialer};
 use baton_protocol::store::{StoreOp, StoreReply};
-use baton_protocol::{Entry, Id, Ino, Inode};
+use baton_protocol::{Entry, Id, Ino, Inode, Op, Outcome};
 use baton_shard::Inventory;
+use futures::future::ready;
 use futures::{StreamExt, TryStreamExt};
 
 use super::tree::Tree;
@@ -39,6 +40,39 @@ pub async fn check(dialer: &Dialer, tree: &Tree<'_>) -> Result<()> {
         if id.is_directory() {
             let (path, entry) = (id.to_string().into(), Entry { id, ino, kind });
             walk(dialer, Named { path, dir: None, entry }, tree).await?;
+        }
+    }
+    // Otherwise this is only the data store.
+    if tree.found.borrow().counts.objects > 0 {
+        check_heads(&mut admin_client, tree).await?;
+    }
+    Ok(())
+}
+
+/// A shard that has a head in its cache does not notice that the store has lost it.
+async fn check_heads(admin_client: &mut AdminClient, tree: &Tree<'_>) -> Result<()> {
+    let lack = async |dir: Id| {
+        let mut objects = [None, None];
+        for (key, object) in baton_shard::anchor_and_head(dir).into_iter().zip(&mut objects) {
+            if let StoreReply::Found { body, .. } = tree.store.execute(StoreOp::Get { key }).await?
+            {
+                *object = Some(body);
+            }
+        }
+        anyhow::Ok((dir, baton_shard::lack_in_head(dir, objects.each_ref().map(Option::as_deref))))
+    };
+    let directories = std::mem::take(&mut tree.found.borrow_mut().directories);
+    let lacks = futures::stream::iter(directories).map(lack).buffer_unordered(ADMIN_CLIENTS);
+    let suspects: Vec<_> = lacks.try_filter(|(_, why)| ready(why.is_some())).try_collect().await?;
+    // A head is written before its directory stops being all dirty, and deleted after it is removed.
+    for (dir, _) in suspects {
+        let (owner, _) = admin_client.ask(Op::Locate { id: dir }).await?;
+        if matches!(owner, Outcome::Owner { is_all_dirty: false, .. })
+            && let (_, Some(why)) = lack(dir).await?
+            && linked(admin_client, dir).await?.is_some()
+        {
+            let [_, head] = baton_shard::anchor_and_head(dir);
+            tree.found.borrow_mut().problems.push(Problem::about(Fault::DamagedObject, head, why));
         }
     }
     Ok(())

@@ -29,6 +29,7 @@ pub struct Found {
     pub problems: Vec<Problem>,
     /// The only thing that is kept for every file.
     pub links: FxHashMap<Ino, Links>,
+    pub directories: Vec<Id>,
     /// What has a name, and could not be read.
     pub unreadable: FxHashSet<Ino>,
 }
@@ -126,6 +127,7 @@ impl Tree<'_> {
             Links { recorded: inode.nlink, seen: is_directory.into(), changed: inode.ctime };
         let is_new = !found.links.contains_key(&ino);
         found.links.entry(ino).or_insert(unseen).seen += 1;
+        found.directories.extend((is_directory && is_new).then_some(id));
         let counts = &mut found.counts;
         *if is_directory { &mut counts.directories } else { &mut counts.files } +=
             u64::from(is_new);

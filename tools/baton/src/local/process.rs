@@ -65,11 +65,22 @@ impl Process {
         let Some(Some(status)) = self.child.as_mut().map(Child::try_wait).transpose()? else {
             return Ok(());
         };
-        let log = fs::read_to_string(&self.log).unwrap_or_default();
-        Err(match log.lines().next_back().and_then(|line| line.strip_prefix("baton: ")) {
+        Err(match self.last_words(0) {
             Some(why) => anyhow!("{}: {why}", self.name),
             None => anyhow!("{} ended ({status}); see {}", self.name, self.log.display()),
         })
+    }
+
+    pub fn log_length(&self) -> usize {
+        fs::metadata(&self.log).map_or(0, |log| log.len() as usize)
+    }
+
+    /// The error with which it has ended, if it has logged one since its log had that length.
+    pub fn last_words(&self, since: usize) -> Option<String> {
+        fs::metadata(&self.log).ok().filter(fs::Metadata::is_file)?;
+        let log = fs::read(&self.log).ok()?;
+        let log = String::from_utf8_lossy(log.get(since..)?);
+        Some(log.lines().next_back()?.strip_prefix("baton: ")?.into())
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -1,0 +1,18 @@
+# L16: ids were used twice after a repair
+
+## How it showed
+After a restore, an old descriptor truncated a new file. After making do with an older head, a `mkdir` wiped a live directory. After a lost log was given up, two files shared an inode. After a restore on top of newer objects, abandoned records were replayed over synced data.
+
+## Cause
+Counters went back with the objects that held them, old mounts were still members, and nothing removed the records beyond a log's end.
+
+## Fix
+`adopt` raises a *generation*, and each generation has terms, inode numbers and directory serials of its own. It also deletes the records that no replay reaches, and its new id shuts old mounts out.
+Making do needs no command, so it must show by itself: every head now has an anchor from its first write on. One that is found without is marked for good, and numbers its new subdirectories by their inodes, which no head holds.
+
+## Cost
+One more small object for each directory that is written only once. After `adopt`, new inode numbers are above 2^46, and the id of a new subdirectory of an old directory is about four bytes longer, or seven after making do, so that fewer levels below it can move by themselves.
+A generation allows for 2^36 files of one shard and 2^32 subdirectories of one directory in the past that is given up. The store's format is 10.
+
+## Tests
+The four cases of L16, `procedures::a_restore_in_a_directory`, and the stories `a_directory_that_makes_do_with_an_older_head_never_repeats_an_id` and `a_new_generation_repeats_no_id_and_no_inode_number_of_the_past_that_it_gives_up`.

@@ -1,0 +1,18 @@
+# L18: a takeover without the anchor served a log that had lost its end
+
+## How it showed
+The store came back from an outage without the end of a log, and its data half came back later. A file that had been synced three seconds before was gone, and `fsck` exited with 0.
+
+## Cause
+A successor waited a quarter of a read lease for the anchor, took it for missing, and later overwrote it.
+
+## Fix
+Heartbeats carry each shard's durable position, and a replay must reach the highest that its server has heard. A successor that has heard none waits for the anchor.
+One that begins without the anchor goes on reading it, and until then neither writes it nor gives up a block. If the anchor is then ahead of where the replay ended, the shard sets it beyond any log and stops, so that no successor serves the log either.
+
+## Cost
+Heartbeats and anchors have one more field each. Records that are newer than the last heartbeat that the successor heard are still missed for as long as the data store is away, and for good if it dies before that ends.
+Waiting for the anchor would close that, but would stop all names and small files whenever a server fails during an outage of the data store.
+
+## Tests
+The case `takeover_while_the_data_store_is_away`, and the story `a_takeover_without_the_data_store_refuses_a_log_that_has_lost_its_end`.
