@@ -12,6 +12,17 @@ pub struct Sites {
     pub data: String,
 }
 
+impl Sites {
+    /// Begins the part of a site that a restart of the machine may change.
+    pub const DISK: &str = " of disk ";
+
+    /// Whether the metadata, and whether the data, is elsewhere than it was at some earlier time.
+    pub fn moved_since(&self, earlier: &Sites) -> [bool; 2] {
+        let differ = |a: &str, b: &str| a.split(Self::DISK).next() != b.split(Self::DISK).next();
+        [differ(&self.metadata, &earlier.metadata), differ(&self.data, &earlier.data)]
+    }
+}
+
 /// Processes work together only if theirs are equal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

@@ -30,6 +30,7 @@ impl Rig {
         let (id, host, leases) = (ShardId(0), String::new(), Leases::default());
         let shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            is_copy: false,
             generation: 0,
             id,
             host,

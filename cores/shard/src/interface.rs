@@ -40,6 +40,8 @@ pub struct Config {
     /// How often the file system has been adopted, which gives up an unknown stretch of its past.
     /// Each generation has terms, inode numbers and directory ids of its own.
     pub generation: u64,
+    /// The metadata is a copy whose original has the same blocks, so the shard must not serve.
+    pub is_copy: bool,
 }
 
 /// Beyond it, the numbers of a generation would no longer fit.

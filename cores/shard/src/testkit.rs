@@ -29,6 +29,7 @@ pub fn context() -> Context {
     let (host, limits) = (String::new(), Limits::default());
     let config = Config {
         permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+        is_copy: false,
         generation: 0,
         id,
         host,

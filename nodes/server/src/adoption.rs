@@ -81,12 +81,11 @@ async fn check_pair(
     sites: &Sites,
     url: &str,
 ) -> anyhow::Result<()> {
-    let id = superblock.id;
+    let (id, [has_metadata_moved, has_data_moved]) =
+        (superblock.id, sites.moved_since(&superblock.sites));
     let Some(owner) = owner else {
         ensure!(
-            sites.data == superblock.sites.data
-                || sites.data == sites.metadata
-                || !anchors(store).await?.is_empty(),
+            !has_data_moved || sites.data == sites.metadata || !anchors(store).await?.is_empty(),
             "the data store in {url} has no {}, and file system {id:016x} had its blocks in {}: \
              check the URL",
             Owner::KEY,
@@ -95,9 +94,8 @@ async fn check_pair(
         return Ok(());
     };
     // The two halves of a drill are a file system, and so are those of its original.
-    let have_parted = sites.metadata == superblock.sites.metadata
-        && sites.data != superblock.sites.data
-        && sites.metadata != owner.metadata_site;
+    let have_parted =
+        !has_metadata_moved && has_data_moved && sites.metadata != owner.metadata_site;
     ensure!(
         owner.id == id || owner.earlier.contains(&id) && !have_parted,
         "the data store in {url} is another file system's: the metadata is that of {id:016x}, and \

@@ -101,6 +101,7 @@ struct Node {
     seats: Seats,
     permit_key: PermitKey,
     generation: u64,
+    is_copy: bool,
     guarded: Arc<Guarded>,
     started: Tick,
     store: Arc<dyn Store>,
@@ -138,8 +139,10 @@ impl Server {
     pub async fn start(options: Options) -> anyhow::Result<Server> {
         let Options { url, name, listen, advertise, memory, keyless, security } = options;
         let say = |waiting: &str| tracing::warn!("{waiting}");
-        let FileSystem { store, superblock, identity } =
-            wait_for_store(|| FileSystem::open(&url), say).await?;
+        let file_system = wait_for_store(|| FileSystem::open(&url), say).await?;
+        let is_copy =
+            file_system.copied_metadata().inspect(|why| tracing::error!("{why}")).is_some();
+        let FileSystem { store, superblock, identity } = file_system;
         let Superblock { id, generation, leases, has_witnesses, .. } = superblock;
         let (guarded, problems) = (Guarded::new(store, id), Arc::<Problems>::default());
         let reporting = store::Reporting { store: guarded.clone(), problems: problems.clone() };
@@ -181,6 +184,7 @@ impl Server {
             permit_key,
             gate: gate.clone(),
             generation,
+            is_copy,
             guarded,
             started: clock::tick(),
             gateway: Gateway::start(store.clone(), dialer.clone(), memory.blocks),

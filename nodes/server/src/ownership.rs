@@ -3,7 +3,7 @@
 //! Any other metadata would take the blocks for garbage, and delete them. That includes a copy of
 //! the right metadata, which has the same superblock but lacks whatever was written since. So
 //! `data/owner` names the place of the metadata as well. A copy that is put back in that very place
-//! is caught by the shards' anchors instead.
+//! is caught by its site, or if it is written over the original, by the shards' anchors.
 
 use std::sync::Arc;
 
@@ -29,7 +29,30 @@ impl FileSystem {
         let (store, sites) = baton_store::locate(url).await?;
         let superblock = Superblock::read(&*store, url).await?;
         check(&*store, superblock.id, url).await?;
+        // Our blocks would be in the copy, and everybody else's in the original.
+        ensure!(
+            sites.moved_since(&superblock.sites) != [false, true],
+            "the data store in {url} is a copy: here it leads to {}, and file system {:016x} has its \
+             blocks in {}. Check this machine's CEPH_CONF, AWS_ENDPOINT or disks or, if they have \
+             moved for good, run `baton adopt`",
+            sites.data,
+            superblock.id,
+            superblock.sites.data
+        );
         Ok(FileSystem { store, identity: Identity { id: superblock.id, sites }, superblock })
+    }
+
+    /// Says so if the metadata is a copy at its original's URL, while the data store is no copy.
+    /// Then no shard may run.
+    pub fn copied_metadata(&self) -> Option<String> {
+        let (here, original) = (&self.identity.sites, &self.superblock.sites);
+        (here.moved_since(original) == [true, false]).then(|| {
+            format!(
+                "the metadata in {} is a copy of that in {}, and serving it would delete the \
+                 original's blocks. To make it the original for good, run `baton adopt`",
+                here.metadata, original.metadata
+            )
+        })
     }
 
     /// For revoking a credential and the like, which a lost superblock or owner must not hold up.

@@ -56,6 +56,7 @@ impl Rig {
             let (host, nonce) = (format!("server-{id}"), life);
             let config = Config {
                 permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+                is_copy: false,
                 generation: 0,
                 id: ShardId(id),
                 host,

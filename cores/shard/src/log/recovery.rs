@@ -29,6 +29,8 @@ use crate::state::{Edit, HoldCounts, Lsn, ServiceTime, State};
 
 const READ_AHEAD: u64 = 64;
 const MISSING: &str = "it is missing";
+const COPY: &str = "this log is a copy, and the data store belongs to its original. To make the copy \
+    the original for good, run `baton adopt`";
 
 enum Phase {
     /// `log_exists` is known only once the claim has been found missing.
@@ -366,7 +368,9 @@ impl Recovery {
         }
         let key = record_key(config.id, self.position);
         let is_behind = Some(self.position) < self.least_end;
-        if !should_be_there && !is_behind {
+        if config.is_copy {
+            return Err(Stop::Damaged { key, why: COPY.into() });
+        } else if !should_be_there && !is_behind {
             self.seal_or_fence(now, config, io);
         } else if self.gap.replace(self.position) != Some(self.position) {
             // The reads may have raced with an owner that is still appending.

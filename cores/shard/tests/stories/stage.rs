@@ -83,6 +83,7 @@ impl Stage {
         let (host, limits) = (format!("server-{nonce}"), self.limits);
         let mut shard = Shard::new(Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            is_copy: false,
             generation: self.generation,
             id,
             host,

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use baton_protocol::Sites;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -59,7 +60,13 @@ impl Files {
     pub fn site(&self) -> String {
         let Birth { inode, at } = self.birth;
         let at = at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        format!("directory {}.{:x} of disk {:x}", inode.unwrap_or(0), at.as_nanos(), self.disk)
+        format!(
+            "directory {}.{:x}{}{:x}",
+            inode.unwrap_or(0),
+            at.as_nanos(),
+            Sites::DISK,
+            self.disk
+        )
     }
 
     pub fn execute(&self, op: StoreOp) -> StoreResult {

@@ -77,6 +77,7 @@ impl Hosted {
             limits: node.memory.for_each_of(1),
             permit_key: node.permit_key,
             generation: node.generation,
+            is_copy: node.is_copy,
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });

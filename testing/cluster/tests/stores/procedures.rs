@@ -33,7 +33,7 @@ enum Stores {
 impl Stores {
     fn directories() -> Stores {
         let dir = tempfile::tempdir().unwrap();
-        ["0", "1"].iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
+        ["0", "1", "afar"].iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
         Stores::Directories(dir)
     }
 
@@ -59,6 +59,14 @@ impl Stores {
         }
     }
 
+    /// How the other machine reaches a place of production's.
+    fn remote(&self, name: &str) -> String {
+        match self {
+            Stores::Directories(dir) => format!("{}/afar/{name}", dir.path().display()),
+            Stores::Rados(_) => self.exactly(Production, name),
+        }
+    }
+
     fn url(&self, metadata: &str, data: &str) -> String {
         format!("{},data={}", self.place(metadata), self.place(data))
     }
@@ -80,7 +88,8 @@ impl Stores {
             (Stores::Directories(_), Production) => {}
             (Stores::Directories(dir), Other) => {
                 command = Command::new("unshare");
-                command.args(["-m", "sh", "-c", r#"mount --bind "$0/1" "$0/0" && exec "$@""#]);
+                let bind = r#"mount --bind "$0/0" "$0/afar" && mount --bind "$0/1" "$0/0""#;
+                command.args(["-m", "sh", "-c", &format!(r#"{bind} && exec "$@""#)]);
                 command.arg(dir.path()).arg(binary());
             }
         }
@@ -342,6 +351,31 @@ fn a_store_that_has_moved_is_served_without_the_old_one(stores: &Stores) {
     assert_holds(&later.join("shot/notes"), &frame(1));
 }
 
+/// One of a server's two URLs leads to a copy that nobody has adopted.
+fn half_a_copy_is_never_served(stores: &Stores) {
+    let url = &stores.url("names", "bytes");
+    let cluster = stores.builder(url).start();
+    publish(&cluster.mount(0).join("frame"), &frame(0)).unwrap();
+    cluster.down();
+    ["names", "bytes"].iter().for_each(|half| stores.copy(half, Other, half));
+    let originals = || ["names", "bytes"].map(|half| stores.objects(Production, half));
+    let before = originals();
+
+    let url = &format!("{},data={}", stores.place("names"), stores.exactly(Other, "bytes"));
+    let server = ["server", url, "--name=x", "--listen=127.0.0.1:0"];
+    stores.refuses(Production, &server, &["the data store", "is a copy"]);
+
+    let url = &format!("{},data={}", stores.place("names"), stores.remote("bytes"));
+    for name in ["server-0", "newcomer"] {
+        let server = ["server", url, "--name", name, "--listen=127.0.0.1:0"];
+        cluster.spawn("drill", stores.baton(Other, &server));
+        eventually("it refuses", || cluster.log("drill").contains("this log is a copy"));
+        assert!(!cluster.log("drill").contains(" serving shard"));
+        cluster.kill("drill");
+    }
+    assert!(originals() == before);
+}
+
 fn format_takes_no_half_of_another_file_system(stores: &Stores) {
     stores.run(Production, &["format", &stores.url("first", "second")]);
     let all = || ["first", "second", "third"].map(|it| stores.objects(Production, it));
@@ -380,6 +414,11 @@ fn a_move_in_a_directory() {
 }
 
 #[test]
+fn half_a_copy_in_a_directory() {
+    half_a_copy_is_never_served(&Stores::directories());
+}
+
+#[test]
 fn a_format_in_a_directory() {
     format_takes_no_half_of_another_file_system(&Stores::directories());
 }
@@ -390,6 +429,7 @@ fn every_procedure_on_two_ceph_clusters_with_the_same_pools() {
     a_drill_never_touches_production(stores, true);
     a_restore_ends_all_that_went_before(stores);
     a_store_that_has_moved_is_served_without_the_old_one(stores);
+    half_a_copy_is_never_served(stores);
     format_takes_no_half_of_another_file_system(stores);
 }
 

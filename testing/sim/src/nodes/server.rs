@@ -229,6 +229,7 @@ impl Driver {
         let settings = &self.cluster.settings;
         let config = baton_shard::Config {
             permit_key: baton_protocol::permission::PermitKey::derived_from(b""),
+            is_copy: false,
             generation: 0,
             id: shard,
             host: self.number.to_string(),
