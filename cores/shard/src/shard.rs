@@ -402,7 +402,7 @@ impl Shard {
                 self.write_back_some();
             }
             Purpose::WriteHeadAnchor(home) => {
-                self.write_back.anchor_written(&mut self.cx, &mut self.cache, home);
+                self.write_back.finish(&mut self.cx, &mut self.cache, home);
                 self.cx.waiting.wake(Wait::Log);
                 self.write_back_some();
             }

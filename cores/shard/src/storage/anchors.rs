@@ -2,7 +2,7 @@
 //!
 //! Each write of a head is followed by a write of its **anchor**, a tiny object that says how often
 //! the head has been written. The two are read together, and a head that is behind its anchor is
-//! damaged. Keys stay dirty until the anchor is written. One that is late, lost or damaged says too
+//! damaged. An anchor that is late, lost or damaged says too
 //! little, and so never condemns a sound head. An operator deletes it to make do with an older one.
 
 use std::collections::BTreeMap;

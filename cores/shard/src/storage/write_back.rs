@@ -1,7 +1,8 @@
 //! Folds dirty keys into pages: new leaves first, then the head by compare-and-swap.
 //!
 //! Only keys that are durable in the log are written, so a page never knows more than a successor
-//! would. A key stays dirty until its head and the head's anchor are known to be written.
+//! would. A key stays dirty until its head is known to be written, and unless write-back is in a
+//! hurry, the head's anchor too.
 //!
 //! A head is created empty, and filled by a second write. "Only if absent" holds again once a
 //! removed directory's head is deleted, so such a write may land at any later time, and must then
@@ -273,7 +274,13 @@ impl WriteBack {
     pub fn head_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id, answer: Answer) {
         if let (Some(job), Answer::Won(version)) = (self.jobs.get_mut(&home), &answer) {
             job.written = Some(version.clone());
-            return write_anchor(home, job.head.writes, &mut cx.io);
+            write_anchor(home, job.head.writes, &mut cx.io);
+            // Changes are about to wait for write-back, which must not be slowed down then.
+            let is_hurried = cx.writable_bytes() > cx.config.limits.dirty_bytes / 2;
+            if is_hurried && !cx.state.own.dirty.is_all_dirty(home) {
+                self.finish(cx, cache, home);
+            }
+            return;
         }
         let Some(job) = self.end_job(cx, cache, home) else { return };
         if let Answer::Deleted = answer {
@@ -289,7 +296,8 @@ impl WriteBack {
         }
     }
 
-    pub fn anchor_written(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) {
+    /// Ends the job whose head has been written, if there is one.
+    pub fn finish(&mut self, cx: &mut Context, cache: &mut Cache, home: Id) {
         if let Some(version) = self.jobs.get(&home).and_then(|job| job.written.clone())
             && let Some(mut job) = self.end_job(cx, cache, home)
         {
