@@ -18,4 +18,5 @@ The wire changes. A `chown` that changes a file's owner or group takes one more 
 
 ## Tests
 The cases `former_owner_changes_the_mode`, `…_by_path`, `former_owner_changes_other_things`, `former_member_makes_a_setgid_program`, `chmod_races_with_a_chown`, `new_owner_cannot_change_the_mode` and `new_owner_at_once`,
-and `a_change_of_attributes_is_refused_once_what_it_presumes_has_changed` in the shard's stories. `new_owner_of_an_open_directory` is expected to fail.
+and `a_change_of_attributes_is_refused_once_what_it_presumes_has_changed` in the shard's stories. `owners_and_the_privileged_are_not_refused` guards against refusing too much.
+`new_owner_of_an_open_directory` and `new_owner_by_a_cached_name` are expected to fail.
