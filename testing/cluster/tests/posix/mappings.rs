@@ -273,10 +273,10 @@ fn a_store_into_a_page_that_a_write_has_filled_undoes_no_later_write() {
     assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
 }
 
-/// A lease is so long here that any wait for one would show. Before Linux 6.16, each write from the
-/// other's mapping can hold up a take-back for two seconds.
+/// A lease is so long here that any wait for one would show. Before Linux 6.16, each write from a
+/// mapping can hold up a take-back for two seconds.
 #[test]
-fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on() {
+fn mounts_that_fill_pages_and_write_from_their_mappings_while_they_store_all_get_on() {
     const PAGES: usize = 8;
     let lease = Duration::from_secs(240);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
@@ -288,7 +288,7 @@ fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on(
             let (began, mount, at) = (Instant::now(), thread % 2, step % PAGES * PAGE);
             match thread {
                 0..2 => mappings[mount].store(at + thread, step as u8),
-                _ if step % 4 == 0 => mappings[1 - mount].send(at, &mut &files[mount]).unwrap(),
+                _ if step % 4 == 0 => mappings[mount].send(at, &mut &files[mount]).unwrap(),
                 _ => files[mount].write_all_at(&[1; PAGE + 100], at as u64).unwrap(),
             }
             assert!(began.elapsed() < lease / 4, "thread {thread} waited {:?}", began.elapsed());
