@@ -14,6 +14,7 @@ or it expires, and then their write-backs are refused. `Op::Map`, `Op::Keep` and
 Three more ways led to the same loss.
 - Before Linux 6.6 a `write` fills pages without a fetch. It now takes the right first. It must not wait for a take-back, which may be waiting for its last page, so it joins the loan and drops its pages itself.
 - Before 6.16 the kernel can hold a write-back back after its page has gone. The take-back waits for the file's lock to pass.
+  If it cannot, because the holder may be waiting for the take-back, a write-back that comes later is refused and reported as lost.
 - A truncate overtakes kept writes, and would not have cut a dirty page off. It now does so only while their mount gives way, which it does only between loans.
 
 ## Cost

@@ -11,7 +11,7 @@ mod page;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -58,6 +58,8 @@ struct File {
     shed: Option<Range<u64>>,
     allowance: u64,
     has_lost_originals: bool,
+    /// The pages that have been [given up](Originals::give_up), and not filled again.
+    given_up: BTreeSet<u64>,
     /// What has been fetched since the last write through the page cache, and by which one thread.
     lately_fetched: Option<(Range<u64>, Option<u32>)>,
     /// When the last write began and ended, and its bytes.
@@ -197,8 +199,8 @@ impl Originals {
         let (pages, mut contents) = (indices(&bytes), data.chunks(PAGE as usize));
         for index in pages.clone() {
             let content = contents.next().unwrap_or_default();
-            if file.originals.get(&index).is_none_or(|it| it.fetched() < began || it.is_in_doubt())
-            {
+            let is_replaced = |it: &Original| it.fetched() < began || it.is_in_doubt();
+            if file.given_up.remove(&index) || file.originals.get(&index).is_none_or(is_replaced) {
                 file.originals.insert(index, Original::new(began, content));
             }
         }
@@ -230,6 +232,7 @@ impl Originals {
                 let old = file.originals.get(&index).filter(|_| may_have_missed);
                 let original = Original::new(serial, old.map_or(piece, Original::bytes));
                 file.originals.insert(index, original);
+                file.given_up.remove(&index);
             }
             match file.originals.get_mut(&index) {
                 Some(original) if may_have_missed => original.set_unless_missed(within, piece),
@@ -274,6 +277,13 @@ impl Originals {
         file.originals.range_mut(indices(bytes)).for_each(|(_, original)| original.void(0..0));
     }
 
+    /// The file's pages are gone, and other mounts are about to change it, but the kernel may still be
+    /// holding back a write-back. That could undo their changes, so its stores will be [`Stores::unknown`].
+    pub fn give_up(&mut self, node: NodeId) {
+        let Some(file) = self.files.get_mut(&node) else { return };
+        file.given_up = file.originals.keys().copied().collect();
+    }
+
     /// Finds the stores in a write-back that has just arrived. Its pages are their own originals from now on.
     pub fn written_back(&mut self, node: NodeId, offset: u64, pages: &[u8]) -> Stores {
         let mut stores = Stores { found: self.now(), ..Stores::default() };
@@ -282,11 +292,12 @@ impl Originals {
         for (index, within, piece) in pieces(offset, pages) {
             let start = index * PAGE + within as u64;
             let whole = start..start + piece.len() as u64;
+            let is_late = file.as_ref().is_some_and(|file| file.given_up.contains(&index));
             match file.as_mut().and_then(|file| file.originals.get_mut(&index)) {
                 Some(original) => original.take_stores(within, piece, |run, difference| {
                     let runs = match difference {
-                        Difference::Stored => &mut stores.runs,
-                        Difference::Unexplained => &mut stores.unknown,
+                        Difference::Stored if !is_late => &mut stores.runs,
+                        Difference::Stored | Difference::Unexplained => &mut stores.unknown,
                     };
                     extend(runs, start + run.start as u64..start + run.end as u64)
                 }),

@@ -109,6 +109,11 @@ impl Mappings {
         nodes
     }
 
+    /// See [`Originals::give_up`].
+    pub fn give_up(&self, node: NodeId) {
+        self.originals.lock().give_up(node);
+    }
+
     pub async fn begin_fetch(&self, node: NodeId, bytes: Range<u64>, thread: u32) -> Fetch {
         let began = self.originals.lock().begin_fetch(node, bytes.clone(), thread);
         self.until_there_is_room(node, &bytes).await;

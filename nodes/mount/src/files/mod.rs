@@ -210,7 +210,14 @@ impl Files {
     /// See [`UpperCache::take_pages_back`](baton_client::UpperCache::take_pages_back).
     pub fn take_pages_back(&self, id: Id) -> impl Future<Output = ()> + use<> {
         let nodes = self.nodes_of(id).into_iter().filter(|node| self.borrows_pages(*node));
-        let dropped = join_all(nodes.map(|node| self.revocations.take_back(node)));
+        let dropped = join_all(nodes.map(|node| {
+            let (taken_back, mappings) = (self.revocations.take_back(node), self.mappings.clone());
+            async move {
+                if !taken_back.await {
+                    mappings.give_up(node);
+                }
+            }
+        }));
         async { _ = dropped.await }
     }
 

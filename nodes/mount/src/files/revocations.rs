@@ -76,13 +76,13 @@ impl Revocations {
 
     /// The right to buffer is to be given up. The future ends when the node's pages have gone, but for
     /// those whose fetches are waiting for that right. No write or truncate of ours waits meanwhile,
-    /// so this need go around nothing else.
-    pub fn take_back(self: &Arc<Self>, node: NodeId) -> impl Future<Output = ()> + use<> {
+    /// so this need go around nothing else. It returns whether all write-backs are sure to have come.
+    pub fn take_back(self: &Arc<Self>, node: NodeId) -> impl Future<Output = bool> + use<> {
         let (this, began) = (self.clone(), self.in_hand.lock().now());
         async move {
             this.let_fetches_finish(node, began).await;
             this.drop_around_fetches(node, ALL_PAGES).await;
-            this.caches.until_released_and_written_back(node).await;
+            this.caches.until_released_and_written_back(node).await
         }
     }
 

@@ -205,18 +205,20 @@ impl Caches {
 
     /// Waits for the write-backs that an old kernel is holding back for a truncate, an `fsync` or a
     /// `close`, although their pages have gone. It has a thread of its own, as the drop has.
-    pub async fn until_released_and_written_back(self: &Arc<Self>, node: NodeId) {
-        let Some(write_backs) = self.write_backs.clone() else { return };
+    ///
+    /// Returns false if some may be left. The file's lock then has a holder that makes no request: as a
+    /// rule a write or a rename, which hold nothing back and may be waiting for our caller.
+    pub async fn until_released_and_written_back(self: &Arc<Self>, node: NodeId) -> bool {
+        let Some(write_backs) = self.write_backs.clone() else { return true };
         let (caches, (says, is_done)) = (self.clone(), oneshot::channel());
         std::thread::spawn(move || {
             caches.pages(node, Pages::start_notice);
-            // A holder that makes none of those requests is a write or a rename, which hold nothing back.
-            _ = write_backs.wait_for_release(node);
-            _ = write_backs.wait_for(&[node].into());
+            let released = write_backs.wait_for_release(node);
+            let written_back = write_backs.wait_for(&[node].into());
             caches.pages(node, Pages::end_notice);
-            _ = says.send(());
+            _ = says.send(released.and(written_back).is_ok());
         });
-        _ = is_done.await;
+        is_done.await == Ok(true)
     }
 
     /// The kernel pads a file's last page with zeros, and on hearing of a greater size believes the
