@@ -89,7 +89,10 @@ impl Files {
     ) -> bool {
         let Some(file) = self.files.get(&id) else { return false };
         let Session { turn, links, cache, .. } = session;
+        // Paths lead through a directory even while its changes are kept, and go by its mode and owner.
+        let sets_access = change.mode.is_some() || change.uid.is_some() || change.gid.is_some();
         let may = cache.inode(turn, links, id).is_some()
+            && !(id.is_directory() && sets_access)
             && file.is_delegated()
             && change.may_ride_in_a_flush()
             && file.may_buffer(session)
