@@ -33,8 +33,11 @@ const WINDOWS_TRACKED: usize = 1 << 16;
 
 struct Job {
     old: Vec<Extent>,
-    /// The payloads of the old blocks, as they arrive.
-    fetched: BTreeMap<BlockId, Option<Bytes>>,
+    /// The bytes of each, once its block has arrived. Nothing else of those blocks is kept.
+    pieces: Vec<Option<Bytes>>,
+    /// The blocks that are yet to be asked for and those that are on their way, with their lengths.
+    wanted: BTreeMap<BlockId, u32>,
+    fetching: BTreeMap<BlockId, u32>,
     block: BlockId,
     /// Of the new block, once the old ones have all arrived.
     hash: BlockHash,
@@ -175,13 +178,16 @@ impl Compaction {
         // But a client's disk cache may have known another file system, or this one before a restore.
         let number = (cx.config.nonce >> 16) + self.blocks_made;
         let block = BlockId { session: SessionId(0), token, number };
-        let fetched: BTreeMap<_, _> =
-            old.iter().filter_map(|it| Some((it.block()?, None))).collect();
-        for source in fetched.keys() {
-            cx.io.get(Purpose::Fetch(window, *source), source.key(window.file));
+        let (mut pieces, mut wanted) = (vec![None; old.len()], BTreeMap::new());
+        for (extent, piece) in old.iter().zip(&mut pieces) {
+            match &extent.source {
+                Source::Inline(bytes) => *piece = Some(bytes.clone()),
+                Source::Block { block, block_len, .. } => _ = wanted.insert(*block, *block_len),
+                Source::Hole => {}
+            }
         }
-        let hash = BlockHash::default();
-        self.jobs.insert(window, Job { old, fetched, block, hash, stage: Stage::Copying });
+        let (fetching, hash, stage) = (BTreeMap::new(), BlockHash::default(), Stage::Copying);
+        self.jobs.insert(window, Job { old, pieces, wanted, fetching, block, hash, stage });
         self.rewrite_once_fetched(cx, window);
     }
 
@@ -200,7 +206,7 @@ impl Compaction {
         {
             match block::decode(hash, block::stripes(0..len.into()), len, object) {
                 Ok(stripes) => {
-                    job.fetched.insert(source, Some(stripes.concat().into()));
+                    job.keep_pieces(source, &stripes.concat());
                     return self.rewrite_once_fetched(cx, window);
                 }
                 Err(why) => cx.io.report(Event::Damaged { key, why: why.to_string() }),
@@ -212,16 +218,20 @@ impl Compaction {
 
     fn rewrite_once_fetched(&mut self, cx: &mut Context, window: Window) {
         let job = self.jobs.get_mut(&window).expect("the caller has the job");
-        if job.fetched.values().any(Option::is_none) {
+        // A window can have a sliver of each of hundreds of whole blocks.
+        let mut on_the_way: u64 = job.fetching.values().map(|len| u64::from(*len)).sum();
+        while let Some(next) = job.wanted.first_entry()
+            && (on_the_way == 0 || on_the_way + u64::from(*next.get()) <= WINDOW)
+        {
+            let (source, len) = next.remove_entry();
+            on_the_way += u64::from(len);
+            job.fetching.insert(source, len);
+            cx.io.get(Purpose::Fetch(window, source), source.key(window.file));
+        }
+        if !job.fetching.is_empty() {
             return;
         }
-        let pieces = job.old.iter().map(|extent| match &extent.source {
-            Source::Inline(bytes) => Some(&bytes[..]),
-            Source::Block { block, at, .. } => {
-                job.fetched[block].as_ref()?.get(*at as usize..)?.get(..extent.len as usize)
-            }
-            Source::Hole => None,
-        });
+        let pieces = std::mem::take(&mut job.pieces).into_iter();
         let Some(pieces) = pieces.collect::<Option<Vec<_>>>() else {
             return self.end_rewriting(cx, window, Stage::Failed);
         };
@@ -244,6 +254,18 @@ impl Compaction {
 }
 
 impl Job {
+    fn keep_pieces(&mut self, source: BlockId, payload: &[u8]) {
+        self.fetching.remove(&source);
+        for (extent, piece) in self.old.iter().zip(&mut self.pieces) {
+            if let Source::Block { block, at, .. } = extent.source
+                && block == source
+            {
+                let bytes = payload.get(at as usize..).and_then(|it| it.get(..extent.len as usize));
+                *piece = bytes.map(Bytes::copy_from_slice);
+            }
+        }
+    }
+
     /// The extents that are still as they were, and the same bytes in the new block.
     fn replacements(&self, current: &[Extent]) -> (Vec<Extent>, Vec<Extent>) {
         let block_len = self.old.iter().map(|extent| extent.len as u32).sum();
