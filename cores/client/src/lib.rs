@@ -24,6 +24,7 @@
 
 mod answer;
 mod cache;
+mod changed;
 mod client;
 mod error;
 mod extents;

@@ -7,6 +7,7 @@ use baton_protocol::{Id, Name, Op, Outcome, Seq, Tick};
 
 use crate::answer::Learned;
 use crate::cache::{Cache, Source};
+use crate::changed::ChangedDirectories;
 use crate::links::Links;
 use crate::losses::{Losses, Missing};
 use crate::pace::Pace;
@@ -29,6 +30,7 @@ pub(crate) struct Session {
     pub has_expired: bool,
     /// There are so many files that their holds are renewed in batches.
     pub has_many_files: bool,
+    pub changed: ChangedDirectories,
     pub pace: Pace,
     pub retries: Retries,
     pub unsettled: Unsettled,
@@ -43,6 +45,7 @@ impl Session {
             losses: Losses::default(),
             has_expired: false,
             has_many_files: false,
+            changed: ChangedDirectories::new(config.leases.read),
             pace: Pace::new(&config),
             retries: Retries::new(config.leases.read),
             unsettled: Unsettled::default(),

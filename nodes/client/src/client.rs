@@ -251,7 +251,7 @@ impl Client {
     /// client again. It waits for as long as the cluster is down. But what the store refuses is lost:
     /// this then logs each file that lacks a write, by its path, and fails.
     pub async fn shutdown(&self) -> Result<()> {
-        let synced = self.sync_all().await;
+        let synced = self.store_all().await;
         if synced.is_err() {
             for file in self.unstored().await {
                 let fate = if file.is_kept { "not stored, and are now lost" } else { "lost" };

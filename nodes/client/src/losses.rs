@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use baton_protocol::sabotage::{Defence, is_off};
 use baton_protocol::{Error as Refusal, Id};
+use futures::future::try_join_all;
 use futures::future::{Either, join_all, select};
 
 use crate::{Client, Error, Result};
@@ -35,11 +36,21 @@ impl Client {
     /// `fsync` without a handle.
     pub async fn sync_file(&self, id: Id) -> Result<()> {
         self.make_durable(id).await?;
+        if id.is_directory() {
+            self.let_others_catch_up(id).await?;
+        }
         self.driver().with(|core| core.check_complete(id))
     }
 
     /// `syncfs`. Fails while any file lacks a lost write, and at least once after each loss.
     pub async fn sync_all(&self) -> Result<()> {
+        self.store_all().await?;
+        let changed = self.driver().with(|core| core.changed_directories());
+        try_join_all(changed.into_iter().map(|dir| self.let_others_catch_up(dir))).await.map(drop)
+    }
+
+    /// The same, but others may go on showing the old times of directories for a read lease.
+    pub(crate) async fn store_all(&self) -> Result<()> {
         if let Some((_, why)) = self.flush(self.dirty_files()).await.pop_first() {
             return Err(why);
         }

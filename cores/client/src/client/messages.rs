@@ -161,6 +161,9 @@ impl Core {
             Purpose::FileRefresh(id) => self.files.refreshed(session, id, &pending.op, answer),
         }
         for cap in pending.handled {
+            if let Cap::Times(dir) = cap {
+                session.changed.note(session.turn.now, dir);
+            }
             if let Cap::Inode(id) = cap {
                 self.files.inode_changed(session, id, pending.purpose.caller().is_some());
             }

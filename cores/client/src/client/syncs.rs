@@ -97,6 +97,11 @@ impl Core {
         self.session.unsettled.has_flushed(id, began)
     }
 
+    /// The directories of which others may show times from before a change of ours.
+    pub fn changed_directories(&mut self) -> Vec<Id> {
+        self.session.changed.lately(self.session.turn.now)
+    }
+
     /// Done once every early reply so far is known to be stored. Fails if one of them is lost.
     pub fn settle(&mut self, ticket: Ticket) {
         let session = &mut self.session;

@@ -34,6 +34,10 @@ pub struct CapTable {
     pub changed: Option<Tick>,
 
     pub granted: Tick,
+    /// Some holder of the directory's inode may have times from before its last change of a name.
+    pub times_lag: bool,
+    /// How many requests had arrived when those were last revoked.
+    pub times_revoked: u64,
 }
 
 impl CapTable {
@@ -58,6 +62,8 @@ impl CapTable {
             changers_differ,
             changed,
             granted: now,
+            times_lag: true,
+            times_revoked: 0,
         }
     }
 
@@ -179,7 +185,7 @@ impl Caps {
         }
         table.changes = table.changes.saturating_add(1);
         table.changers_differ |= table.changer != session;
-        table.changed = Some(now);
+        (table.changed, table.times_lag) = (Some(now), true);
     }
 
     /// Whether nobody but `reader` can be caching a name in the directory.

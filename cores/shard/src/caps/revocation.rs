@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::ids::ClientId;
 use crate::interface::{Event, LinkId};
 use crate::sessions::Sessions;
-use crate::waiting::Wait;
+use crate::waiting::{Admitted, Wait};
 
 /// A directory's times may lag, so a change waits for their holders only briefly, and only when
 /// they are few. That keeps them exact for a few workstations, and a slow one costs little.
@@ -81,6 +81,32 @@ impl Caps {
             }
         }
         Err(Wait::Revocation(pending))
+    }
+
+    /// `Ok` once nobody can show the directory's times from before the request came, when `arrivals`
+    /// have come in all. Those who were granted the inode without its times keep those for a while too.
+    pub fn clear_old_times(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        (request, arrivals): (&Admitted, u64),
+    ) -> Result<(), Wait> {
+        let dir = request.request.op.target();
+        let caps = [Cap::Times(dir), Cap::Inode(dir), Cap::Home(dir.home())];
+        let pending = |of: &Caps| caps.into_iter().find(|cap| of.is_revoking(*cap));
+        if pending(self).is_none()
+            && let Some(table) = self.tables.get_mut(&dir.home())
+            && table.times_lag
+            && table.times_revoked < request.arrived
+        {
+            (table.times_lag, table.times_revoked) = (false, arrivals);
+            let is_exact = self.holders(Cap::Times(dir)).any(|it| it == request.client);
+            let holders = self.holders(Cap::Inode(dir));
+            let holders = holders.filter(|it| *it != request.client || !is_exact);
+            let holders = holders.map(|it| (it, cx.now() + Duration::MAX)).collect();
+            self.revoke(cx, sessions, Cap::Times(dir), holders);
+        }
+        pending(self).map_or(Ok(()), |cap| Err(Wait::Revocation(cap)))
     }
 
     /// A change that ends the capability has to wait. It is tried again long before the mark lapses.

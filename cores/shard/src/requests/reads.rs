@@ -60,6 +60,15 @@ impl Handler<'_> {
                 );
                 Outcome::Done
             }
+            Op::CatchUp { id } if id.is_directory() => {
+                // A predecessor's clients may have its times until then.
+                if self.cx.now() < self.cx.grace_until() {
+                    return Err(Wait::Grace.into());
+                }
+                let Clients { caps, sessions, callbacks, .. } = &mut *self.clients;
+                caps.clear_old_times(self.cx, sessions, (admitted, callbacks.arrivals()))?;
+                Outcome::Done
+            }
             Op::CatchUp { id } => {
                 let clients = &mut *self.clients;
                 let holders = (&mut clients.sessions, &clients.liveness);

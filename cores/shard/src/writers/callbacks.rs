@@ -65,6 +65,10 @@ impl Callbacks {
         self.arrivals
     }
 
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
     pub fn debts(&mut self) -> &mut Debts {
         &mut self.debts
     }

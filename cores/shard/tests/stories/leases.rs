@@ -304,3 +304,27 @@ fn a_watcher_catches_up_with_a_flush_whose_writer_has_died_and_is_asked_only_onc
         assert_eq!(stage.take(READER, A, question).is_some(), dies);
     }
 }
+
+#[test]
+fn a_directorys_sync_waits_for_whoever_may_show_its_old_times() {
+    let (reader, writer) = (Client(21), Client(22));
+    for (is_busy, moves) in [(false, false), (true, false), (true, true)] {
+        let mut stage = Stage::new();
+        let dir = stage.make(A, Id::ROOT, "shot", Kind::Directory).id;
+        // While many fill it, its times are not granted, and so no change revokes them.
+        for number in 0..10 * u32::from(is_busy) {
+            stage.make(A, dir, &number.to_string(), Kind::File);
+        }
+        stage.call(reader, A, Op::GetAttr { id: dir, whole: false });
+        stage.make(A, dir, "frame", Kind::File);
+        if moves {
+            stage.hand_over(dir, A, B);
+        }
+        let at = if moves { B } else { A };
+        for least in [LEASES.read / 2, Duration::ZERO] {
+            let sync = stage.ask(writer, at, Op::CatchUp { id: dir });
+            let took = stage.await_reply(writer, at, &sync).1;
+            assert!((least..=least * 9 / 4).contains(&took), "{took:?}");
+        }
+    }
+}
