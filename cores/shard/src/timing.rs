@@ -205,6 +205,17 @@ impl Timing {
         self.0.write + one_block * 64
     }
 
+    /// A hold's silence is logged once its session has been unheard for this long, and again whenever
+    /// it has grown by a read lease.
+    pub fn notable_silence(self) -> Duration {
+        self.0.read * 3 / 2
+    }
+
+    /// The most of a logged silence that a successor counts. The rest lets the holder find it.
+    pub fn inherited_silence(self) -> Duration {
+        self.0.write.saturating_sub(self.0.read * 2)
+    }
+
     /// The age at which the shard renews a hold by itself for a client whose link is too full to do
     /// so.
     pub fn crowded_renewal(self) -> Duration {

@@ -457,8 +457,12 @@ impl Recovery {
         let mut state = std::mem::take(&mut self.state);
         state.hold_counts = HoldCounts::of(&state.own.holds);
         state.own.clocks().for_each(|clock| *clock = ServiceTime::START);
+        for hold in state.own.holds.values_mut() {
+            hold.inherited = hold.silence.min(config.timing().inherited_silence());
+        }
         for (key, silence) in self.silences.iter().filter(|_| self.resigned) {
             if let Some(hold) = state.own.holds.get_mut(key) {
+                hold.inherited = Duration::ZERO;
                 hold.heard =
                     ServiceTime(ServiceTime::START.0.saturating_sub(silence.as_nanos() as u64));
             }

@@ -86,6 +86,7 @@ impl Maintenance {
         let most = SWEEP_MIN.max(cx.config.limits.keys_per_turn / 2);
         let holds = next_keys(&cx.state.own.holds, &mut self.next_hold, most);
         clients.liveness.renew_crowded_out(cx, &clients.sessions, &holds);
+        clients.liveness.log_unheard(cx, &clients.sessions, &holds);
         let holds = holds.into_iter().filter(|(id, of)| clients.liveness.has_expired(cx, *id, *of));
         let expired: Vec<_> =
             holds.map(|(id, session)| MaintenanceJob::Expire(id, session)).collect();

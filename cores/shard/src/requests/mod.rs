@@ -124,7 +124,7 @@ impl Handler<'_> {
         }
         // The hold may have moved here after the request did. Its client counts on the renewal.
         if let Some(token) = op.token() {
-            self.clients.liveness.renew(
+            self.clients.liveness.confirm(
                 self.cx,
                 op.target(),
                 admitted.owner(),

@@ -202,7 +202,7 @@ impl Handler<'_> {
             {
                 Renewal::Ended
             } else {
-                self.clients.liveness.renew(self.cx, id, owner, token, served);
+                self.clients.liveness.confirm(self.cx, id, owner, token, served);
                 Renewal::Done
             }
         };

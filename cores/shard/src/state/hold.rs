@@ -1,6 +1,8 @@
 //! Holds: the logged side of a client's rights. One hold carries a session's grant to write a
 //! file, its locks on the file, and its claim that the file outlive its last name.
 
+use std::time::Duration;
+
 use baton_protocol::{Delegation, Error, FILE_SIZE_MAX, Grant, Lock, LockMode, Release, Token};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,10 @@ pub struct Hold {
     pub used_inos: Vec<u8>,
     /// When a request last named the hold. Renewals are not logged.
     pub heard: ServiceTime,
+    /// The log says that it has gone unrenewed for so long. No renewal is answered before that is undone.
+    pub silence: Duration,
+    /// How much of that had passed before a takeover, and so before `heard`.
+    pub inherited: Duration,
     /// The hold is honoured no more. It loses its grant as soon as the shard may change things, and
     /// ends once it has no locks.
     pub is_evicted: bool,
@@ -41,6 +47,8 @@ impl Hold {
             next_block: 0,
             used_inos: Vec::new(),
             heard: ServiceTime::default(),
+            silence: Duration::ZERO,
+            inherited: Duration::ZERO,
             is_evicted: false,
             truncated_to: None,
         }
@@ -51,8 +59,8 @@ impl Hold {
     }
 
     pub fn renew(&mut self, heard: ServiceTime) {
-        if !self.is_evicted {
-            self.heard = self.heard.max(heard);
+        if !self.is_evicted && self.heard < heard {
+            (self.heard, self.inherited) = (heard, Duration::ZERO);
         }
     }
 

@@ -138,6 +138,10 @@ pub enum Edit {
         session: SessionId,
         index: u16,
     },
+    /// For how long each of these holds has gone unrenewed, so that a successor can count on from there.
+    Unheard(Vec<((Id, SessionId), Duration)>),
+    /// Such a hold has been renewed after all.
+    Heard(Id, SessionId),
 }
 
 impl Edit {
@@ -148,6 +152,7 @@ impl Edit {
             Edit::Put { .. }
             | Edit::Hold { .. }
             | Edit::NextBlock { .. }
+            | Edit::Unheard(_)
             | Edit::Lock { .. }
             | Edit::InoUsed { .. }
             | Edit::Completed { .. }
@@ -347,6 +352,15 @@ impl State {
             }
             Edit::Resign => self.terms.witnesses = None,
             Edit::Silences(_) => {}
+            Edit::Unheard(silences) => {
+                for (key, silence) in silences {
+                    self.own.holds.entry(key).and_modify(|hold| hold.silence = silence);
+                }
+            }
+            Edit::Heard(id, session) => {
+                let hold = self.own.holds.entry((id, session));
+                hold.and_modify(|hold| (hold.silence, hold.inherited) = Default::default());
+            }
         }
         self.terms.lsn += 1;
     }

@@ -51,7 +51,8 @@ impl Liveness {
 
     /// How long ago a request last named the session's hold on `id`, which must exist.
     pub fn unrenewed_for(&self, cx: &Context, id: Id, session: SessionId) -> Duration {
-        cx.served().since(cx.state.own.holds[&(id, session)].heard)
+        let hold = &cx.state.own.holds[&(id, session)];
+        hold.inherited + cx.served().since(hold.heard)
     }
 
     /// Whether the session has a hold on `id` that is due to be ended, or to lose all but its locks.
@@ -79,6 +80,45 @@ impl Liveness {
         let hold = cx.clocks_mut().holds.get_mut(&(id, session));
         if let Some(hold) = hold.filter(|it| (it.token, it.credential) == (token, credential)) {
             hold.renew(served);
+        }
+    }
+
+    /// The same for a request that is about to be answered, after which its client counts on the hold.
+    pub fn confirm(
+        &mut self,
+        cx: &mut Context,
+        id: Id,
+        owner @ (credential, session): (u64, SessionId),
+        token: Token,
+        served: ServiceTime,
+    ) {
+        self.renew(cx, id, owner, token, served);
+        let hold = cx.state.own.holds.get(&(id, session)).filter(|it| !it.silence.is_zero());
+        if hold.is_some_and(|it| (it.token, it.credential) == (token, credential))
+            && cx.is_serving()
+        {
+            cx.log(Edit::Heard(id, session));
+        }
+    }
+
+    /// Logs which of the holds seem to be abandoned. Otherwise each takeover would give them a whole
+    /// write lease, and a server that keeps failing would keep a dead client's files from everybody.
+    pub fn log_unheard(&self, cx: &mut Context, sessions: &Sessions, holds: &[(Id, SessionId)]) {
+        let timing = cx.timing();
+        let if_notable = |&key: &(Id, SessionId)| {
+            let (id, session) = key;
+            let (hold, silence) = (&cx.state.own.holds[&key], self.unrenewed_for(cx, id, session));
+            let is_away = || {
+                let heard = sessions.of(session).map(ClientSession::heard).unwrap_or_default();
+                cx.served().since(heard.max(hold.heard)) >= timing.notable_silence()
+            };
+            let is_notable = silence >= hold.silence + timing.read_lease()
+                && (!hold.silence.is_zero() || silence >= timing.write_lease() / 2 || is_away());
+            is_notable.then_some((key, silence))
+        };
+        let silences = Vec::from_iter(holds.iter().filter_map(if_notable));
+        if !silences.is_empty() && cx.may_change().is_ok() {
+            cx.log(Edit::Unheard(silences));
         }
     }
 
@@ -113,7 +153,9 @@ impl Liveness {
             }
         }
         let holds = cx.state.own.holds.iter();
-        let silences = holds.map(|(key, hold)| (*key, cx.served().since(hold.heard))).collect();
+        let silences = holds
+            .map(|(key, hold)| (*key, hold.inherited + cx.served().since(hold.heard)))
+            .collect();
         cx.log(Edit::Silences(silences));
     }
 

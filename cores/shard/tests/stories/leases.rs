@@ -328,3 +328,40 @@ fn a_directorys_sync_waits_for_whoever_may_show_its_old_times() {
         }
     }
 }
+
+/// Takes the shard over, and lets the successor serve for so long.
+fn fail_over(stage: &mut Stage, from: usize, time: Duration) -> usize {
+    stage.paused.push(from);
+    let successor = stage.start(ShardId(0));
+    stage.pass(time);
+    successor
+}
+
+#[test]
+fn takeovers_do_not_begin_a_dead_writers_lease_again() {
+    let mut stage = Stage::new();
+    stage.call(Client(21), A, create(Id::ROOT, "frame", Kind::File, true));
+    stage.pass(LEASES.write / 2);
+    let mut at = A;
+    for holds in [1, 0] {
+        at = fail_over(&mut stage, at, LEASES.write * 9 / 20 + LEASES.read / 2);
+        assert_eq!(stage.status(at).holds, holds);
+    }
+}
+
+#[test]
+fn a_writer_that_turns_up_after_a_long_silence_has_a_whole_lease_at_a_successor() {
+    for is_batch in [false, true] {
+        let (mut stage, writer) = (Stage::new(), Client(21));
+        let reply = stage.call(writer, A, create(Id::ROOT, "frame", Kind::File, true));
+        let (token, id) = (Token(reply.seq.0), created(reply).id);
+        stage.pass(LEASES.write * 3 / 4);
+        let renewal = match is_batch {
+            true => Op::RenewHolds { id, holds: vec![(id, token)] },
+            false => Op::RenewHold { id, token },
+        };
+        assert!(stage.call(writer, A, renewal).outcome.is_ok());
+        let at = fail_over(&mut stage, A, LEASES.write);
+        assert_eq!(stage.status(at).holds, 1);
+    }
+}
