@@ -13,4 +13,4 @@ A directory's attributes are shown even while another mount keeps changes to it,
 With `buffer_names`, each waits for the directory's buffered creates, and for one append.
 
 ## Tests
-The case `mode_of_a_directory_that_is_kept`.
+`a_directorys_mode_is_never_buffered` in the simulator's stories, seed 7028678 with `--buffer-names`, and the case `mode_of_a_directory_that_is_kept`.

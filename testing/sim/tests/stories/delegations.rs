@@ -85,8 +85,9 @@ fn a_client_cut_off_past_its_lease_loses_its_unsynced_creates_and_is_told() {
         let ((tar, dir), rival) = (unpacker(&stage).await, stage.cluster.client());
         let cut = stage.cluster.isolate_client(&tar);
         let lost = create(&tar.client, dir, "lock").await.unwrap();
-        let chmod = AttrChange { mode: Some(0o700), ..AttrChange::default() };
-        tar.client.setattr(dir, chmod).await.unwrap();
+        let long_ago = Timestamp(7);
+        let touch = AttrChange { atime: Some(long_ago), ..AttrChange::default() };
+        tar.client.setattr(dir, touch).await.unwrap();
 
         let looked = within(ONE_LEASE, rival.lookup(dir, &name("lock"))).await;
         assert_eq!(looked, Some(Ok(None)), "a reader waits for one read lease");
@@ -99,7 +100,7 @@ fn a_client_cut_off_past_its_lease_loses_its_unsynced_creates_and_is_told() {
         assert_eq!(tar.client.sync_file(dir).await, Err(Error::Lost));
         assert_eq!(tar.client.sync_all().await, Err(Error::Lost));
         assert_eq!(tar.lookup(dir, &name("lock")).await, Ok(Some(winner)));
-        assert_eq!(tar.client.getattr(dir).await.unwrap().value.mode, 0o755);
+        assert_ne!(tar.client.getattr(dir).await.unwrap().value.atime, long_ago);
         tar.create(dir, &name("afterwards"), Kind::File).await.unwrap();
     });
 }
@@ -199,5 +200,19 @@ fn a_create_is_not_made_again_because_its_client_slept_through_the_answer() {
         sleep(secs(3)).await;
         drop(unheard);
         unpacking.await;
+    });
+}
+
+/// Paths lead through a directory whose changes are kept, so its mode cannot be among them.
+#[test]
+fn a_directorys_mode_is_never_buffered() {
+    tell(async |stage| {
+        let (tar, dir) = unpacker(&stage).await;
+        let cut = stage.cluster.isolate_client(&tar);
+        let chmod = AttrChange { mode: Some(0o700), ..AttrChange::default() };
+        let mut chmod = Box::pin(tar.client.setattr(dir, chmod));
+        assert!(within(ms(500), &mut chmod).await.is_none());
+        cut.heal();
+        chmod.await.unwrap();
     });
 }

@@ -157,11 +157,18 @@ impl Search<'_> {
         candidates
     }
 
-    /// Whether a lookup that has yet to be placed finds the name that this change would make.
+    /// Whether a lookup that has yet to be placed finds the name that this change would make, or the
+    /// next lookup misses the one that it would remove.
     fn was_seen(&self, change: usize) -> bool {
         let (place, id) = match self.ops[change].step {
             Step::Create(place, id) | Step::Link(place, id) => (place, Some(id)),
             Step::Rename { from, to, .. } => (to, self.tree.at(from)),
+            Step::Remove { place, .. } => {
+                let later = self.unplaced.range(change..).map(|index| &self.ops[*index]);
+                let mut lookups =
+                    later.filter(|op| matches!(op.step, Step::Lookup(it) if it == place));
+                return lookups.next().is_some_and(|op| op.answer == Answer::Id(None));
+            }
             _ => return false,
         };
         let mut later = self.unplaced.iter().map(|index| &self.ops[*index]);
