@@ -44,8 +44,11 @@ const LOOK: Duration = Duration::from_millis(5);
 const ALTERNATIVES_MAX: usize = 3;
 /// How many routes may have one request at once.
 const ATTEMPTS_MAX: usize = 3;
-/// When this many routes have said that the store failed, the fault is the store's.
+/// A trip ends when this many routes have said that the store failed.
 const FAILURES_MAX: usize = 2;
+/// The fault may still be theirs. So after one failure a trip takes the route that has gone longest
+/// without any, and retries come to every route in turn. A failure counts for this long.
+const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 const SMALL_UPLOAD: usize = 1 << 20;
 /// Each request earns one credit, and a hedge costs this many.
 const HEDGE_COST: u32 = 10;
@@ -135,6 +138,8 @@ struct Route {
     /// If it is being avoided, when it may next be probed.
     avoided: Option<Tick>,
     probing_since: Option<Tick>,
+    /// When it last said that the store failed.
+    failed: Option<Tick>,
     /// When the last probe that succeeded was sent, and its round trip.
     last_probe: Option<(Tick, Duration)>,
     /// For each [`Direction`].
@@ -176,6 +181,7 @@ impl Router {
                 answered_up_to,
                 avoided,
                 probing_since,
+                failed: None,
                 last_probe,
                 gauges,
                 thin,
@@ -267,7 +273,7 @@ impl Router {
                 let no_heavier = &mut route.answered_up_to[..=trip.weight as usize];
                 no_heavier.iter_mut().for_each(|up_to| *up_to = sent.max(*up_to));
             }
-            Ending::StoreFailed => {}
+            Ending::StoreFailed => route.failed = Some(now),
             Ending::Unreachable => route.avoided = Some(now + RECOVERY_GAP),
         }
     }
@@ -296,7 +302,8 @@ impl Router {
     /// For a trip that no route has at present.
     fn choose(&self, now: Tick, trip: &Trip) -> Step {
         let untried = || self.routes.iter().filter(|(id, _)| !trip.ended.contains(id));
-        let best = untried().min_by_key(|(id, it)| (it.avoided.is_some(), trip.rank(**id, it)));
+        let best =
+            untried().min_by_key(|(id, it)| (it.avoided.is_some(), trip.rank(now, **id, it)));
         let Some((&id, best)) = best.filter(|_| trip.store_failures < FAILURES_MAX) else {
             return Step::GiveUp;
         };
@@ -304,14 +311,14 @@ impl Router {
         let missed = untried().find(|(other, route)| {
             route.avoided.is_some_and(|next_probe| next_probe <= now)
                 && route.probing_since.is_none()
-                && trip.rank(**other, route) <= trip.rank(id, best)
+                && trip.rank(now, **other, route) <= trip.rank(now, id, best)
         });
         missed.map_or(Step::Send(id), |(missed, _)| Step::Probe(*missed))
     }
 
     /// For a trip whose latest attempt was sent by the route `id`, and has not ended.
     fn watch(&mut self, now: Tick, trip: &Trip, (id, sent): (RouteId, Tick)) -> Step {
-        if let Some(other) = self.way_round_a_thin_link(trip, (id, sent)) {
+        if let Some(other) = self.way_round_a_thin_link(now, trip, (id, sent)) {
             return self.hedge(other);
         }
         // The store gives no signs of life but its answers, so it is given longer.
@@ -344,7 +351,7 @@ impl Router {
         if trip.attempts.len() == ATTEMPTS_MAX {
             return Step::Wait(wake);
         }
-        for other in self.alternatives(trip) {
+        for other in self.alternatives(now, trip) {
             let route = &self.routes[&other];
             let proven_at = route.last_probe.filter(|(probe_sent, _)| *probe_sent >= since);
             let proven_at = proven_at.map(|(probe_sent, took)| probe_sent + took * MARGIN);
@@ -373,14 +380,19 @@ impl Router {
     }
 
     /// An upload whose answer is all that crawls has reached the store, and is not sent again.
-    fn way_round_a_thin_link(&self, trip: &Trip, (id, sent): (RouteId, Tick)) -> Option<RouteId> {
+    fn way_round_a_thin_link(
+        &self,
+        now: Tick,
+        trip: &Trip,
+        (id, sent): (RouteId, Tick),
+    ) -> Option<RouteId> {
         let thin = self.routes.get(&id)?.thin?;
         let is_held_up =
             sent <= thin.found && (thin.direction == Direction::Up || trip.weight == Weight::Light);
         if !is_held_up || self.credits < HEDGE_COST || trip.attempts.len() == ATTEMPTS_MAX {
             return None;
         }
-        let mut others = self.alternatives(trip).into_iter();
+        let mut others = self.alternatives(now, trip).into_iter();
         others.find(|other| !trip.ended.contains(other) && self.may_stand_in(*other, id))
     }
 
@@ -391,12 +403,12 @@ impl Router {
     }
 
     /// The best few of the routes that do not have the request at present.
-    fn alternatives(&self, trip: &Trip) -> Vec<RouteId> {
+    fn alternatives(&self, now: Tick, trip: &Trip) -> Vec<RouteId> {
         let is_trying = |id: &RouteId| trip.attempts.iter().any(|(route, _)| route == id);
         let mut ids: Vec<_> = self.routes.keys().copied().filter(|id| !is_trying(id)).collect();
         ids.sort_by_cached_key(|id| {
             let route = &self.routes[id];
-            (trip.ended.contains(id), route.avoided.is_some(), trip.rank(*id, route))
+            (trip.ended.contains(id), route.avoided.is_some(), trip.rank(now, *id, route))
         });
         ids.truncate(ALTERNATIVES_MAX);
         ids
@@ -415,8 +427,10 @@ impl Route {
 
 impl Trip {
     /// The lowest is the best.
-    fn rank(&self, id: RouteId, route: &Route) -> impl Ord + use<> {
-        (route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
+    fn rank(&self, now: Tick, id: RouteId, route: &Route) -> impl Ord + use<> {
+        let failed =
+            route.failed.filter(|at| self.store_failures > 0 && now - *at < FAILURE_MEMORY);
+        (failed, route.tier, Reverse(xxh3_64_with_seed(&self.block.to_le_bytes(), id.0)))
     }
 }
 
@@ -446,6 +460,27 @@ mod tests {
         };
         let overtakers = [Weight::Light, Weight::SmallUpload, Weight::LargeUpload];
         assert_eq!(overtakers.map(is_hedged), [false, false, true]);
+    }
+
+    #[test]
+    fn retries_reach_the_one_route_that_works_and_then_go_to_it_at_the_second_attempt() {
+        let routes = Vec::from_iter((0..6).map(|number| RouteId::of(&number.to_string())));
+        let (well, mut router, mut now) = (routes[5], Router::new(Leases::default()), Tick(1));
+        let tier = |id| if id == well { Tier::Server } else { Tier::Gateway };
+        router.set_routes(routes.iter().map(|&id| (id, tier(id))));
+        let mut arrives = |key: &str| {
+            let mut trip = router.begin(key, Weight::SmallUpload);
+            while let Step::Send(route) = router.next(now, &mut trip) {
+                if route == well {
+                    return true;
+                }
+                now = now + LOOK;
+                router.ended(now, &mut trip, route, Ending::StoreFailed);
+            }
+            false
+        };
+        assert!((0..routes.len()).any(|_| arrives("data/a")));
+        assert!((0..100).all(|block| arrives(&format!("data/{block}"))));
     }
 
     #[test]

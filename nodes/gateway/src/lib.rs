@@ -228,7 +228,12 @@ impl Gateway {
             // The blocks that are in its way may be waiting for room, which could take any time.
             let is_full = overdraft.is_some()
                 && self.backend.usage().await.is_ok_and(|usage| usage.available < bytes);
-            return if is_full { Err(StoreError::Full) } else { Ok(Reply::OverLimit) };
+            let cut_off = self.uploads.lock().cut_off(clock::tick());
+            return if is_full {
+                Err(StoreError::Full)
+            } else {
+                cut_off.map_or(Ok(Reply::OverLimit), Err)
+            };
         }
         let waiting = self.keep_waiting(block.session, SLOW);
         let created = self.backend.create(block.key(file), body).await;

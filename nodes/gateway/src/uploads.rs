@@ -18,9 +18,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_net::admin::{SETTLE_MAX, Unsettled};
+use baton_protocol::store::StoreError;
 use baton_protocol::{BATCH_BYTES_MAX, BlockId, FLUSH_EXTENTS_MAX, Id, NextBatch, SessionId, Tick};
 
 use crate::Limits;
+use crate::delays::SLOW;
 
 /// The pause between two questions to the servers about uploads.
 pub const AUDIT_GAP: Duration = Duration::from_millis(250);
@@ -51,6 +53,8 @@ pub struct Uploads {
     overdrafts: BTreeMap<BatchKey, Overdraft>,
     accounts: Accounts,
     next_round: Tick,
+    /// When the first question was asked that no answer from any server has followed.
+    unanswered_since: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -84,7 +88,7 @@ impl Uploads {
     pub fn new(limits: Limits) -> Uploads {
         let (unsettled, overdrafts, next_round) = Default::default();
         let accounts = Accounts { limits, used: BTreeMap::new() };
-        Uploads { unsettled, overdrafts, accounts, next_round }
+        Uploads { unsettled, overdrafts, accounts, next_round, unanswered_since: None }
     }
 
     /// What the uploads and discards that are not settled count as.
@@ -128,6 +132,13 @@ impl Uploads {
         !has_all(Owner::Session(session)) && has_all(Owner::Credential(credential))
     }
 
+    /// What to tell a client that is over a limit, if the limit is not to blame. While no server says
+    /// what has been committed, no allowance comes back, and the client should go by another route.
+    pub fn cut_off(&self, now: Tick) -> Option<StoreError> {
+        let is_cut_off = self.unanswered_since.is_some_and(|since| now - since > SLOW);
+        is_cut_off.then(|| StoreError::Unavailable("no server answers the gateway".into()))
+    }
+
     pub fn end(&mut self, now: Tick, key: Key) {
         let upload = self.unsettled.get_mut(&key).expect("nothing is settled during its put");
         (upload.puts, upload.changed, upload.asked) = (upload.puts - 1, now, now);
@@ -160,6 +171,9 @@ impl Uploads {
         if is_round && due.len() <= SETTLE_MAX {
             self.next_round = now + ROUND;
         }
+        if !due.is_empty() {
+            self.unanswered_since.get_or_insert(now);
+        }
         due.sort_by_key(|(_, upload)| (!upload.frees_others(), upload.asked));
         take_turns(&mut due, |((_, block), _)| block.session);
         take_turns(&mut due, |(_, upload)| upload.credential);
@@ -172,6 +186,7 @@ impl Uploads {
 
     /// A server says that these blocks, which were due at `asked_at`, are committed or gone.
     pub fn settle(&mut self, asked_at: Tick, blocks: &[Key]) {
+        self.unanswered_since = None;
         for key in blocks {
             if self.unsettled.get(key).is_some_and(|it| it.puts == 0 && it.changed < asked_at)
                 && let Some(upload) = self.unsettled.remove(key)
@@ -419,6 +434,18 @@ mod tests {
         );
         assert_eq!([3, 4].map(|it| overdraw(&mut uploads, key(it, 1), MIB, 1)), [true, false]);
         uploads.check_invariants();
+    }
+
+    #[test]
+    fn a_gateway_that_no_server_answers_says_so_until_one_does() {
+        let mut uploads = with_allowances(MIB, MIB);
+        assert!(upload(&mut uploads, 1, 7, key(1, 0)));
+        let asked = Tick(1) + FIRST_QUESTION;
+        assert_eq!(uploads.cut_off(asked), None, "it has asked nothing yet");
+        assert_eq!(uploads.take_due(asked).len(), 1);
+        assert!(uploads.cut_off(asked).is_none() && uploads.cut_off(asked + 2 * SLOW).is_some());
+        uploads.settle(asked, &[]);
+        assert_eq!(uploads.cut_off(asked + 2 * SLOW), None);
     }
 
     #[test]

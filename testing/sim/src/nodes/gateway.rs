@@ -235,7 +235,12 @@ impl Gateway {
                 self.delays.borrow_mut().note(self.tick(), block.session);
             }
             let is_full = overdraft.is_some() && world().store.room.get() != Room::Plenty;
-            return if is_full { Err(StoreError::Full) } else { Ok(Uploaded::OverLimit) };
+            let cut_off = self.uploads.borrow().cut_off(self.tick());
+            return if is_full {
+                Err(StoreError::Full)
+            } else {
+                cut_off.map_or(Ok(Uploaded::OverLimit), Err)
+            };
         }
         world().trace.count(match overdraft {
             Some(_) => "gateways: uploads that could overdraw",
@@ -271,8 +276,9 @@ impl Gateway {
             self.question.set(Some(asked_at));
             let settled = join_all(files.into_iter().map(settle)).await;
             self.question.set(None);
-            let settled: Vec<Key> = settled.into_iter().flatten().flatten().flatten().collect();
-            self.uploads.borrow_mut().settle(asked_at, &settled);
+            for keys in settled.into_iter().flatten().flatten() {
+                self.uploads.borrow_mut().settle(asked_at, &keys);
+            }
         }
     }
 
