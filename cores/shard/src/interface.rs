@@ -351,7 +351,7 @@ pub enum Event {
 pub struct Status {
     /// Zero until the claim is won.
     pub term: u64,
-    /// Replay is over, and the last successful append began less than a read lease ago.
+    /// Replay is over, the shard is within a lease, and an append has succeeded lately.
     pub serving: bool,
     /// How long the store has kept the current append, or a step of replay, waiting.
     pub stalled_for: Duration,

@@ -92,6 +92,11 @@ impl Timing {
         self.0.read / 8
     }
 
+    /// However slow an append was, the shard takes changes for this long after it, if it has any lease.
+    pub fn service_after_append(self) -> Duration {
+        self.0.read / 2
+    }
+
     /// The store may say no for this long before calls fail, as while keys are replaced or a server
     /// gives up its ballast. A call may have waited a read lease for something else before.
     pub fn refusal_patience(self) -> Duration {

@@ -11,6 +11,7 @@
 //! The log is also the shard's own lease: it promises nothing beyond one read lease after the start
 //! of its last successful append, and that is how long a successor waits. While appends stall, reads
 //! of the claim keep shorter leases going, which a successor waits out from when it has claimed.
+//! Those also let it take changes just after an append that was slow.
 //! An append that ends outside both leases counts only once the claim has been read again. So an owner
 //! that was frozen answers nothing when it wakes, even if the store has lost its successor's fence.
 //!
@@ -135,7 +136,9 @@ pub struct Log {
     pub promised_until: Tick,
     /// How far leases may reach on the strength of the last read of the claim that found it ours.
     unclaimed_until: Tick,
-    /// When that read began.
+    /// When an append was last known to be in the store.
+    last_won: Option<Tick>,
+    /// When the last read of the claim that found it ours began.
     claim_confirmed: Tick,
     /// A request waits for a later one.
     wants_claim: bool,
@@ -280,6 +283,13 @@ impl Log {
     pub fn lease_until(&self) -> Tick {
         let until = self.promised_until.max(self.unclaimed_until);
         self.last_promise.map_or(until, |last| last.min(until))
+    }
+
+    /// Until when the shard may take changes. An append that is slow has used up its own lease by the
+    /// time that it ends. It still shows that the store works, so the claim's lease stands in for a while.
+    pub fn serving_until(&self, timing: Timing) -> Tick {
+        let after_append = self.last_won.map_or(Tick(0), |won| won + timing.service_after_append());
+        self.promised_until.max(after_append.min(self.lease_until()))
     }
 
     pub fn postpone_checkpoints(&mut self, until: Tick) {
@@ -460,7 +470,7 @@ impl Log {
         while self.first_append_counts()
             && let Some(append) = self.in_flight.pop_front()
         {
-            self.position += 1;
+            (self.position, self.last_won) = (self.position + 1, append.won.max(self.last_won));
             if let Some((through, epoch)) = append.completes {
                 (self.durable, self.durable_epoch) = (through, epoch);
                 self.witnesses.stored(through);

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use baton_client::RenameMode;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
@@ -10,7 +11,7 @@ use baton_sim::faults::{Fault, both_ways};
 use baton_sim::history::Victim;
 use baton_sim::nodes::{Settings, name};
 use baton_sim::world::{
-    Gate, Machine, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
+    Gate, Machine, Pid, Refusing, Rule, Traffic, Verdict, ms, secs, sleep, within, world,
 };
 
 use crate::stage::*;
@@ -179,4 +180,41 @@ fn no_checkpoint_hides_a_resignation() {
         assert_eq!(checkpoints.get(), before);
         stopped.heal();
     });
+}
+
+/// Every write of metadata takes so long, for as long as the rule is kept.
+fn slow_writes(took: Duration) -> Rule {
+    Rule::new(move |traffic| match traffic {
+        Traffic::Store { by: Machine::Server(_), op: StoreOp::Put { .. } } => {
+            let gate = Gate::default();
+            let opened = gate.clone();
+            Pid::DIRECTOR.detach(async move {
+                sleep(took).await;
+                opened.open();
+            });
+            gate.hold()
+        }
+        _ => Verdict::Pass,
+    })
+}
+
+#[test]
+fn a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls() {
+    for took in [ms(1990), ms(2200), ms(4500)] {
+        tell(async move |stage| {
+            let (_slow, _excuse) = (slow_writes(took), stage.cluster.trouble(Victim::Store));
+            sleep(2 * took).await;
+            let rename = stage.operator.rename(
+                (stage.shot, name("file")),
+                (stage.anchors[2], name("file")),
+                RenameMode::Replace,
+            );
+            within(20 * took, rename).await.expect("the rename waits for ever").unwrap();
+            within(20 * took, stage.publish()).await.expect("the sync waits for ever");
+
+            let killed = stage.cluster.kill_server(stage.server_of(A));
+            within(30 * took, stage.publish()).await.expect("no successor takes a change");
+            killed.heal();
+        });
+    }
 }
