@@ -1,18 +1,35 @@
 //! The real clocks, for the drivers of the cores.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use baton_protocol::{Now, Tick, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
+
+const NOT_OVERRULED: i64 = i64::MIN;
+static WALL_AT_BOOT: AtomicI64 = AtomicI64::new(NOT_OVERRULED);
 
 /// Counts suspend, unlike [`std::time::Instant`], so a laptop wakes with its leases lapsed.
 pub fn tick() -> Tick {
     Tick(nanoseconds(ClockId::Boottime) as u64)
 }
 
-/// Asks libc and not the kernel, so that a test can preload a wrong clock.
+/// The time of day: this machine's, unless [`overrule`] has replaced it.
 pub fn wall() -> Timestamp {
+    match WALL_AT_BOOT.load(Relaxed) {
+        NOT_OVERRULED => own_wall(),
+        at_boot => Timestamp(at_boot.saturating_add(tick().0 as i64)),
+    }
+}
+
+/// Asks libc and not the kernel, so that a test can preload a wrong clock.
+pub fn own_wall() -> Timestamp {
     Timestamp(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as i64))
+}
+
+/// From now on [`wall`] counts from this time of day at tick zero, or is this machine's again.
+pub fn overrule(wall_at_boot: Option<Timestamp>) {
+    WALL_AT_BOOT.store(wall_at_boot.map_or(NOT_OVERRULED, |it| it.0), Relaxed);
 }
 
 pub fn now() -> Now {

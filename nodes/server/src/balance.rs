@@ -77,7 +77,7 @@ async fn subdirectories(
     Ok((parent, children))
 }
 
-fn report(node: &Node, Reading { shard, status, busy, loads, .. }: Reading) {
+fn report(node: &Arc<Node>, Reading { shard, status, busy, loads, .. }: Reading) {
     if status.serving {
         let (loads, subtrees) = (summarise(&loads, &status.subtrees), status.subtrees);
         let report = Report { shard, server: node.me.shard, utilisation: busy, subtrees, loads };

@@ -10,7 +10,7 @@ use baton_failover::{
 };
 use baton_net::problems::Kind;
 use baton_net::{Cluster, Connection, clock};
-use baton_protocol::ShardId;
+use baton_protocol::{ShardId, Tick, Timestamp};
 use baton_shard::Claim;
 use baton_store::{Condition, StoreError};
 use tokio::runtime::Handle;
@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use crate::clocks::Clocks;
 use crate::gossip::{self, Gossip};
 use crate::host::{Command, Hosted};
 use crate::{Node, Roster, objects};
@@ -28,8 +29,14 @@ const ROSTER_CHECK: Duration = Duration::from_secs(5);
 /// While all is well the thread naps this long before it listens again. Waking for each heartbeat
 /// of each server would be most of what an idle server does.
 const NAP: Duration = Duration::from_millis(50);
-/// Heartbeats do not pass through the shards, so a stuck one would be nobody's to take over. This
-/// many rounds without a word from it, half a minute or so, end the process.
+/// Heartbeats do not pass through the shards, so a stuck one would be nobody's to take over. If its
+/// thread has not run for this many rounds and this long, the shard is started anew.
+const HALTED_ROUNDS: u32 = 8;
+const HALTED: Duration = Duration::from_secs(1);
+/// Such a thread keeps its memory until it wakes.
+const ABANDONED_MAX: usize = 2;
+/// A thread that does run may have a long piece of work, which a successor would have too. This many
+/// rounds without a word from it, half a minute or so, end the process.
 const STUCK_ROUNDS: u32 = 300;
 const ROSTER_GAP: Duration = Duration::from_millis(50);
 
@@ -44,9 +51,18 @@ pub enum News {
     Heartbeat {
         from: ShardId,
         revision: u64,
+        wall: Timestamp,
         heartbeat: Heartbeat,
     },
     Caller(Connection),
+}
+
+/// Since a shard last reported. Rounds stand still while the process is paused.
+struct Quiet {
+    since: Tick,
+    rounds: u32,
+    /// Those of them, on end, in which its thread was not running or ready to.
+    halted_rounds: u32,
 }
 
 struct FailoverDriver {
@@ -55,8 +71,11 @@ struct FailoverDriver {
     monitor: FailoverMonitor,
     effects: Vec<Effect>,
     camp: BTreeSet<ShardId>,
-    /// By shard, the rounds since it last reported. They stand still while the process is paused.
-    quiet_rounds: BTreeMap<ShardId, u32>,
+    quiet: BTreeMap<ShardId, Quiet>,
+    /// The shards whose threads had stopped running, until those end.
+    abandoned: Vec<Hosted>,
+    clocks: Clocks,
+    is_overruled: bool,
     roster_revision: u64,
     roster_is_stale: Arc<Notify>,
 }
@@ -75,7 +94,10 @@ pub async fn run(node: Arc<Node>, main: Handle, mut news: mpsc::Receiver<News>) 
         node,
         main,
         effects: Vec::new(),
-        quiet_rounds: BTreeMap::new(),
+        quiet: BTreeMap::new(),
+        abandoned: Vec::new(),
+        clocks: Clocks::default(),
+        is_overruled: false,
         roster_revision: 0,
         roster_is_stale: Arc::default(),
     };
@@ -122,7 +144,7 @@ impl FailoverDriver {
             News::Shard { shard, nonce, input } => {
                 let mut shards = self.node.shards.lock();
                 if shards.get(&shard).is_some_and(|hosted| hosted.nonce == nonce) {
-                    self.quiet_rounds.remove(&shard);
+                    self.quiet.remove(&shard);
                     if let Input::Stopped { .. } = input {
                         shards.remove(&shard);
                         self.roster_is_stale.notify_one();
@@ -131,7 +153,8 @@ impl FailoverDriver {
                     self.step(input);
                 }
             }
-            News::Heartbeat { from, revision, heartbeat } => {
+            News::Heartbeat { from, revision, wall, heartbeat } => {
+                self.clocks.hear(clock::tick(), from, wall);
                 if revision > self.node.roster.borrow().revision {
                     self.roster_is_stale.notify_one();
                 }
@@ -148,15 +171,18 @@ impl FailoverDriver {
         match effect {
             Effect::Broadcast(heartbeat) => {
                 let (from, revision) = (node.me.shard, node.roster.borrow().revision);
-                let gossip = Gossip::Heartbeat { from, revision, heartbeat };
+                let gossip =
+                    Gossip::Heartbeat { from, revision, wall: clock::own_wall(), heartbeat };
                 node.peers.lock().values().for_each(|peer| drop(peer.try_send(gossip.clone())));
                 self.log_changes_of_camp();
                 self.check_for_stuck_shards();
+                self.review_clock();
             }
             Effect::ReadClaim(shard) => self.ask_store(async move {
                 Input::Claim { shard, claim: read_claim(&node, shard).await }
             }),
             Effect::WriteStoreHeartbeat(store_heartbeat) => self.ask_store(async move {
+                node.reach.until_whole().await;
                 let key = StoreHeartbeat::key(node.me.shard);
                 let written =
                     objects::put(&*node.store, &key, &store_heartbeat, Condition::Always).await;
@@ -214,12 +240,39 @@ impl FailoverDriver {
     }
 
     fn check_for_stuck_shards(&mut self) {
-        let shards = self.node.shards.lock();
-        self.quiet_rounds.retain(|shard, _| shards.contains_key(shard));
-        for &shard in shards.keys() {
-            let rounds = self.quiet_rounds.entry(shard).or_default();
-            *rounds += 1;
-            assert!(*rounds < STUCK_ROUNDS, "the thread of shard {shard} is stuck");
+        let (shards, now) = (self.node.shards.lock().clone(), clock::tick());
+        self.quiet.retain(|shard, _| shards.contains_key(shard));
+        self.abandoned.retain(|hosted| !hosted.has_ended());
+        for (shard, hosted) in shards {
+            let quiet = self.quiet.entry(shard).or_insert(Quiet {
+                since: now,
+                rounds: 0,
+                halted_rounds: 0,
+            });
+            quiet.rounds += 1;
+            assert!(quiet.rounds < STUCK_ROUNDS, "the thread of shard {shard} is stuck");
+            let is_halted = quiet.rounds > 2 && hosted.is_halted();
+            quiet.halted_rounds = if is_halted { quiet.halted_rounds + 1 } else { 0 };
+            if quiet.halted_rounds >= HALTED_ROUNDS
+                && now - quiet.since >= HALTED
+                && self.abandoned.len() < ABANDONED_MAX
+            {
+                // To its successor it is a frozen server like any other, and the fence stops it.
+                warn!(%shard, "giving the shard up, because its thread has stopped running");
+                hosted.stop();
+                let (nonce, input) = (hosted.nonce, Input::Stopped { shard, damaged: false });
+                self.hear(News::Shard { shard, nonce, input });
+                self.abandoned.push(hosted);
+            }
+        }
+    }
+
+    fn review_clock(&mut self) {
+        let servers = self.node.dialer.cluster().servers.len();
+        let verdict = self.clocks.review(clock::tick(), clock::own_wall(), servers);
+        clock::overrule(verdict);
+        if !std::mem::replace(&mut self.is_overruled, verdict.is_some()) && self.is_overruled {
+            warn!("this machine's clock is wrong, so the server goes by those of the others");
         }
     }
 

@@ -8,14 +8,14 @@ use baton_balancer::{Move, Report};
 use baton_failover::{Heartbeat, Input};
 use baton_net::greeting::Purpose;
 use baton_net::{Connection, Error};
-use baton_protocol::ShardId;
 use baton_protocol::message::MESSAGE_MAX;
+use baton_protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::failover::News;
-use crate::{Node, balance};
+use crate::{Node, balance, reach};
 
 const QUEUED_MAX: usize = 256;
 const REDIAL: Duration = Duration::from_millis(100);
@@ -28,22 +28,28 @@ const FAILED_CHECKS: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gossip {
-    /// `revision` is that of the sender's roster.
-    Heartbeat { from: ShardId, revision: u64, heartbeat: Heartbeat },
+    /// `revision` is that of the sender's roster, and `wall` the time by its own clock.
+    Heartbeat { from: ShardId, revision: u64, wall: Timestamp, heartbeat: Heartbeat },
     /// To the server that runs the balancer.
     Load(Report),
     /// From it, to the exporter's server.
     Move(Move),
+    /// The store leaves the sender's reads of this object unanswered.
+    OutOfReach { from: ShardId, key: String },
+    /// It has just answered the sender's.
+    WithinReach { key: String },
 }
 
 impl Gossip {
-    pub fn deliver(self, node: &Node) {
+    pub fn deliver(self, node: &Arc<Node>) {
         match self {
-            Gossip::Heartbeat { from, revision, heartbeat } => {
-                drop(node.monitor.try_send(News::Heartbeat { from, revision, heartbeat }));
+            Gossip::Heartbeat { from, revision, wall, heartbeat } => {
+                drop(node.monitor.try_send(News::Heartbeat { from, revision, wall, heartbeat }));
             }
             Gossip::Load(report) => drop(node.balancer.try_send(balance::News::Load(report))),
             Gossip::Move(wish) => drop(node.balancer.try_send(balance::News::Move(wish))),
+            Gossip::OutOfReach { from, key } => reach::try_for(node, from, key),
+            Gossip::WithinReach { key } => node.reach.vouch_for(&key),
         }
     }
 }

@@ -10,6 +10,7 @@
 mod acceptor;
 mod adoption;
 mod balance;
+mod clocks;
 pub mod credentials;
 mod failover;
 mod gateway;
@@ -23,6 +24,7 @@ mod objects;
 mod ownership;
 mod patrol;
 mod quarantine;
+mod reach;
 mod room;
 mod roster;
 mod settlement;
@@ -131,6 +133,7 @@ struct Node {
     peers: Mutex<BTreeMap<ShardId, mpsc::Sender<Gossip>>>,
     /// The servers with which the last try to make a new connection failed.
     unlinkable: Mutex<BTreeSet<ShardId>>,
+    reach: reach::Reach,
 }
 
 impl Server {
@@ -204,6 +207,7 @@ impl Server {
             balancer,
             peers: Mutex::default(),
             unlinkable: Mutex::default(),
+            reach: Default::default(),
         });
         node.adopt_roster(roster);
         tracing::info!(name, address, shard = %node.me.shard, "joined the cluster");
@@ -271,7 +275,7 @@ impl Node {
         self.shards.lock().get(&shard).is_some_and(|hosted| hosted.reading().status.serving)
     }
 
-    fn gossip_to_host_of(&self, shard: ShardId, gossip: Gossip) {
+    fn gossip_to_host_of(self: &Arc<Self>, shard: ShardId, gossip: Gossip) {
         let Some(host) = self.dialer.cluster().host_of(shard).map(|host| host.shard) else {
             return;
         };

@@ -19,7 +19,8 @@ pub async fn execute(store: &dyn Store, op: StoreOp) -> StoreResult {
 
 /// Whether the store says anything about this object, or its absence, to a read that costs it nothing.
 pub async fn is_within_reach(store: &dyn Store, key: &str) -> bool {
-    execute(store, StoreOp::GetRange { key: key.into(), offset: 0, len: 1 }).await.is_ok()
+    let read = execute(store, StoreOp::GetRange { key: key.into(), offset: 0, len: 1 }).await;
+    !matches!(read, Err(StoreError::Unavailable(_)))
 }
 
 pub async fn get<T: DeserializeOwned>(

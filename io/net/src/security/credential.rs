@@ -3,20 +3,22 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_protocol::message::Rights;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
 
 use super::Role;
 use super::role::{ANY_SERVER, Holder};
-use crate::Error;
 use crate::transport::{Socket, Transport};
+use crate::{Error, clock};
 
 /// Names the file that [`Credential::from_environment`] reads.
 pub const VARIABLE: &str = "BATON_CREDENTIAL";
@@ -59,13 +61,13 @@ impl Credential {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
 
         // No resumption: links are long, and after a takeover they go to a server without tickets.
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Clock))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(Clock))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![own], key)?;
@@ -85,6 +87,16 @@ impl Credential {
     pub(crate) async fn connect(&self, socket: Socket) -> Result<Box<dyn Transport>, Error> {
         let name = ServerName::try_from(ANY_SERVER).expect("it is a valid name");
         Ok(Box::new(self.connector.connect(name, socket).await?))
+    }
+}
+
+/// Certificates are judged by the same time as all else.
+#[derive(Debug)]
+struct Clock;
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_nanos(clock::wall().0.max(0) as u64)))
     }
 }
 

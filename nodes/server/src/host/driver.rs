@@ -35,7 +35,7 @@ use super::patience::Patience;
 use super::pending_moves::PendingMoves;
 use super::{Command, canary, peer, watchdog};
 use crate::failover::News;
-use crate::{Node, history, witness};
+use crate::{Node, history, reach, witness};
 
 /// How often the shard's limits are reviewed, and links are closed that keep too much memory.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -283,7 +283,9 @@ impl Driver {
                     let is_append =
                         matches!(&op, StoreOp::Put { key, .. } if key.starts_with("log/"));
                     let result = async move {
-                        let result = patience.execute(&*node.store, op).await;
+                        let key = op.key().to_owned();
+                        let result =
+                            reach::watch(&node, &key, patience.execute(&*node.store, op)).await;
                         if is_append {
                             node.waits.appends.record(clock::tick() - now);
                         }
@@ -340,7 +342,7 @@ impl Driver {
         let run = Run {
             term: status.term,
             serving: status.serving,
-            stalled_for: status.stalled_for,
+            stalled_for: status.stalled_for.max(self.node.reach.cut_off_for().unwrap_or_default()),
             is_refused: status.is_refused,
             position: status.log_position,
         };

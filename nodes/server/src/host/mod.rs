@@ -11,7 +11,8 @@ mod pending_moves;
 mod shares;
 mod watchdog;
 
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_balancer::Move;
@@ -58,6 +59,8 @@ pub struct Hosted {
     commands: mpsc::Sender<Command>,
     reading: watch::Receiver<Reading>,
     stop: Arc<Notify>,
+    /// Where `/proc` tells of its thread.
+    thread: Arc<OnceLock<PathBuf>>,
 }
 
 impl Hosted {
@@ -81,9 +84,19 @@ impl Hosted {
         };
         let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
         let (publish, reading) = watch::channel(Reading { shard: id, ..Reading::default() });
-        let hosted = Hosted { nonce: config.nonce, commands, reading, stop: Arc::default() };
+        let hosted = Hosted {
+            nonce: config.nonce,
+            commands,
+            reading,
+            stop: Arc::default(),
+            thread: Arc::default(),
+        };
+        let thread = hosted.thread.clone();
         let (stop, commands) = (hosted.stop.clone(), hosted.commands.clone());
         crate::on_own_thread(format!("shard-{id}"), async move || {
+            if let Ok(own) = std::fs::read_link("/proc/thread-self") {
+                thread.get_or_init(|| Path::new("/proc").join(own).join("stat"));
+            }
             let driver = driver::Driver::new(node, config, commands.clone(), publish);
             tokio::spawn(async move {
                 stop.notified().await;
@@ -97,6 +110,16 @@ impl Hosted {
     /// Another server has the shard. It ends as soon as it has stored what it has answered early.
     pub fn stop(&self) {
         self.stop.notify_one();
+    }
+
+    /// Whether its thread is known to be asleep or stopped just now, and neither running nor ready to.
+    pub fn is_halted(&self) -> bool {
+        let stat = self.thread.get().and_then(|path| std::fs::read_to_string(path).ok());
+        stat.is_some_and(|it| it.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('R')))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.commands.is_closed()
     }
 
     /// At most a tenth of a second old.

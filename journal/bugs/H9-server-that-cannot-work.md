@@ -1,0 +1,24 @@
+# H9. A server that could not do its shard's work kept the shard
+
+## How it showed
+`fsync` waited for ever if its server could not reach one RADOS daemon, took no new connections, or had a clock so far ahead that it refused every credential. It waited 32 s if the shard's thread had stopped.
+
+## Cause
+A host was judged only by its heartbeats on old connections, and by its writes of `pulse/N`.
+
+## Fix
+Each of these faults is turned into one that takeovers already handle, so the failover core and its safety are as they were.
+
+- **A part of the store.** When an operation is late, the server tries a tiny read of its object, and asks the others to. If theirs are answered for a second and its own is not, it counts as
+  cut off from the store until it is (`nodes/server/src/reach.rs`).
+- **New connections.** Servers dial each other afresh every second. After three failures a server stops sending heartbeats to the other, as if a cable had broken, unless that is true of half of
+  the cluster (`gossip.rs`).
+- **Clocks.** A server whose clock is over five minutes from a majority's goes by theirs, for credentials and for all else (`clocks.rs`).
+- **A stopped thread.** A shard that has not reported for a second, while its thread was not ready to run, is given up and taken over (`failover.rs`).
+
+## Cost
+Heartbeats carry the time, and there are two new messages between servers, so the wire's version is 11. Two servers alone cannot outvote a clock, nor give each other up for taking no connections.
+A thread that spins is still left to the quarantine, which takes half a minute.
+
+## Tests
+The test in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps` and `stuck_shard_thread`.

@@ -1,0 +1,147 @@
+//! Finds out whether this server has lost a part of the store that others have, such as one of its daemons.
+//!
+//! A shard that waits for an object proves nothing, since the store may keep everybody waiting for it.
+//! So the server tries a tiny read of that object, and asks the others to do the same. If only theirs
+//! are answered, it counts as cut off from the store until its own is. It then writes no store
+//! heartbeat, so the others take its shards and give it none.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_net::clock;
+use baton_protocol::{ShardId, Tick};
+use baton_store::{StoreError, StoreResult};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::gossip::Gossip;
+use crate::{Node, objects};
+
+/// An operation or a read that takes longer than this is late.
+const PROMPT: Duration = Duration::from_millis(300);
+/// A store recovers for some before others. So they must have had the object for this long.
+const PROOF: Duration = Duration::from_millis(900);
+/// An object that nobody reaches must not keep others from being looked at.
+const ENQUIRY: Duration = Duration::from_secs(5);
+const ERRANDS_MAX: usize = 4;
+
+pub struct Reach {
+    /// One object at a time.
+    enquiry: watch::Sender<Option<Enquiry>>,
+    /// The reads that are being made for other servers.
+    errands: Arc<Semaphore>,
+}
+
+struct Enquiry {
+    key: String,
+    began: Tick,
+    /// When another server first said that it had read the object.
+    first_vouched: Option<Tick>,
+    is_proven: bool,
+}
+
+impl Default for Reach {
+    fn default() -> Reach {
+        Reach { enquiry: Default::default(), errands: Arc::new(Semaphore::new(ERRANDS_MAX)) }
+    }
+}
+
+impl Reach {
+    pub fn vouch_for(&self, key: &str) {
+        self.enquiry.send_modify(|enquiry| {
+            if let Some(enquiry) = enquiry.as_mut().filter(|it| it.key == key) {
+                let now = clock::tick();
+                enquiry.is_proven |= now - *enquiry.first_vouched.get_or_insert(now) >= PROOF;
+            }
+        });
+    }
+
+    /// For how long this server has been without an object that others have.
+    pub fn cut_off_for(&self) -> Option<Duration> {
+        let enquiry = self.enquiry.borrow();
+        enquiry.as_ref().filter(|it| it.is_proven).map(|it| clock::tick() - it.began)
+    }
+
+    pub async fn until_whole(&self) {
+        let is_whole = |enquiry: &Option<Enquiry>| !enquiry.as_ref().is_some_and(|it| it.is_proven);
+        let _ = self.enquiry.subscribe().wait_for(is_whole).await;
+    }
+}
+
+/// Sees a shard's operation on `key` through, and begins an enquiry if it is late or gets no answer.
+pub async fn watch(
+    node: &Arc<Node>,
+    key: &str,
+    op: impl Future<Output = StoreResult>,
+) -> StoreResult {
+    let mut op = pin!(op);
+    loop {
+        match timeout(PROMPT, &mut op).await {
+            Ok(result @ Err(StoreError::Unavailable(_))) => {
+                doubt(node, key);
+                return result;
+            }
+            Ok(result) => return result,
+            Err(_) => doubt(node, key),
+        }
+    }
+}
+
+fn doubt(node: &Arc<Node>, key: &str) {
+    // A shard serves on without the data store.
+    let is_new = !key.starts_with("data/")
+        && node.reach.enquiry.send_if_modified(|enquiry| {
+            let is_new = enquiry.is_none();
+            enquiry.get_or_insert_with(|| {
+                let (key, began) = (key.into(), clock::tick());
+                Enquiry { key, began, first_vouched: None, is_proven: false }
+            });
+            is_new
+        });
+    if is_new {
+        node.main.spawn(enquire(node.clone(), key.into()));
+    }
+}
+
+async fn enquire(node: Arc<Node>, key: String) {
+    let read = async {
+        while !objects::is_within_reach(&*node.spare_store, &key).await {
+            sleep(PROMPT).await;
+        }
+    };
+    let ask = async {
+        let began = clock::tick();
+        while node.reach.cut_off_for().is_none() {
+            if clock::tick() - began > ENQUIRY {
+                return;
+            }
+            sleep(PROMPT).await;
+            let question = Gossip::OutOfReach { from: node.me.shard, key: key.clone() };
+            node.peers.lock().values().for_each(|peer| drop(peer.try_send(question.clone())));
+        }
+        tracing::warn!(key, "the store answers other servers about this object, and not this one");
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = read => {}
+        () = ask => {}
+    }
+    node.reach.enquiry.send_replace(None);
+}
+
+/// Reads the object on another server's behalf, and tells it if that was quick.
+pub fn try_for(node: &Arc<Node>, server: ShardId, key: String) {
+    let Ok(errand) = node.reach.errands.clone().try_acquire_owned() else { return };
+    let (main, node) = (&node.main, node.clone());
+    main.spawn(async move {
+        let began = clock::tick();
+        if objects::is_within_reach(&*node.spare_store, &key).await
+            && clock::tick() - began <= PROMPT
+            && let Some(peer) = node.peers.lock().get(&server)
+        {
+            let _ = peer.try_send(Gossip::WithinReach { key });
+        }
+        drop(errand);
+    });
+}
