@@ -14,4 +14,4 @@ while the direct echo is still missing, the direct way is shunned until an echo 
 `Purpose::Echo` is new, so the wire's version is 11. A client whose shard is silent sends one such echo a second. Two servers alone have no relay.
 
 ## Tests
-`a_way_that_opens_and_then_loses_what_is_large_is_given_up_for_a_relay` in `io/net/tests/dialling.rs`, and the case `large_packets_lost_between_two_servers`.
+`a_way_that_opens_and_then_loses_what_is_large_is_given_up_for_a_relay` in `io/net/tests/dialling.rs`, and the cases `large_packets_lost_on_the_way_to_a_mount` and `large_packets_lost_between_two_servers`.

@@ -14,4 +14,4 @@ process answers there. That covers a frozen predecessor, and a name that has com
 Two purposes have a new field, so the wire's version is 11. A server makes a short connection to each other once a second, and at most ten a second in all.
 
 ## Tests
-The case `two_servers_swap_addresses`.
+The cases `frozen_server_replaced_at_another_address` and `two_servers_swap_addresses`.

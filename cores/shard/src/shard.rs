@@ -687,7 +687,7 @@ impl Shard {
         let claim_damage = claim_damage.map(|why| (Claim::key(self.cx.config.id), why.into()));
         Status {
             term,
-            serving: now.tick < self.cx.log.serving_until(self.cx.timing()) && !self.cx.io.stopped,
+            serving: now.tick < self.cx.log.serving_until() && !self.cx.io.stopped,
             stalled_for,
             is_refused: self.cx.log_refusal().is_some(),
             log_position: self.cx.log.position,

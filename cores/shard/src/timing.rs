@@ -93,8 +93,9 @@ impl Timing {
     }
 
     /// However slow an append was, the shard takes changes for this long after it, if it has any lease.
-    pub fn service_after_append(self) -> Duration {
-        self.0.read / 2
+    /// That covers the next append too, unless they take so long that holds would age in the meantime.
+    pub fn service_after_append(self, usual: Duration) -> Duration {
+        self.0.read / 2 + usual.min(self.0.write / 4)
     }
 
     /// The store may say no for this long before calls fail, as while keys are replaced or a server

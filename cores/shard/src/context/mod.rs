@@ -137,7 +137,7 @@ impl Context {
     /// Whether the shard is within its own lease. Past it, a successor may be changing things.
     /// A shard whose log is refused stops serving at once, since it can change nothing.
     pub fn is_serving(&self) -> bool {
-        self.now.tick < self.log.serving_until(self.timing()) && self.log_refusal().is_none()
+        self.now.tick < self.log.serving_until() && self.log_refusal().is_none()
     }
 
     /// While the store refuses appends, reading the claim still shows that no successor has changed

@@ -136,8 +136,10 @@ pub struct Log {
     pub promised_until: Tick,
     /// How far leases may reach on the strength of the last read of the claim that found it ours.
     unclaimed_until: Tick,
-    /// When an append was last known to be in the store.
-    last_won: Option<Tick>,
+    /// How long the last append took until it counted.
+    last_took: Duration,
+    /// Until then the store is taken to work, on the strength of the appends so far.
+    trusted_until: Tick,
     /// When the last read of the claim that found it ours began.
     claim_confirmed: Tick,
     /// A request waits for a later one.
@@ -287,9 +289,8 @@ impl Log {
 
     /// Until when the shard may take changes. An append that is slow has used up its own lease by the
     /// time that it ends. It still shows that the store works, so the claim's lease stands in for a while.
-    pub fn serving_until(&self, timing: Timing) -> Tick {
-        let after_append = self.last_won.map_or(Tick(0), |won| won + timing.service_after_append());
-        self.promised_until.max(after_append.min(self.lease_until()))
+    pub fn serving_until(&self) -> Tick {
+        self.promised_until.max(self.trusted_until.min(self.lease_until()))
     }
 
     pub fn postpone_checkpoints(&mut self, until: Tick) {
@@ -349,7 +350,7 @@ impl Log {
     /// Appends all that was pushed since the last append, or a heartbeat.
     pub fn poll(&mut self, now: Tick, config: &Config, state: &State, io: &mut Io) {
         if self.is_deposed() {
-            self.count_appends(config);
+            self.count_appends(now, config);
         } else {
             let awaits_claim = std::mem::take(&mut self.wants_claim)
                 || self.in_flight.front().is_some_and(|first| first.won.is_some());
@@ -448,7 +449,7 @@ impl Log {
             }
             (what, answer) => self.checkpoints.answered(what, answer, io),
         }
-        self.count_appends(config);
+        self.count_appends(now, config);
         if !self.is_deposed() {
             self.checkpoints.advance(self.position, config, io);
         }
@@ -466,11 +467,15 @@ impl Log {
         })
     }
 
-    fn count_appends(&mut self, config: &Config) {
+    fn count_appends(&mut self, now: Tick, config: &Config) {
         while self.first_append_counts()
             && let Some(append) = self.in_flight.pop_front()
         {
-            (self.position, self.last_won) = (self.position + 1, append.won.max(self.last_won));
+            self.position += 1;
+            // One stall does not show that the next append will be slow.
+            let took = now - append.started;
+            let usual = std::mem::replace(&mut self.last_took, took).min(took);
+            self.trusted_until = now + config.timing().service_after_append(usual);
             if let Some((through, epoch)) = append.completes {
                 (self.durable, self.durable_epoch) = (through, epoch);
                 self.witnesses.stored(through);

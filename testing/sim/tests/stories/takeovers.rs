@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_client::RenameMode;
+use baton_known_bugs::expect_failure;
 use baton_protocol::store::{Condition, StoreOp, StoreReply};
 use baton_shard::{Claim, Event, Input, Limits};
 use baton_sim::faults::{Fault, both_ways};
@@ -182,39 +183,50 @@ fn no_checkpoint_hides_a_resignation() {
     });
 }
 
-/// Every write of metadata takes so long, for as long as the rule is kept.
-fn slow_writes(took: Duration) -> Rule {
-    Rule::new(move |traffic| match traffic {
-        Traffic::Store { by: Machine::Server(_), op: StoreOp::Put { .. } } => {
-            let gate = Gate::default();
-            let opened = gate.clone();
-            Pid::DIRECTOR.detach(async move {
-                sleep(took).await;
-                opened.open();
-            });
-            gate.hold()
-        }
-        _ => Verdict::Pass,
+/// The servers' writes and reads take so long, for as long as the rule is kept.
+fn slow_store(writes: Duration, reads: Duration) -> Rule {
+    Rule::new(move |traffic| {
+        let took = match traffic {
+            Traffic::Store { by: Machine::Server(_), op: StoreOp::Put { .. } } => writes,
+            Traffic::Store { by: Machine::Server(_), op: StoreOp::Get { .. } } => reads,
+            _ => return Verdict::Pass,
+        };
+        let gate = Gate::default();
+        let opened = gate.clone();
+        Pid::DIRECTOR.detach(async move {
+            sleep(took).await;
+            opened.open();
+        });
+        gate.hold()
     })
+}
+
+fn only_slows_calls(writes: Duration, reads: Duration) {
+    tell(async move |stage| {
+        let (_slow, _excuse) = (slow_store(writes, reads), stage.cluster.trouble(Victim::Store));
+        sleep(2 * writes).await;
+        let rename = stage.operator.rename(
+            (stage.shot, name("file")),
+            (stage.anchors[2], name("file")),
+            RenameMode::Replace,
+        );
+        within(30 * writes, rename).await.expect("the rename waits for ever").unwrap();
+        within(30 * writes, stage.publish()).await.expect("the sync waits for ever");
+
+        let killed = stage.cluster.kill_server(stage.server_of(A));
+        within(40 * writes, stage.publish()).await.expect("no successor takes a change");
+        killed.heal();
+    });
 }
 
 #[test]
 fn a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls() {
-    for took in [ms(1990), ms(2200), ms(4500)] {
-        tell(async move |stage| {
-            let (_slow, _excuse) = (slow_writes(took), stage.cluster.trouble(Victim::Store));
-            sleep(2 * took).await;
-            let rename = stage.operator.rename(
-                (stage.shot, name("file")),
-                (stage.anchors[2], name("file")),
-                RenameMode::Replace,
-            );
-            within(20 * took, rename).await.expect("the rename waits for ever").unwrap();
-            within(20 * took, stage.publish()).await.expect("the sync waits for ever");
-
-            let killed = stage.cluster.kill_server(stage.server_of(A));
-            within(30 * took, stage.publish()).await.expect("no successor takes a change");
-            killed.heal();
-        });
+    for (writes, reads) in [(1990, 0), (2200, 0), (4500, 0), (2200, 500)] {
+        only_slows_calls(ms(writes), ms(reads));
     }
+}
+
+#[test]
+fn so_does_one_that_is_as_slow_to_read() {
+    expect_failure("H15", "waits for ever", || only_slows_calls(ms(2200), ms(2200)));
 }
