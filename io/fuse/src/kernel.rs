@@ -3,12 +3,13 @@
 use std::io::IoSlice;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+use crate::couriers::Couriers;
 use crate::wire::Record;
 use crate::{NodeId, hidden_root, sys};
 
@@ -21,6 +22,7 @@ pub struct Kernel {
     /// The number by which this kernel knows [`NodeId::ROOT`].
     pub(crate) root: NodeId,
     is_unmounted: Arc<AtomicBool>,
+    couriers: Arc<OnceLock<Couriers>>,
 }
 
 #[derive(Debug)]
@@ -46,7 +48,17 @@ pub enum Notice<'a> {
 
 impl Kernel {
     pub(crate) fn new(device: OwnedFd, root: NodeId) -> Kernel {
-        Kernel { device: Arc::new(device), root, is_unmounted: Arc::default() }
+        Kernel {
+            device: Arc::new(device),
+            root,
+            is_unmounted: Arc::default(),
+            couriers: Arc::default(),
+        }
+    }
+
+    /// From now on, the notices that can block go by [`Couriers`].
+    pub(crate) fn use_couriers(&self) {
+        self.couriers.get_or_init(Couriers::default);
     }
 
     /// Whether the kernel has said that the last user of the file system has gone, which it says only
@@ -89,7 +101,14 @@ impl Kernel {
                 (INVAL_ENTRY, out.bytes(name).zeros(1))
             }
         };
-        match self.send(code, 0, &[&out.0]) {
+        let write = |device: &OwnedFd, bytes: &[u8]| rustix::io::write(device, bytes).map(drop);
+        let sent = match self.couriers.get().filter(|_| !matches!(notice, Notice::Attributes(_))) {
+            Some(it) => {
+                it.send(&self.device, write, [&header(code, 0, out.0.len())[..], &out.0].concat())
+            }
+            None => self.send(code, 0, &[&out.0]),
+        };
+        match sent {
             Ok(()) => true,
             Err(Errno::NOENT | Errno::NOTDIR | Errno::NODEV) => false,
             Err(error) => {
@@ -138,16 +157,25 @@ impl Kernel {
             .u64(size - 1)
             .u32(1)
             .zeros(4);
-        sys::write_with_unreadable_byte(&self.device, &out.0) == Err(Errno::FAULT)
+        let sent = match self.couriers.get() {
+            Some(it) => it.send(&self.device, sys::write_with_unreadable_byte, out.0.to_vec()),
+            None => sys::write_with_unreadable_byte(&self.device, &out.0),
+        };
+        sent == Err(Errno::FAULT)
     }
 
     pub(crate) fn send(&self, code: i32, id: u64, body: &[impl AsRef<[u8]>]) -> Result<(), Errno> {
-        let len: usize = body.iter().map(|piece| piece.as_ref().len()).sum();
-        let mut header = [0; 16];
-        header[..4].copy_from_slice(&(16 + len as u32).to_ne_bytes());
-        header[4..8].copy_from_slice(&code.to_ne_bytes());
-        header[8..].copy_from_slice(&id.to_ne_bytes());
+        let header = header(code, id, body.iter().map(|piece| piece.as_ref().len()).sum());
         let pieces = [&header[..]].into_iter().chain(body.iter().map(AsRef::as_ref));
         rustix::io::writev(&self.device, &pieces.map(IoSlice::new).collect::<Vec<_>>()).map(drop)
     }
+}
+
+/// For a reply or a notice with a body of `len` bytes.
+fn header(code: i32, id: u64, len: usize) -> [u8; 16] {
+    let mut header = [0; 16];
+    header[..4].copy_from_slice(&(16 + len as u32).to_ne_bytes());
+    header[4..8].copy_from_slice(&code.to_ne_bytes());
+    header[8..].copy_from_slice(&id.to_ne_bytes());
+    header
 }

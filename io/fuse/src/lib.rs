@@ -10,6 +10,7 @@
 
 mod abilities;
 mod attach;
+mod couriers;
 mod handshake;
 mod hidden_root;
 mod inode_probe;

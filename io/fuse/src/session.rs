@@ -75,6 +75,8 @@ impl Session {
             Some(Sentinel::post(it.file, it.trigger?, kernel, probe, write_backs.clone()))
         });
         let write_backs = (sentinel.is_some() || !abilities.hears_syncs).then_some(write_backs);
+        // These are the old kernels, and those that we cannot tell from them.
+        write_backs.iter().for_each(|_| kernel.use_couriers());
         let (requests, watch) = Default::default();
         Ok(Session {
             queue: Queue::new(kernel.clone()),

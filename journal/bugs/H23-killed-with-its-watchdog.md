@@ -1,0 +1,19 @@
+# H23: a mount that was killed with its watchdog left its callers stuck
+
+## How it showed
+Under Linux 6.1, a mount and its watchdog were killed during an outage. Twenty seconds later a `stat` had neither failed nor returned.
+
+## Cause
+A thread that sent a notice was waiting, beyond the reach of any signal, for a page that one of the mount's unanswered reads had locked. It shared the process's descriptors, so the connection stayed open.
+
+## Fix
+On such kernels, notices that can block are written by couriers: threads whose only descriptor is a clone of the connection. The process's own descriptor then closes at its death, which fails the requests that it had read.
+That frees the courier, and the connection ends.
+
+**It is fixed in part.** A courier that waits for a request which had not been read stays stuck, and so does a thread that is in a call on the mount itself. Whoever writes a notice keeps the connection open, so only a survivor can end those.
+
+## Cost
+On those kernels, and on a mount without a loop device, each such notice passes between two threads, and a waiting one holds two.
+
+## Tests
+The case `mount_killed_with_its_watchdog_hangs_its_callers`, under Linux 6.1.
