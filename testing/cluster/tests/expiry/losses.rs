@@ -279,6 +279,8 @@ fn fill_the_store_and_make_room(sync: impl Fn(&Path) -> std::io::Result<()>) {
 
     ballast.set_len(0).unwrap();
     eventually("it is stored", || fs::read(there.join("kept")).is_ok_and(|it| it == frame));
+    // A block needs only the store, but a server looks at the free room just now and then.
+    eventually("small writes are taken too", || fs::create_dir(there.join("room")).is_ok());
     sync(&here).unwrap();
     assert_holds(&there.join("mapped"), b'M');
     assert_eq!(fs::read(there.join("cut")).unwrap(), b"");
