@@ -17,3 +17,4 @@ One more process for each mount on those kernels, which looks about it ten times
 
 ## Tests
 The case `syncfs_after_the_mounts_death`, and `syncing::syncfs_fails_on_a_mount_that_died_with_unsynced_writes`, which now calls twenty times. Both under Linux 6.1.
+The case `syncfs_after_the_death_of_a_mount_and_its_heir` shows what is left.

@@ -18,3 +18,4 @@ A program that holds one lock for life can change nothing after an expiry until 
 ## Tests
 The case `holder_of_a_lost_lock_overwrites_its_successor`. `holders::a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locked_anew` and
 `holders::a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do`. The tests in which the mount carries on now leave their lock to another process.
+The case `child_started_after_its_parent_lost_a_lock` shows what is left.
