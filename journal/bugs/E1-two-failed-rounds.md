@@ -6,10 +6,10 @@ And a change took 4.11 s of its 4, beside a deaf server and moves. We no longer 
 
 ## Cause
 **The `ENOENT` is lawful, and the judge did not expect it.** With witnesses, three lost servers may take an early answer with them. A publication by link is one call of four steps, and its rename
-needs the name that its link has made. The judge excused a missing name only if an earlier *call* had made it. A history that was written by hand to this description was condemned in the same words.
+needs the name that its link has made. The judge excused a missing name only if an earlier *call* had made it. A history that was written by hand to this description was condemned too.
 
 **The late change is probably the backlog after a takeover.** We deafened a server twelve times, twice over. With four cores to themselves, most syncs that waited ended 2.5 to 2.75 s after the fault began, and none took over 3.17 s.
-That leaves about a second for all that has queued up. Beside a second cluster on the same cores, ten calls were late, by 0.12 to 2.85 s.
+That leaves about a second for all that has queued up. Beside a second cluster on the same cores, 416 calls were late.
 
 ## Fix
 The judge accepts that `ENOENT` only if the link returned while its answer could be in memory alone, the client had not synced since, and it reported the loss.
