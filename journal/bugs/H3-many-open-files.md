@@ -18,6 +18,9 @@ Every file has timers of its own, and each timer polled all files under the clie
 - The mount's sweep leaves out a file that is merely open until it is next used.
 
 ## Cost
+With 70,000 files written and 30,000 locked on one shard, which is 130,000 of the 131,072 holds and locks that it allows, the mount took about 45% of a core at rest.
+In that one run, an `fsync` beside them took at most 0.1 s, 2.5 s through a takeover, and 1.5 s while all were closed.
+
 One new operation. A recall's release can wait behind those of very many files that have just been closed.
 
 ## Tests

@@ -25,7 +25,8 @@ More excuses would never be all of them, and no shard can tell a thin link from 
 The simulator's canary no longer fails when only one shard's log is refused, which had hidden the first case.
 
 ## Cost
-Two new messages. A modified client that answers reminders can make calls on a file that it may write fail until an operator evicts it or revokes its credential. Before, it needed a new session for every write lease.
+Two new messages. Calls that wait for a writer which commits nothing fail with `EIO`, where they used to succeed at the price of its data.
+A modified client that answers reminders can make calls on a file that it may write fail until an operator evicts it or revokes its credential. Before, it needed a new session for every write lease.
 
 ## Tests
 - The shard's stories in `hostile.rs`: `a_writer_that_answers_keeps_its_hold_and_those_who_wait_get_an_error_instead`, `a_writer_that_stops_answering_is_evicted_a_write_lease_later`,
