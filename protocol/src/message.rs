@@ -332,6 +332,10 @@ pub enum ToClient {
     Reminder {
         id: Id,
     },
+    /// Another session holds the file, or is watching it. It comes ahead of a grant and of a `FlushRequest`.
+    Watched {
+        id: Id,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 //! Linux answers some calls from the size and the pages that it remembers, without asking the
 //! mount: `copy_file_range`, `splice`, `sendfile`, asynchronous reads, and mappings. So when a shard
 //! says that a file which we flushed is open elsewhere, we send it an [`Op::CatchUp`]. A sync waits
-//! for that, and otherwise it follows in the background, as it does when the store refuses a flush.
+//! for that, and so does each write of a mount. Otherwise it follows in the
+//! background, as it does when the store refuses a flush.
 //! `journal/old-sizes.md` has the reasons.
 
 use std::ops::Range;
@@ -83,6 +84,19 @@ impl Driver {
 }
 
 impl Client {
+    /// Whether some write to the file has returned and is not committed.
+    pub fn is_dirty(&self, id: Id) -> bool {
+        self.driver().with(|core| core.is_dirty(id))
+    }
+
+    /// Returns once every write to the file that has returned is committed or kept. Fails if any is lost instead.
+    pub async fn commit_what_is_shown(&self, id: Id) -> Result<()> {
+        let generation = || self.driver().with(|core| core.generation());
+        let began = generation();
+        self.driver().flush_for_reading(id).await?;
+        if generation() == began { Ok(()) } else { Err(Error::Lost) }
+    }
+
     /// See [`Core::cover`](baton_client_core::Core::cover).
     pub fn cover(&self, id: Id) -> Option<Range<Tick>> {
         self.driver().with(|core| core.cover(id))
@@ -108,14 +122,20 @@ impl Client {
 }
 
 impl File {
-    /// If every write is durable when it returns, no sync need follow to make other mounts catch
-    /// up. So each write ends with this.
-    pub async fn announce_if_written_through(&self) -> Result<()> {
+    /// A mount ends each write with this, since other mounts' kernels ask nothing before some reads. If
+    /// the file is open in any, the write is committed and they catch up. If the store says no it is
+    /// kept, as it would have been a moment later.
+    pub async fn show_to_watchers(&self) -> Result<()> {
         let driver = self.client.driver();
-        if !driver.options.write_through {
-            return Ok(());
+        if driver.options.write_through {
+            // No sync need follow to make up for a failure.
+            return driver.announce(self.id).await.map_err(Error::after_a_change);
+        } else if driver.with(|core| core.is_watched(self.id)) {
+            _ = driver.flush_for_reading(self.id).await;
+            self.check().or_else(|_| self.check_generation())?;
+            _ = driver.announce(self.id).await;
         }
-        driver.announce(self.id).await.map_err(Error::after_a_change)
+        Ok(())
     }
 
     /// Takes a hold, so that the file's writers will have this client catch up. It is needed only

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use baton_client_core::{Core, Handle, Ticket, Write};
+use baton_client_core::{Core, Handle, Tenure, Ticket, Write};
 use baton_protocol::{
     AttrChange, Error as Refusal, FILE_SIZE_MAX, Id, Lock, LockKind, LockMode, Op, Outcome,
 };
@@ -56,12 +56,23 @@ impl File {
         self.client.driver().with(|core| core.is_sole_writer(self.id))
     }
 
-    /// The size, if it is cached and no other client can be changing it.
-    pub fn size_while_sole_writer(&self) -> Option<u64> {
+    /// The tenure in which the file has this size, if that is cached and no other client can be changing it.
+    pub fn ends_at(&self, size: u64) -> Option<Tenure> {
         self.client.driver().with(|core| {
             let attr = core.is_sole_writer(self.id).then(|| core.cached_attr(self.id))??;
-            Some(attr.value.size)
+            core.tenure(self.id).filter(|_| attr.value.size == size)
         })
+    }
+
+    /// As [`File::write`], of at most 4 MiB. Writes nothing and returns false if the tenure is over.
+    pub async fn write_in(&self, tenure: Tenure, offset: u64, data: Bytes) -> Result<bool> {
+        let bytes = offset..offset + data.len() as u64;
+        match self.change(Write::Merged(offset, data, tenure)).await {
+            Err(Error::Refused(Refusal::Raced)) => return Ok(false),
+            outcome => outcome?,
+        };
+        self.client.driver().with(|core| core.stored(self.handle, bytes));
+        Ok(true)
     }
 
     /// Every client sees it once this returns. Each 4 MiB of it is atomic.

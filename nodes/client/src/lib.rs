@@ -53,7 +53,9 @@ mod sqlite;
 mod transfers;
 mod write_back;
 
-pub use baton_client_core::{Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats};
+pub use baton_client_core::{
+    Access, Attr, DirPage, Error, Generation, Leased, Stale, Stats, Tenure,
+};
 pub use blocks::BlockCache;
 pub use caller::Caller;
 pub use client::{Client, Options};

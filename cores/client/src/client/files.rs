@@ -79,6 +79,11 @@ impl Core {
         self.files.cover(&mut self.session, id)
     }
 
+    /// Whether a file that this client writes is open in another.
+    pub fn is_watched(&self, id: Id) -> bool {
+        self.files.is_watched(id)
+    }
+
     /// Whether some write to it has returned and is not committed.
     pub fn is_dirty(&self, id: Id) -> bool {
         self.files.is_dirty(id)

@@ -90,6 +90,7 @@ impl Core {
             ToClient::CatchUp { id, nonce } => {
                 turn.effects.push(Effect::CatchUp(id, Some((link, nonce))));
             }
+            ToClient::Watched { id } => self.files.watched(id),
             ToClient::Recall { id } => self.files.recalled(&mut self.session, id, link),
             ToClient::Reminder { id } => {
                 turn.send(link, ToShard::Flushing { id, end: self.files.buffered_end(id) });

@@ -11,7 +11,7 @@ use super::hold::{Hold, OpenFileGuard};
 use super::kept::{Kept, Step};
 use super::loan::Loan;
 use super::locks::Locks;
-use super::watch::Watch;
+use super::watch::{Watch, Watchers};
 use super::{Answered, Write};
 use crate::losses::Missing;
 use crate::requests::Purpose;
@@ -67,6 +67,7 @@ pub(super) struct File {
     /// How often a hold has been granted or widened, which alone can begin a tenure.
     pub grants: u64,
     pub watch: Watch,
+    pub watchers: Watchers,
     pub guard: OpenFileGuard,
     /// When it must be polled, if that cannot wait for the next sweep.
     pub due: Option<Tick>,
@@ -118,6 +119,7 @@ impl File {
             hold: None,
             grants: 0,
             watch: Watch::new(session),
+            watchers: Watchers::None,
             guard: OpenFileGuard::new(session.turn.now),
             due: None,
             locks: Locks::default(),

@@ -358,6 +358,7 @@ impl File {
         let (size_at_least, attrs) = (last.size_at_least, last.marks.attrs.clone());
         let keeps_inode = last.is_accepted() && then.is_none() && session.cache.has_inode(id);
         let op = Op::Flush(Flush { id, token, extents, append, size_at_least, mtime, attrs, then });
+        self.watchers.flush_sent();
         if keeps_inode {
             self.begin(Change::Flush { batches, then });
             session.ask_keeping(op, Purpose::FileChange(id));
@@ -376,6 +377,7 @@ impl File {
         let granted = self.grant().map_or(0, |grant| grant.size);
         match answer.map(|answer| answer.outcome) {
             Ok(Outcome::Flushed { offset: landed, watched, .. }) => {
+                self.watchers.flushed(watched);
                 session.turn.effects.extend(watched.then_some(Effect::Watched(self.id)));
                 for batch in self.batches.drain(..batches).collect::<Vec<_>>() {
                     if let Some(sealed) = batch.sealed {

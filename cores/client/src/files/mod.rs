@@ -33,6 +33,7 @@ use self::file::{File, Job};
 pub use self::loan::Borrower;
 use self::openings::Opening;
 use self::timers::Timers;
+use self::watch::Watchers;
 use crate::extents::KnownLayout;
 use crate::session::Session;
 use crate::{Answer, Attr, Effect, Error, Handle, LinkId, Ticket, Urgency, View};
@@ -250,6 +251,14 @@ impl Files {
                 file.watch(session, &mut None);
             });
         }
+    }
+
+    pub fn watched(&mut self, id: Id) {
+        self.files.entry(id).and_modify(|file| file.watchers = Watchers::Announced);
+    }
+
+    pub fn is_watched(&self, id: Id) -> bool {
+        self.files.get(&id).is_some_and(|file| file.watchers != Watchers::None)
     }
 
     /// See [`Core::cover`](crate::Core::cover).

@@ -28,6 +28,29 @@ pub(super) struct Watch {
     cover: Range<Tick>,
 }
 
+/// Whether other clients have the file open, as far as its writer has heard.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Watchers {
+    None,
+    Some,
+    /// The shard has said so since the last flush was sent, whose answer may therefore be older.
+    Announced,
+}
+
+impl Watchers {
+    pub fn flush_sent(&mut self) {
+        if *self == Watchers::Announced {
+            *self = Watchers::Some;
+        }
+    }
+
+    pub fn flushed(&mut self, watched: bool) {
+        if *self != Watchers::Announced {
+            *self = if watched { Watchers::Some } else { Watchers::None };
+        }
+    }
+}
+
 impl Watch {
     /// Whoever opens a file brings the upper cache up to date with it.
     pub fn new(session: &Session) -> Watch {

@@ -114,12 +114,16 @@ impl Callbacks {
         id: Id,
         writer: SessionId,
     ) -> Result<(), Wait> {
+        let is_watched = self.is_watched(cx, id, writer);
         let request = self.flush_requests.entry((id, writer)).or_default();
         let is_overdue = |(_, sent)| cx.now() - sent >= cx.timing().callback_resend();
         if let Some(client) = sessions.of_mut(writer).filter(|client| client.is_linked())
             && request.asked.is_none_or(is_overdue)
         {
             request.asked = Some((self.arrivals, cx.now()));
+            if is_watched {
+                client.send(ToClient::Watched { id }, &mut cx.io);
+            }
             client.send(ToClient::FlushRequest { id, nonce: self.arrivals }, &mut cx.io);
         }
         Err(Wait::File(id))
@@ -182,6 +186,12 @@ impl Callbacks {
         let all = (id, SessionId(0))..=(id, SessionId(u64::MAX));
         let of_the_file = self.expected_holds.range(all).map(|((_, session), _)| *session);
         of_the_file.chain(self.watching_all.keys().copied())
+    }
+
+    /// Whether the file may be open in any session but this.
+    pub fn is_watched(&self, cx: &Context, id: Id, but: SessionId) -> bool {
+        let holders = cx.state.own.holds_on(id).map(|(holder, _)| holder);
+        !id.is_directory() && holders.chain(self.expected_holders(id)).any(|it| it != but)
     }
 
     /// How many sessions a request for the file may have to look at.

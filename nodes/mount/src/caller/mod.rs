@@ -25,6 +25,9 @@ pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 use crate::threads::Pool;
 
+/// A thread that has a processor is asleep before we have looked so often.
+const QUICK_TRIES: u32 = 8;
+
 /// The system call in which a thread is waiting for us.
 #[derive(Clone, Copy, PartialEq)]
 pub struct SystemCall {
@@ -37,8 +40,12 @@ pub async fn system_call(thread: u32) -> Option<SystemCall> {
     let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
     // We may have read the thread's request before it has gone to sleep.
     let mut call = read()?;
-    while call.starts_with("running") {
-        tokio::time::sleep(Duration::from_millis(1)).await;
+    for tries in 0.. {
+        if !call.starts_with("running") {
+            break;
+        } else if tries >= QUICK_TRIES {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         call = read()?;
     }
     let mut words = call.split(' ');
@@ -69,12 +76,25 @@ pub async fn needs_only_permissions(caller: Caller) -> bool {
     let is_rm =
         || std::fs::read(format!("/proc/{}/comm", caller.thread)).is_ok_and(|it| it == b"rm\n");
     caller.is_the_mount()
-        || system_call(caller.thread).await.is_some_and(|call| match call.number {
-            libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_fstat => is_rm(),
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_stat | libc::SYS_lstat => is_rm(),
-            _ => true,
-        })
+        || system_call(caller.thread).await.is_some_and(|it| !may_be_a_stat(it) || is_rm())
+}
+
+/// Whether the caller may be about to see the size or the times of the file that it asks about.
+pub async fn may_see_size(caller: Caller) -> bool {
+    let sees = |call: SystemCall| may_be_a_stat(call) || call.number == libc::SYS_lseek;
+    !caller.is_the_mount() && system_call(caller.thread).await.is_none_or(sees)
+}
+
+fn may_be_a_stat(call: SystemCall) -> bool {
+    match call.number {
+        libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_fstat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_stat | libc::SYS_lstat => true,
+        // Those of a 32-bit program, and its `_llseek`. Nothing shows that a caller is one.
+        #[cfg(target_arch = "x86_64")]
+        106..=108 | 140 | 195..=197 | 300 | 383 => true,
+        _ => false,
+    }
 }
 
 /// Whether the thread is known to be in an `ftruncate` to this size.
@@ -102,6 +122,10 @@ pub async fn whole_write(thread: u32, piece: &[u8], at_most: u64) -> Result<Opti
     const PATIENCE: Duration = Duration::from_secs(10);
     let Some(call) = system_call(thread).await else { return Ok(None) };
     let lengths = piece.len() as u64 + 1..=at_most;
+    let is_plain = matches!(call.number, libc::SYS_write | libc::SYS_pwrite64);
+    if is_plain && !lengths.contains(&call.arguments[2]) {
+        return Ok(None);
+    }
     let read = Pool::Callers.run(move || bytes_of_write(thread, call, lengths));
     let data = tokio::time::timeout(PATIENCE, read).await.map_err(|_| Errno::INTR)?;
     Ok(data.ok().flatten().filter(|data| data.starts_with(piece)).map(Bytes::from))
@@ -129,12 +153,25 @@ fn bytes_of_write(thread: u32, call: SystemCall, lengths: RangeInclusive<u64>) -
     Some(buffers.iter().map(read).collect::<Option<Vec<_>>>()?.concat())
 }
 
-/// Whether the thread is in a `pwritev2` that overrides its descriptor's `O_APPEND`, and how.
-pub async fn appends(thread: u32) -> Option<bool> {
+/// What a write's own flags say, which override its descriptor's `O_APPEND`.
+pub enum Appending {
+    AsOpened,
+    Overridden(bool),
+    /// We cannot see the caller, or the flags are in memory that the kernel has consumed.
+    Unknown,
+}
+
+pub async fn appends(thread: u32) -> Appending {
     const RWF_NOAPPEND: i32 = 0x20;
-    let call = system_call(thread).await.filter(|call| call.number == libc::SYS_pwritev2)?;
+    let Some(call) = system_call(thread).await else { return Appending::Unknown };
     let flags = call.arguments[5] as i32;
-    (flags & (libc::RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
+    match call.number {
+        libc::SYS_io_uring_enter | libc::SYS_io_submit => Appending::Unknown,
+        libc::SYS_pwritev2 if flags & (libc::RWF_APPEND | RWF_NOAPPEND) != 0 => {
+            Appending::Overridden(flags & libc::RWF_APPEND != 0)
+        }
+        _ => Appending::AsOpened,
+    }
 }
 
 /// What decides whether the caller may open a file, and whether a change costs it setuid and setgid.

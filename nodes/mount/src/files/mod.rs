@@ -164,21 +164,19 @@ impl Files {
         if open.is_writable() {
             open.file.get_permit().await?;
         }
-        // An asynchronous write with `RWF_APPEND` lands at the size that the kernel believes.
-        if open.uses_pages() || flags & libc::O_APPEND == 0 {
-            // Whoever only writes may be about to truncate writes that another mount is keeping.
-            let fetch = async || match open.uses_pages() {
-                true => self.client.getattr_for_reading(id).await,
-                false => self.client.getattr(id).await,
-            };
-            let mut attr = fetch().await?;
-            // Nothing will be revoked from us, so only a hold tells the file's writers of us.
-            if attr.valid_for.is_zero() {
-                open.file.watch().await;
-                attr = fetch().await?;
-            }
-            self.caches.show_file(node, &attr.value).await;
+        // The kernel puts an append at the size that it believes, so even a writer needs that right.
+        // Whoever only writes may be about to truncate writes that another mount is keeping.
+        let fetch = async || match open.uses_pages() {
+            true => self.client.getattr_for_reading(id).await,
+            false => self.client.getattr(id).await,
+        };
+        let mut attr = fetch().await?;
+        // Nothing will be revoked from us, so only a hold tells the file's writers of us.
+        if attr.valid_for.is_zero() {
+            open.file.watch().await;
+            attr = fetch().await?;
         }
+        self.caches.show_file(node, &attr.value).await;
         if open.is_writable() {
             self.caches.rule_out_old_sizes(node, LOCK_PATIENCE).await;
         }

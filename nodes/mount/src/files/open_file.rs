@@ -1,5 +1,7 @@
 //! One file that the kernel has open.
 
+use std::ops::Range;
+
 use baton_client::{Access, File};
 use baton_fuse::{Errno, NodeId};
 use bytes::{Buf, Bytes};
@@ -18,6 +20,8 @@ pub struct OpenFile {
     pub(super) creation: Mutex<Option<Creation>>,
     flags: i32,
     appended: Mutex<Option<Appended>>,
+    /// The thread and the end of the last piece, unless it was appended.
+    written_to: Mutex<Option<(u32, u64)>>,
 }
 
 /// The kernel takes over the size in the answer to `CREATE` whenever this thread next runs. Until
@@ -37,6 +41,12 @@ struct Appended {
     rest: Bytes,
 }
 
+impl Appended {
+    fn goes_on_with(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {
+        (self.thread, self.offset) == (thread, offset) && self.rest.starts_with(piece)
+    }
+}
+
 pub fn access(flags: i32) -> Access {
     if flags & libc::O_ACCMODE == libc::O_RDONLY { Access::Read } else { Access::Write }
 }
@@ -52,6 +62,7 @@ impl OpenFile {
             creation: Mutex::default(),
             flags,
             appended: Mutex::default(),
+            written_to: Mutex::default(),
         }
     }
 
@@ -90,11 +101,19 @@ impl OpenFile {
             (!rest.is_empty()).then_some(Appended { thread, offset, landed, rest });
     }
 
+    /// Returns whether this piece begins where one ended that was not appended.
+    pub(super) fn note_piece(&self, thread: u32, bytes: Range<u64>, appends: bool) -> bool {
+        let this = (!appends).then_some((thread, bytes.end));
+        std::mem::replace(&mut *self.written_to.lock(), this) == Some((thread, bytes.start))
+    }
+
+    pub(super) fn has_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> bool {
+        self.appended.lock().as_ref().is_some_and(|it| it.goes_on_with(thread, offset, piece))
+    }
+
     /// Where this piece is, if it has been appended already.
     pub(super) fn take_appended(&self, thread: u32, offset: u64, piece: &[u8]) -> Option<u64> {
-        let is_next = |it: &Appended| {
-            (it.thread, it.offset) == (thread, offset) && it.rest.starts_with(piece)
-        };
+        let is_next = |it: &Appended| it.goes_on_with(thread, offset, piece);
         let Appended { landed, mut rest, .. } = self.appended.lock().take().filter(is_next)?;
         rest.advance(piece.len());
         self.note_appended(

@@ -12,7 +12,7 @@ use crate::caller;
 use crate::convert::Result;
 use crate::kernel::Transfer;
 
-const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const CORRECTION_PATIENCE: Duration = Duration::from_millis(250);
 const RAISING_ATTEMPTS: usize = 64;
 
 impl Files {

@@ -3,20 +3,37 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_client::{Error, Tenure};
 use baton_fuse::{ALL_PAGES, Caller, Errno, page_size};
 use baton_kernel_cache::Transit;
-use baton_protocol::FILE_SIZE_MAX;
+use baton_protocol::{FILE_SIZE_MAX, FLUSH_INLINE_MAX};
 use bytes::Bytes;
+use futures::future::OptionFuture;
+use tokio::time::timeout;
 
+use super::truncate::CORRECTION_PATIENCE;
 use super::{Files, OpenFile};
-use crate::caller;
+use crate::caller::{self, Appending};
 use crate::convert::Result;
 use crate::kernel::Transfer;
 
 /// The most that one `copy_file_range` copies. Callers loop.
 const COPY_MAX: u64 = 4 << 20;
 /// An append of up to this much lands whole.
-const WHOLE_APPEND_MAX: u64 = 512 << 10;
+const WHOLE_APPEND_MAX: u64 = 64 << 20;
+/// A request has room for so many of a vector's buffers, each of at least a byte.
+const BUFFERS_IN_A_REQUEST: usize = 256;
+
+/// Where a write is to land.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Offset,
+    End,
+    /// Its offset is the file's end for as long as no other mount has written.
+    Both(Tenure),
+    /// Its offset may be the kernel's size, and nothing shows whether the caller gave it.
+    Either,
+}
 
 /// A `write`, or as much of one as the kernel sends at a time.
 pub struct Piece {
@@ -50,7 +67,7 @@ impl Piece {
     /// cut, so the first piece brings the rest along. Any other write is taken as it is sent: nothing
     /// marks a piece as its call's first, and the rest of a later one would land beyond the call's end.
     async fn whole(&self, appends: bool) -> Result<Bytes> {
-        if !self.is_cached || !appends {
+        if !appends || !self.is_cached && self.data.len() < BUFFERS_IN_A_REQUEST {
             return Ok(self.data.clone());
         }
         let whole = caller::whole_write(self.caller.thread, &self.data, WHOLE_APPEND_MAX).await?;
@@ -64,8 +81,11 @@ impl Files {
         let transfer = piece.is_cached.then(|| Transfer::start(&self.caches, node));
         let _held =
             piece.is_cached.then(|| self.revocations.hold(node, Transit::Write, piece.last_page()));
-        let appends = self.appends(open, &piece).await;
-        let whole = piece.whole(appends).await;
+        let place = self.place(open, &piece).await;
+        // A `pwritev2` whose first piece we took for a plain write may go on with this one.
+        let may_go_on = open.note_piece(thread, piece.bytes(), place == Place::End);
+        let is_first = !may_go_on && !open.has_appended(thread, piece.offset, &piece.data);
+        let whole = piece.whole(place == Place::End && is_first).await;
         let changing = self.caches.changing(node).await;
         // The pages that it has filled can be stored into, and so need the right to buffer.
         let (filled, mut lent) = (piece.whole_pages(), None);
@@ -73,7 +93,7 @@ impl Files {
             if piece.is_cached && !filled.is_empty() {
                 lent = Some(open.file.cover_pages().await?);
             }
-            self.write_piece(open, (&piece, whole?), appends).await
+            self.write_piece(open, (&piece, whole?), place).await
         };
         let landed = match piece.is_cached {
             true => {
@@ -94,8 +114,8 @@ impl Files {
         match (piece.flags & libc::O_DSYNC != 0, transfer) {
             (true, _) if open.is_direct => self.sync_with_stores(open).await,
             (true, _) => Ok(()),
-            (false, Some(it)) => it.wait_for_others(open.file.announce_if_written_through()).await,
-            (false, None) => Ok(open.file.announce_if_written_through().await?),
+            (false, Some(it)) => it.wait_for_others(open.file.show_to_watchers()).await,
+            (false, None) => Ok(open.file.show_to_watchers().await?),
         }
     }
 
@@ -104,7 +124,7 @@ impl Files {
         &self,
         open: &OpenFile,
         (piece, whole): (&Piece, Bytes),
-        appends: bool,
+        mut place: Place,
     ) -> Result<Range<u64>> {
         let Piece { caller, offset, ref data, .. } = *piece;
         if piece.drop_setid {
@@ -112,10 +132,26 @@ impl Files {
             self.attrs.drop_setid(open.file.id(), caller, true).await?;
         }
         let at = |start: u64| start..start + data.len() as u64;
-        if appends && let Some(landed) = open.take_appended(caller.thread, offset, data) {
+        if place == Place::End
+            && let Some(landed) = open.take_appended(caller.thread, offset, data)
+        {
             return Ok(at(landed));
         }
-        if !appends {
+        if let Place::Both(tenure) = place {
+            if open.file.write_in(tenure, offset, whole.clone()).await? {
+                return Ok(at(offset));
+            }
+            place = Files::ask_for_place(piece).await;
+        }
+        // Meanwhile no other mount changes the file.
+        let must_be_alone = place == Place::Either
+            || place == Place::End && whole.len() > FLUSH_INLINE_MAX as usize;
+        let _alone =
+            OptionFuture::from(must_be_alone.then(|| open.file.cover_pages())).await.transpose()?;
+        if place == Place::Either {
+            self.refuse_unless_harmless(open, offset..offset + whole.len() as u64).await?;
+        }
+        if place != Place::End {
             open.file.write(offset, whole).await?;
             return Ok(at(offset));
         }
@@ -131,13 +167,50 @@ impl Files {
     /// The kernel passes on `O_APPEND`, but not the flags of `pwritev2` that override it. It only
     /// puts an append at the size that it remembers. So we ask the caller when the offset and
     /// `O_APPEND` disagree, unless the offset is sure to be the end of the file either way.
-    async fn appends(&self, open: &OpenFile, piece: &Piece) -> bool {
+    async fn place(&self, open: &OpenFile, piece: &Piece) -> Place {
         let by_descriptor = piece.flags & libc::O_APPEND != 0;
         let by_offset = self.caches.size(open.node, |size| size.may_be_believed(piece.offset));
-        if by_offset == by_descriptor || open.file.size_while_sole_writer() == Some(piece.offset) {
-            return by_descriptor;
+        let has_appended = open.has_appended(piece.caller.thread, piece.offset, &piece.data);
+        match (by_descriptor, by_offset) {
+            _ if has_appended => Place::End,
+            (true, true) => Place::End,
+            (false, false) => Place::Offset,
+            _ => match open.file.ends_at(piece.offset) {
+                Some(_) if by_descriptor => Place::End,
+                Some(tenure) => Place::Both(tenure),
+                None => Files::ask_for_place(piece).await,
+            },
         }
-        caller::appends(piece.caller.thread).await.unwrap_or(by_descriptor)
+    }
+
+    async fn ask_for_place(piece: &Piece) -> Place {
+        match caller::appends(piece.caller.thread).await {
+            Appending::Overridden(true) => Place::End,
+            Appending::Overridden(false) => Place::Offset,
+            _ if piece.flags & libc::O_APPEND != 0 => Place::End,
+            Appending::Unknown => Place::Either,
+            Appending::AsOpened => Place::Offset,
+        }
+    }
+
+    /// Fails a write that may be an append, if it would replace bytes that the kernel has not heard of
+    /// or leave a gap after an invented size. Once the kernel has heard, the next try is in no doubt.
+    async fn refuse_unless_harmless(&self, open: &OpenFile, bytes: Range<u64>) -> Result<()> {
+        let (caches, node, inode) = (self.caches.clone(), open.node, open.file.attr().await?.value);
+        let is_harmless = match open.file.seek_data(bytes.start).await {
+            Ok(data) => data >= bytes.end,
+            Err(Error::NoData) => {
+                bytes.start <= inode.size || !caches.size(node, |it| it.is_invented(bytes.start))
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if is_harmless {
+            return Ok(());
+        }
+        let correcting = tokio::spawn(async move { caches.prepare_to_read(node, &inode).await });
+        _ = timeout(CORRECTION_PATIENCE, correcting).await;
+        let may_succeed = self.caches.size(node, |believed| believed.refuse_truncate(bytes.start));
+        Err(if may_succeed { Errno::INTR } else { Errno::AGAIN }.into())
     }
 
     /// An append has not landed where the kernel meant it to, so its size and pages are wrong.
@@ -209,7 +282,7 @@ impl Files {
         if lengthens {
             open.file.allocate(offset + length).await?;
         }
-        Ok(open.file.announce_if_written_through().await?)
+        Ok(open.file.show_to_watchers().await?)
     }
 
     /// Saves the trip through the kernel's pages and back.
@@ -243,7 +316,7 @@ impl Files {
         if to.is_synchronous() {
             self.sync_with_stores(to).await?;
         }
-        to.file.announce_if_written_through().await?;
+        to.file.show_to_watchers().await?;
         Ok(len)
     }
 }

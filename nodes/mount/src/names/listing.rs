@@ -99,7 +99,7 @@ impl Names {
     /// A listing may be old and must not ask every writer to flush, so it carries only what is
     /// cached.
     fn cached(&self, dir: Id, name: &Name, entry: Entry) -> Option<Found> {
-        let attr = self.client.cached_attr(entry.id)?;
+        let attr = self.unless_buffered(entry.id, self.client.cached_attr(entry.id)?);
         let named =
             self.client.cached_name(dir, name).filter(|named| named.value == Some(entry))?;
         let entry = Leased { value: entry, valid_for: named.valid_for };

@@ -64,9 +64,21 @@ impl Names {
             caches.trial().asked_for_attrs();
             return Ok(self.to_be_ignored(context.node).ok_or(Errno::STALE)?);
         }
-        let attr = match is_reading {
-            true => self.client.getattr_for_reading(id).await?,
-            false => self.stat_or_check(id, caller).await?,
+        let attr = loop {
+            let attr = match is_reading {
+                true => self.client.getattr_for_reading(id).await?,
+                false => self.stat_or_check(id, caller).await?,
+            };
+            // Other mounts would show less than this if we fell silent, and so would we after a loss.
+            if id.is_directory() || !self.client.is_dirty(id) {
+                break attr;
+            } else if !caller::may_see_size(caller).await {
+                break Leased::uncached(attr.value);
+            }
+            match self.client.commit_what_is_shown(id).await {
+                Err(Error::Lost) => {}
+                _ => break attr,
+            }
         };
         let is_leased = !attr.valid_for.is_zero();
         if id.is_directory() {
@@ -155,7 +167,8 @@ impl Names {
             match attr {
                 Err(Error::Refused(Refusal::Stale | Refusal::NotFound)) => {}
                 attr => {
-                    let (entry, attr) = (Leased { value, valid_for }, attr?);
+                    let (entry, attr) =
+                        (Leased { value, valid_for }, self.unless_buffered(value.id, attr?));
                     self.caches
                         .before_telling(self.caches.node_for(&attr.value), &attr.value)
                         .await;
@@ -164,6 +177,15 @@ impl Names {
             }
         }
         Err(Errno::STALE.into())
+    }
+
+    /// A `stat` must ask before it shows writes that are not committed.
+    fn unless_buffered(&self, id: Id, attr: Leased<Attr>) -> Leased<Attr> {
+        if !id.is_directory() && self.client.is_dirty(id) {
+            Leased::uncached(attr.value)
+        } else {
+            attr
+        }
     }
 
     /// Attributes for the request in hand, if the kernel has the node and so can be made to ignore them.
