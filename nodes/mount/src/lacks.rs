@@ -39,7 +39,7 @@ pub fn report(abilities: Abilities) {
             abilities.sees_callers && abilities.numbers_every_caller,
             "this mount is in a pid namespace of its own, and a caller that it cannot see in /proc \
              gets an error where the kernel's request leaves its meaning open, and must append \
-             with O_APPEND, since RWF_APPEND can overwrite what another mount has just appended",
+             with O_APPEND, since RWF_APPEND fails if another mount has just appended",
         ),
         (
             abilities.aborts_when_killed,

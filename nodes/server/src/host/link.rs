@@ -143,7 +143,8 @@ impl Link {
         Poll::Ready(Ok(Pause::Enough))
     }
 
-    /// A renewal or an acknowledgement depends on no request before it, and others wait for it.
+    /// A renewal or an acknowledgement depends on no request before it, and others wait for it. A
+    /// `Watching` must stay ahead of the acknowledgement that follows it.
     fn push(&mut self, message: ToShard, length: usize) {
         let bytes = size_of::<ToShard>()
             + match &message {
@@ -152,7 +153,11 @@ impl Link {
                 _ => 0,
             };
         (self.queued_bytes, self.expected_bytes) = (self.queued_bytes + bytes, 0);
-        if let ToShard::Renew { .. } | ToShard::Revoked { .. } | ToShard::Ack { .. } = message {
+        if let ToShard::Renew { .. }
+        | ToShard::Revoked { .. }
+        | ToShard::Ack { .. }
+        | ToShard::Watching { .. } = message
+        {
             self.queue.insert(self.lease_traffic, (message, bytes));
             self.lease_traffic += 1;
         } else {

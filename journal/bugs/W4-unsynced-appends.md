@@ -1,0 +1,18 @@
+# W4. `sendfile` and its like missed an unsynced append
+
+## How it showed
+They ended short of another mount's append for two seconds, or for all of an outage. A mapping of the new bytes got `SIGBUS`, and the offset after an append was wrong when two mounts took turns.
+
+## Cause
+Linux asks nothing before those calls, and other mounts were made to catch up only by a sync.
+
+## Fix
+While a file is open on another mount, each write is committed, and waits for that mount to catch up, before it returns. The shard says `Watched` ahead of a grant and of a flush request, and an `open` elsewhere
+causes such a request before it returns. If the store says no, the write is kept as before. The offset after appends that race stays wrong, since `generic_write_checks` fixes it before any request.
+
+## Cost
+Each write to such a file takes a commit and a round trip to its readers: 1.5 ms for 100 bytes, with the store in memory on a busy machine. It waits through an outage, and a read lease for a reader that has just frozen.
+An `open` to append now asks for the file's size. The wire has one more message.
+
+## Tests
+The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `mapping_of_an_append_gets_sigbus` and `offset_after_an_append`.

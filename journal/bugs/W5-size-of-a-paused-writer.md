@@ -1,0 +1,16 @@
+# W5. Size and mtime went back while their writer was paused
+
+## How it showed
+`fstat` on the writer's mount showed 200 bytes. That mount was paused, and `stat` on another showed 100 bytes and an older mtime.
+
+## Cause
+A mount showed the size of its buffered writes, and other mounts pass a writer that is silent.
+
+## Fix
+A `stat` or a seek to the end commits the file's buffered writes before it answers. Attributes that include such writes get no timeout, so that every `stat` asks. Writes that the store refuses are still shown, which is W7.
+
+## Cost
+A `stat` after a write takes a commit, and with `-o buffer_names` so does one after a create. It waits through an outage. Other requests for such a file's attributes cost a look in `/proc`.
+
+## Tests
+The case `size_goes_back_while_its_writer_is_paused`.
