@@ -12,7 +12,7 @@ A sole writer's write at the end is made only within the tenure in which it foun
 
 ## Cost
 A plain write by such a caller can fail with `EINTR`, if it replaces bytes that another mount has just added at that very offset. Such callers on two mounts that lengthen one file pass the right to buffer back and forth.
-An unseen append that meets a hole still lands in it.
+The independent check met that once in 123,620 calls, and now makes such a write again, as it does such an `ftruncate`. An unseen append that meets a hole still lands in it.
 
 ## Tests
 The cases `append_by_io_uring_overwrites_synced_appends` and `append_in_a_container_overwrites_synced_appends`.

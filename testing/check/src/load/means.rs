@@ -82,14 +82,19 @@ fn read_some(
 }
 
 pub fn write(
-    file: &File,
+    (file, is_unseen): (&File, bool),
     means: Means,
     scratch: &Scratch,
     mut offset: u64,
     mut bytes: &[u8],
 ) -> io::Result<()> {
     while !bytes.is_empty() {
-        let written = write_some(file, means, scratch, offset, bytes)?;
+        // Only a write whose flags the mount cannot see may get `EINTR`, and is then made again.
+        let hides_flags = is_unseen || matches!(means, Means::IoUring | Means::Libaio);
+        let written = match write_some(file, means, scratch, offset, bytes) {
+            Err(error) if hides_flags && error.kind() == io::ErrorKind::Interrupted => continue,
+            written => written?,
+        };
         if written == 0 {
             return Err(io::ErrorKind::WriteZero.into());
         }

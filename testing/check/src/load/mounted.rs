@@ -185,7 +185,7 @@ impl Handle for Opened {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        means::write(&self.file, self.means.get(), &self.scratch, offset, bytes)
+        means::write((&self.file, self.is_unseen), self.means.get(), &self.scratch, offset, bytes)
     }
 
     #[allow(unsafe_code)]
@@ -242,7 +242,7 @@ impl Handle for Opened {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         match self.means.get() {
             Means::Plain => (&self.file).write_all(bytes),
-            means => means::write(&self.file, means, &self.scratch, 0, bytes),
+            means => means::write((&self.file, self.is_unseen), means, &self.scratch, 0, bytes),
         }
     }
 
