@@ -311,9 +311,10 @@ fn an_evicted_client_keeps_its_lock_until_its_old_changes_can_no_longer_be_made(
         let truncate = old.spawn(async move |old| old.truncate(file, 0).await);
         sleep(ms(10)).await;
         stage.cluster.evict_at(&old, |shard| shard == B);
-        stuck.heal_after(ms(300));
-        let (successor, _lock) = worker(&stage).await;
-        successor.stat(file).await.unwrap();
+        let healed = now() + ms(600);
+        stuck.heal_after(ms(600));
+        let _successor = worker(&stage).await;
+        assert!(now() >= healed, "the lock has passed on while the truncate could still be made");
         truncate.await;
     });
 }
