@@ -38,6 +38,8 @@ pub struct Pages {
     fetches: Vec<Range<u64>>,
     /// How many of them are waiting for the kernel to take in a size.
     sizing_fetches: u32,
+    /// No page is padded at an older end than that of this data version, though some may be stale.
+    unpadded_for: Option<u64>,
     /// Until then no other mount's sync can overlook this one.
     covered_until: Tick,
     is_being_guarded: bool,
@@ -75,6 +77,7 @@ impl Pages {
             is_being_checked: false,
             fetches: Vec::new(),
             sizing_fetches: 0,
+            unpadded_for: None,
             covered_until: Tick(0),
             is_being_guarded: false,
             caught_up_with: Tick(0),
@@ -210,7 +213,17 @@ impl Pages {
 
     /// Whether these attributes would let a reader see the zeros that fill up the last page.
     pub fn would_show_padding(&self, inode: &Inode) -> bool {
-        self.handles > 0 && self.is_stale(inode) && self.size.may_seem_shorter_than(inode.size)
+        self.handles > 0
+            && self.is_stale(inode)
+            && self.size.may_seem_shorter_than(inode.size)
+            && self.unpadded_for != Some(inode.data_version)
+    }
+
+    /// All pages have been dropped but those of fetches, which will heed this inode's size. Each drop
+    /// makes the kernel ignore the attributes that it precedes, so the next must go without one.
+    pub fn unpadded(&mut self, dropping: Dropping, inode: &Inode) {
+        self.unpadded_for =
+            (dropping.missed_writes == self.missed_writes).then_some(inode.data_version);
     }
 
     /// Whether the kernel may be told these attributes without anything being done first.
@@ -229,6 +242,7 @@ impl Pages {
     /// There has been a write that the pages do not show, and that has changed no version.
     pub fn missed_a_write(&mut self) {
         self.missed_writes += 1;
+        self.unpadded_for = None;
         self.version = None;
     }
 
@@ -374,6 +388,16 @@ mod tests {
         assert!(!pages.told(&longer, Tick(1)));
         pages.size().heard_from(7);
         assert!(pages.told(&longer, Tick(1)));
+    }
+
+    #[test]
+    fn attributes_need_only_one_drop_around_a_fetch_that_waits_for_them() {
+        let (mut pages, longer) = (Pages::new(&version(1)), Inode { size: 100, ..version(2) });
+        pages.opened();
+        pages.filled();
+        assert!(pages.would_show_padding(&longer));
+        pages.unpadded(pages.start_drop(), &longer);
+        assert!(!pages.would_show_padding(&longer) && pages.is_stale(&longer));
     }
 
     #[test]

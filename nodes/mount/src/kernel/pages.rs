@@ -230,7 +230,9 @@ impl Caches {
             // A fetch may be waiting for these very attributes.
             (true, true) => {
                 self.size(node, |size| size.rely_on(inode));
+                let dropping = self.pages(node, |pages| pages.start_drop());
                 self.drop_around_fetches(node, 0).await;
+                self.pages(node, |pages| pages.unpadded(dropping, inode));
             }
             (false, _) => {}
         }

@@ -286,7 +286,7 @@ impl Caches {
             if let Ok(seen) = timeout(patience, look).await {
                 return seen.ok()?.ok();
             }
-            patience *= 2;
+            patience = MARK_PATIENCE.min(patience * 2);
         }
     }
 
