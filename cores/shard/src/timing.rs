@@ -290,6 +290,12 @@ impl Timing {
         self.0.read / 2
     }
 
+    /// A hold that has not been renewed for this long has its silence logged, whatever else its
+    /// client says.
+    pub fn overdue_renewal(self) -> Duration {
+        self.0.write / 2
+    }
+
     /// A shard whose append has taken longer than this accepts no subtree.
     pub fn healthy_append(self) -> Duration {
         self.0.read / 8

@@ -113,7 +113,7 @@ impl Liveness {
                 cx.served().since(heard.max(hold.heard)) >= timing.notable_silence()
             };
             let is_notable = silence >= hold.silence + timing.read_lease()
-                && (!hold.silence.is_zero() || silence >= timing.write_lease() / 2 || is_away());
+                && (!hold.silence.is_zero() || silence >= timing.overdue_renewal() || is_away());
             is_notable.then_some((key, silence))
         };
         let silences = Vec::from_iter(holds.iter().filter_map(if_notable));
