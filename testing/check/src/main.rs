@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -143,7 +144,7 @@ fn judge(
 
 fn run(options: &faults::Options) -> Result<bool> {
     faults::enter(&options.dir)?;
-    let mut left = options.seconds;
+    let (mut left, mut open_bugs) = (options.seconds, BTreeSet::new());
     for seed in options.seed.. {
         let (dir, length) = (options.dir.join(format!("seed-{seed}")), left.min(options.round));
         let history = faults::round(options, &dir, seed, Duration::from_secs(length))?;
@@ -161,11 +162,16 @@ fn run(options: &faults::Options) -> Result<bool> {
         if !options.keep {
             std::fs::remove_dir_all(history)?;
         }
+        open_bugs.extend(figures.open_bugs());
         left -= length;
         if left == 0 || options.each_once {
             break;
         }
     }
-    println!("\nEvery promise was kept.");
+    if open_bugs.is_empty() {
+        println!("\nEvery promise was kept.");
+    } else {
+        println!("\nPromises were broken only by the open bugs {open_bugs:?}.");
+    }
     Ok(true)
 }

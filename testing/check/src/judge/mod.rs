@@ -12,6 +12,7 @@ mod expiries;
 mod fates;
 mod footprint;
 mod frames;
+mod known;
 mod latest;
 mod locks;
 mod logs;
@@ -24,7 +25,7 @@ mod timing;
 mod trouble;
 mod unstored;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use crate::history::{Call, File, History, Op, Reply, SECOND, Through, Time};
@@ -33,6 +34,7 @@ use crate::promise::Promise;
 use creates::Buffering;
 pub use early::undo_lost_answers;
 use fates::Fates;
+pub use known::OpenBug;
 pub use report::Figures;
 pub use timing::Cost;
 use timing::Wait;
@@ -56,6 +58,8 @@ pub struct Violation<'h> {
 #[derive(Default)]
 pub struct Verdict<'h> {
     pub violations: Vec<Violation<'h>>,
+    /// The calls that showed an open bug.
+    pub known: Vec<(OpenBug, &'h Op)>,
     /// For each promise, how many answers could have broken it.
     pub checked: BTreeMap<Promise, u64>,
     /// By kind of fault.
@@ -79,7 +83,7 @@ impl<'h> Verdict<'h> {
     }
 }
 
-/// The documented two seconds, and the half second for which a machine can stand still without the
+/// The two seconds of promise D3, and the half second for which a machine can stand still without the
 /// history knowing.
 const UNASKED_LAG: Time = 2 * SECOND + SECOND / 2;
 
@@ -89,21 +93,31 @@ struct Case<'h> {
     trouble: Trouble<'h>,
     fates: Fates<'h>,
     buffering: Buffering,
-    /// For each file, the clients that opened it for writing, each with when it first began to.
-    writers: HashMap<File, BTreeMap<u32, Time>>,
+    /// For each file, the clients that opened it to write it.
+    writers: HashMap<File, BTreeSet<u32>>,
+    /// When each client first began to open each file for writing, if only for a write that must fail.
+    opened: HashMap<(File, u32), Time>,
+    /// The open bug whose rule is not applied for now.
+    condemns: Option<OpenBug>,
 }
 
 impl<'h> Case<'h> {
     /// A read must see what was due before this moment, and all that was synced before it began.
     /// Only one that Linux answers without asking the mount may lag behind unsynced writes.
     fn horizon(&self, read: &Op) -> Time {
-        read.begin - if self.history.is_unasked(read) { UNASKED_LAG } else { 0 }
+        read.begin
+            - if self.history.is_unasked(read) && self.condemns != Some(OpenBug::W4) {
+                UNASKED_LAG
+            } else {
+                0
+            }
     }
 
     /// Whether the read may show any old state, since nobody could tell its kernel otherwise.
     fn is_unreachable(&self, read: &Op) -> bool {
         let mut faults = self.trouble.during(read.begin, read.end);
-        (matches!(read.call, Call::Peek(..)) || self.history.is_unasked(read))
+        self.condemns != Some(OpenBug::W22)
+            && (matches!(read.call, Call::Peek(..)) || self.history.is_unasked(read))
             && faults.any(|fault| self.trouble.freezes(fault, read.client()))
     }
 
@@ -113,9 +127,9 @@ impl<'h> Case<'h> {
         let (Call::Read(file, _) | Call::Tail(file, _) | Call::Peek(file, _)) = read.call else {
             return None;
         };
-        let opened = *self.writers.get(&file)?.get(&read.client())?;
+        let opened = *self.opened.get(&(file, read.client()))?;
         let mount = self.history.clients[&read.client()].through == Through::Mount;
-        (mount && opened < read.end).then_some(file)
+        (mount && opened < read.end && self.condemns != Some(OpenBug::H25)).then_some(file)
     }
 
     /// The calls for which `key` gives something, grouped by it, in the order in which they began.
@@ -142,13 +156,16 @@ pub fn may_lack_writes(history: &History, leases: Leases, client: u32, now: Time
 pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
     let trouble = Trouble::new(history, leases);
     let (fates, buffering) = (Fates::new(history, &trouble), Buffering::new(history));
-    let mut writers = HashMap::<File, BTreeMap<u32, Time>>::new();
+    let (mut writers, mut opened) = (HashMap::<File, BTreeSet<u32>>::new(), HashMap::new());
     for op in &history.ops {
         if let Call::Open(file) = op.call {
-            writers.entry(file).or_default().entry(op.client()).or_insert(op.begin);
+            writers.entry(file).or_default().insert(op.client());
+        }
+        if let Call::Open(file) | Call::Misfire(file) = op.call {
+            opened.entry((file, op.client())).or_insert(op.begin);
         }
     }
-    let case = Case { history, fates, buffering, trouble, writers };
+    let mut case = Case { history, fates, buffering, trouble, writers, opened, condemns: None };
     let mut verdict = Verdict::default();
     registers::check(&case, &mut verdict);
     logs::check(&case, &mut verdict);
@@ -194,6 +211,7 @@ pub fn judge(history: &History, leases: Leases) -> Verdict<'_> {
             _ => {}
         }
     }
+    known::check(&mut case, &mut verdict);
     verdict.checked.insert(Promise::Sound, history.distinct_faults().count() as u64);
     for (_, what) in &history.damage {
         verdict.broken(Promise::Sound, what, &[]);

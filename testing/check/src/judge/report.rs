@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter, Result, Write};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cost, Verdict, Violation};
+use super::{Cost, OpenBug, Verdict, Violation};
 use crate::history::{Fault, History, NEVER, Op, Reply, SECOND, Time};
 use crate::promise::Promise;
 
@@ -26,6 +26,7 @@ pub struct Figures {
     chores: BTreeMap<String, u64>,
     checked: BTreeMap<Promise, u64>,
     broken: BTreeMap<Promise, u64>,
+    known: BTreeMap<OpenBug, u64>,
     costs: BTreeMap<String, Cost>,
     /// Each with the time that it had to spare, the least first.
     close_calls: Vec<(Time, String)>,
@@ -43,6 +44,7 @@ impl Figures {
         add_counts(&mut self.chores, more.chores);
         add_counts(&mut self.checked, more.checked);
         add_counts(&mut self.broken, more.broken);
+        add_counts(&mut self.known, more.known);
         self.close_calls.extend(more.close_calls);
         self.close_calls.sort();
         self.close_calls.truncate(CLOSE_CALLS);
@@ -64,6 +66,10 @@ impl Figures {
 
     pub fn all_kept(&self) -> bool {
         self.broken.is_empty()
+    }
+
+    pub fn open_bugs(&self) -> impl Iterator<Item = OpenBug> {
+        self.known.keys().copied()
     }
 }
 
@@ -92,6 +98,9 @@ impl Display for Figures {
                 [&self.checked, &self.broken].map(|of| of.get(&promise).unwrap_or(&0));
             writeln!(out, "{:<14}{checked:>12}{broken:>8}", promise.title())?;
         }
+        for (bug, calls) in &self.known {
+            writeln!(out, "KNOWN FAILURE {bug:?}, in {calls} calls: {}", bug.symptom())?;
+        }
         writeln!(out, "\nThe calls that came closest to their bound, and kept it:")?;
         self.close_calls.iter().try_for_each(|(_, call)| writeln!(out, "  {call}"))?;
         writeln!(out, "\nThe longest waits with no fault, of those over a second:")?;
@@ -117,6 +126,10 @@ impl Verdict<'_> {
         let mut broken = BTreeMap::new();
         for found in &self.violations {
             *broken.entry(found.promise).or_default() += 1;
+        }
+        let mut known = BTreeMap::new();
+        for &(bug, _) in &self.known {
+            *known.entry(bug).or_default() += 1;
         }
         let mut close_calls = self.close_calls.clone();
         close_calls.sort_by_key(|&(spare, ..)| spare);
@@ -148,6 +161,7 @@ impl Verdict<'_> {
             chores: history.chores.clone(),
             checked: self.checked.clone(),
             broken,
+            known,
             costs: self.costs.clone(),
         }
     }

@@ -54,7 +54,7 @@ pub fn check<'h>(case: &Case<'h>, verdict: &mut Verdict<'h>) {
                     clients.filter(|c| c.buffers_names).map(|c| c.number).collect()
                 }
                 (&Call::Misfire(file), _) | (_, Some(file)) => {
-                    case.writers.get(&file).into_iter().flat_map(|it| it.keys()).copied().collect()
+                    case.writers.get(&file).into_iter().flatten().copied().collect()
                 }
                 _ => Vec::new(),
             };

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use super::process_lock::ProcessLock;
 use super::programs::Processes;
 use super::tree::{self, RECORD, SLOT, SLOTS, in_shot, stamp_of, stamped};
-use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, names, trials};
+use super::{Access, Flavour, Handle, LockKind, Options, Recorder, Rename, means, names, trials};
 use crate::history::{
     Call, File, FrameName, Key, LIFE, Line, LockId, Means, PROCESS_LOCK, Reply, SECOND, Seat,
     Stamp, now,
@@ -149,6 +149,9 @@ impl<'a> Actor<'a> {
             self.recorder.writer.write(&Line::Implies(stamp, sync));
         }
         let reply = self.perform(stamp, &call);
+        if means::was_interrupted() {
+            self.recorder.writer.write(&Line::Interrupted(stamp));
+        }
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.raw_os_error().unwrap_or(0)));
         for stamp in [Some(stamp), sync_before, sync_after].into_iter().flatten() {
             self.recorder.writer.write(&Line::End(stamp, now(), reply.clone()));

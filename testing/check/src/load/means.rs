@@ -1,6 +1,6 @@
 //! Reading and writing by each of the system calls that Linux has for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
@@ -81,6 +81,25 @@ fn read_some(
     }
 }
 
+thread_local!(static INTERRUPTED: Cell<bool> = const { Cell::new(false) });
+
+/// Makes the call again after `EINTR`, if it is one that an open bug may fail so.
+pub fn again_if<T>(may_fail: bool, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match call() {
+            Err(error) if may_fail && error.kind() == io::ErrorKind::Interrupted => {
+                INTERRUPTED.set(true);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Whether this thread has made a call again since it last asked.
+pub fn was_interrupted() -> bool {
+    INTERRUPTED.take()
+}
+
 pub fn write(
     (file, is_unseen): (&File, bool),
     means: Means,
@@ -89,12 +108,8 @@ pub fn write(
     mut bytes: &[u8],
 ) -> io::Result<()> {
     while !bytes.is_empty() {
-        // Only a write whose flags the mount cannot see may get `EINTR`, and is then made again.
         let hides_flags = is_unseen || matches!(means, Means::IoUring | Means::Libaio);
-        let written = match write_some(file, means, scratch, offset, bytes) {
-            Err(error) if hides_flags && error.kind() == io::ErrorKind::Interrupted => continue,
-            written => written?,
-        };
+        let written = again_if(hides_flags, || write_some(file, means, scratch, offset, bytes))?;
         if written == 0 {
             return Err(io::ErrorKind::WriteZero.into());
         }

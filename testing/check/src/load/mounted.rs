@@ -247,12 +247,7 @@ impl Handle for Opened {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        // `set_len` makes the call again after `EINTR`, which only an unseen caller may get.
-        if self.is_unseen {
-            self.file.set_len(size)
-        } else {
-            Ok(rustix::fs::ftruncate(&self.file, size)?)
-        }
+        means::again_if(self.is_unseen, || Ok(rustix::fs::ftruncate(&self.file, size)?))
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod story;
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Absent, Done, Failed, Records, Taken, Value};
 use baton_check::history::*;
+use baton_check::judge::OpenBug;
 use baton_check::load::CROWD;
 use baton_check::load::tree::SLOTS;
 use baton_check::promise::Promise;
@@ -509,7 +510,7 @@ fn a_mapping_lags_by_a_moment_unless_its_mount_is_frozen() {
     let peeks = |when| story.and(BOB, when, Peek(CELLS, 0), Value(old));
     peeks(600).is_lawful();
     peeks(800).breaks(Promise::Mapped);
-    peeks(800).under(Effect::Silent(BOB), 50, 900).is_lawful();
+    peeks(800).under(Effect::Silent(BOB), 50, 900).shows_only(OpenBug::W22);
     peeks(800).under(Effect::CutOff(BOB), 50, 900).breaks(Promise::Mapped);
 }
 
@@ -628,13 +629,24 @@ fn a_read_that_linux_answers_by_itself_sees_every_synced_write_and_lags_little_b
             story.lines.push(Line::By(read, Means::Splice));
             story
         };
-        splices(&story, 2500).is_lawful();
+        splices(&story, 2500).shows_only(OpenBug::W4);
         splices(&story, 2700).breaks(Promise::Coherent);
         let synced = splices(&story.and(ANN, 110, SyncAll, Done), 120);
         synced.breaks(Promise::Fresh);
         synced.under(Effect::Takeover, 0, 900).breaks(Promise::Fresh);
         synced.under(Effect::CutOff(BOB), 0, 900).breaks(Promise::Fresh);
-        synced.under(Effect::Silent(BOB), 0, 900).is_lawful();
+        synced.under(Effect::Silent(BOB), 0, 900).shows_only(OpenBug::W22);
+    }
+}
+
+#[test]
+fn a_call_that_was_made_again_after_eintr_is_reported_by_the_name_of_its_bug() {
+    for (call, bug) in [(Write(CELLS, 0..1), OpenBug::L12), (Truncate(CELLS), OpenBug::K43)] {
+        let mut story = Story::new();
+        let stamp = story.does(ANN, 0, call);
+        story.is_lawful();
+        story.lines.push(Line::Interrupted(stamp));
+        story.shows_only(bug);
     }
 }
 
@@ -698,6 +710,6 @@ fn a_kernel_that_nobody_can_reach_may_give_an_old_value_but_no_invented_one() {
         story.lines.push(Line::By(read, Means::Splice));
         story
     };
-    splices(old).is_lawful();
+    splices(old).shows_only(OpenBug::W22);
     splices(Stamp::GARBAGE).breaks(Promise::Intact);
 }

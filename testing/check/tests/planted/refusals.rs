@@ -3,6 +3,7 @@
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Done, Failed, Records};
 use baton_check::history::*;
+use baton_check::judge::OpenBug;
 use baton_check::promise::Promise;
 use libc::{EIO, ENOSPC};
 
@@ -216,11 +217,12 @@ fn a_read_waits_as_a_write_does_only_on_a_mount_that_has_opened_its_file_for_wri
     let waits = |who, opens, end| {
         reads(who, opens, end, Reply::Absent).under(Effect::Killed(BOB), 1000, 1000)
     };
-    waits(ANN, true, 21_000).is_lawful();
+    waits(ANN, true, 21_000).shows_only(OpenBug::H25);
     waits(ANN, true, 26_000).breaks(Promise::NoHang);
     waits(ANN, false, 21_000).breaks(Promise::NoHang);
     waits(CAT, true, 21_000).breaks(Promise::NoHang);
     reads(ANN, true, 21_000, Reply::Absent).breaks(Promise::NoHang);
+    waits(ANN, false, 21_000).and(ANN, 500, Misfire(CELLS), Reply::Taken).shows_only(OpenBug::H25);
 }
 
 #[test]
@@ -229,7 +231,7 @@ fn a_refused_log_fails_the_read_of_a_quiet_file_only_on_a_mount_that_has_opened_
         let story = Story::new().and(ANN, 0, Open(CELLS), Done).and(CAT, 0, Open(CELLS), Done);
         story.and(who, 11_000, Read(CELLS, 0), Failed(libc::ENOSPC)).under(effect, 10_000, 20_000)
     };
-    fails(ANN, Effect::StoreFull).is_lawful();
+    fails(ANN, Effect::StoreFull).shows_only(OpenBug::H25);
     fails(ANN, Effect::ReserveOnly).breaks(Promise::FullStore);
     fails(BOB, Effect::StoreFull).breaks(Promise::FullStore);
     fails(CAT, Effect::StoreFull).breaks(Promise::FullStore);

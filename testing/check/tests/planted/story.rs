@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_check::history::Call::*;
 use baton_check::history::Reply::{Done, Value};
 use baton_check::history::*;
-use baton_check::judge::{Leases, judge, may_lack_writes, undo_lost_answers};
+use baton_check::judge::{Leases, OpenBug, judge, may_lack_writes, undo_lost_answers};
 use baton_check::promise::Promise;
 
 pub const CELLS: File = File::Cells(0, None);
@@ -89,9 +89,14 @@ impl Story {
         story
     }
 
-    pub fn verdict(&self) -> (BTreeSet<Promise>, String) {
+    fn history(&self) -> History {
         let mut history = History::from_lines(self.lines.clone(), self.clock_error).unwrap();
         undo_lost_answers(&mut history, LEASES);
+        history
+    }
+
+    pub fn verdict(&self) -> (BTreeSet<Promise>, String) {
+        let history = self.history();
         let (verdict, mut text) = (judge(&history, LEASES), String::new());
         verdict.witnesses(&history, &mut text).unwrap();
         (verdict.violations.iter().map(|found| found.promise).collect(), text)
@@ -110,8 +115,17 @@ impl Story {
 
     #[track_caller]
     pub fn is_lawful(&self) {
+        self.shows_only(None);
+    }
+
+    /// It fails no run, and is reported under the name of this open bug.
+    #[track_caller]
+    pub fn shows_only(&self, bug: impl Into<Option<OpenBug>>) {
         let (broken, text) = self.verdict();
         assert!(broken.is_empty(), "{text}");
+        let history = self.history();
+        let figures = judge(&history, LEASES).figures(&history);
+        assert_eq!(Vec::from_iter(figures.open_bugs()), Vec::from_iter(bug.into()));
     }
 }
 

@@ -1,0 +1,55 @@
+//! The open bugs whose symptoms fail no run. Each is a broken promise all the same, and is reported
+//! by its name. A fix deletes its bug here, and with it the rule that lets it pass.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Case, Verdict, errors, logs, registers, timing};
+use crate::history::Call;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OpenBug {
+    H25,
+    K43,
+    L12,
+    W4,
+    W22,
+}
+
+impl OpenBug {
+    pub fn symptom(self) -> &'static str {
+        match self {
+            OpenBug::H25 => "a read waited or was refused as a write is (D15, D31)",
+            OpenBug::K43 => "ftruncate gave EINTR to a caller that the mount cannot see (D19)",
+            OpenBug::L12 => "a write whose flags the mount cannot see gave EINTR (D19)",
+            OpenBug::W4 => "sendfile or its like missed an unsynced write, for a moment",
+            OpenBug::W22 => "Linux gave an old answer for a frozen mount (B3, D7)",
+        }
+    }
+}
+
+/// Judges again without each bug's rule, and notes the calls that only then break a promise.
+pub fn check<'h>(case: &mut Case<'h>, verdict: &mut Verdict<'h>) {
+    let witnesses = verdict.violations.iter().flat_map(|found| &found.witness);
+    let condemned: HashSet<_> = witnesses.map(|op| op.stamp).collect();
+    for bug in [OpenBug::H25, OpenBug::W4, OpenBug::W22] {
+        case.condemns = Some(bug);
+        let mut strict = Verdict::default();
+        if bug == OpenBug::H25 {
+            errors::check(case, &mut strict);
+            timing::check(case, &mut strict);
+        } else {
+            registers::check(case, &mut strict);
+            logs::check(case, &mut strict);
+        }
+        let calls = strict.violations.iter().filter_map(|found| found.witness.last());
+        let calls = calls.filter(|op| !condemned.contains(&op.stamp));
+        verdict.known.extend(calls.map(|&op| (bug, op)));
+    }
+    case.condemns = None;
+    for op in case.history.ops.iter().filter(|op| case.history.interrupted.contains(&op.stamp)) {
+        let bug = if matches!(op.call, Call::Truncate(_)) { OpenBug::K43 } else { OpenBug::L12 };
+        verdict.known.push((bug, op));
+    }
+}
