@@ -3,7 +3,7 @@
 //!
 //! Thousands of honest machines also call at once, and to break off their handshakes would only make
 //! more work. So a connection gives way only if it is one of many from an address from which nobody is
-//! getting in, if it says nothing, or if most of all have lately been stuck. Otherwise the next caller
+//! getting in, or if callers have been waiting while next to nobody got in. Otherwise the next caller
 //! waits in the kernel's queue.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,13 @@ const SILENCE: Duration = Duration::from_millis(100);
 /// An address's many callers are taken to be honest for so long after the first has come, and after
 /// each that gets in.
 const TRUST: Duration = Duration::from_secs(2);
-/// Once half of the greetings have been stuck for that long, the oldest gives way for this long.
+/// Nobody gives way until callers have been waiting for so long, in case it was we who were stuck.
+const GRACE: Duration = Duration::from_millis(500);
+/// After so long without a look, either no caller has had to wait or we have been frozen.
+const LULL: Duration = Duration::from_secs(1);
+/// A siege begins once callers have waited for [`TRUST`] while fewer than one for so many places got in.
+const PLACES_PER_ENTRY: usize = 16;
+/// It ends after a lull, or after this long.
 const SIEGE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
@@ -44,14 +50,27 @@ pub struct Greetings {
 /// Greetings are numbered in the order of their arrival.
 #[derive(Default)]
 struct Table {
+    places: usize,
     arrivals: u64,
     all: BTreeMap<u64, Waiting>,
     /// Those that have sent nothing.
     silent: BTreeSet<u64>,
-    besieged_until: Tick,
+    crush: Crush,
     sources: BTreeMap<u64, Source>,
     /// Each source after the number of its greetings.
     by_size: BTreeSet<(usize, u64)>,
+}
+
+/// A time in which callers keep finding every place taken.
+#[derive(Default)]
+struct Crush {
+    last_look: Tick,
+    /// How long it has lasted, without the times in which we were too slow to look.
+    length: Duration,
+    /// Its length when many had last got in, and how many have since.
+    fruitful_at: Duration,
+    entries: usize,
+    besieged_until: Tick,
 }
 
 struct Waiting {
@@ -100,25 +119,37 @@ impl Table {
         }
     }
 
-    /// The greeting that must give way to a new one, if any need.
+    fn count_entry(&mut self, source: u64, now: Tick) {
+        self.change(source, |it| it.trusted_until = now + TRUST);
+        self.crush.entries += 1;
+    }
+
+    /// The greeting that must give way to a caller who is waiting, if any need.
     fn least_deserving(&mut self, now: Tick) -> Option<u64> {
+        let (gap, crush) = (now - self.crush.last_look, &mut self.crush);
+        if gap >= LULL {
+            *crush = Crush::default();
+        }
+        (crush.last_look, crush.length) = (now, crush.length + gap.min(SILENCE));
+        // The other places are kept by callers who have got in.
+        if crush.entries * PLACES_PER_ENTRY >= self.places || self.all.len() * 2 < self.places {
+            (crush.fruitful_at, crush.entries) = (crush.length, 0);
+        }
+        if crush.besieged_until > now {
+            crush.fruitful_at = crush.length;
+        } else if crush.length - crush.fruitful_at >= TRUST {
+            crush.besieged_until = now + SIEGE;
+        }
+        if crush.length < GRACE {
+            return None;
+        }
         let crowds = self.by_size.iter().rev().take_while(|(size, _)| *size > FEW);
         let flood = crowds.map(|(_, it)| &self.sources[it]).find(|it| it.trusted_until <= now);
         if let Some(flood) = flood {
             return flood.greetings.first().copied();
         }
-        let age = |number: &u64| now - self.all[number].since;
-        // A machine that makes many calls at once may be slow to speak on each.
-        let is_lone = |number: &u64| self.sources[&self.all[number].source].greetings.len() <= FEW;
-        let mut silent = self.silent.iter().take_while(|it| age(it) >= SILENCE);
-        if self.besieged_until <= now {
-            if let Some(silent) = silent.find(|it| is_lone(it)) {
-                return Some(*silent);
-            }
-            self.all.keys().nth(self.all.len() / 2).filter(|it| age(it) >= TRUST)?;
-            self.besieged_until = now + SIEGE;
-        }
-        self.all.keys().next().copied()
+        let silent = self.silent.first().filter(|it| now - self.all[it].since >= SILENCE);
+        silent.or(self.all.keys().next()).copied().filter(|_| crush.besieged_until > now)
     }
 }
 
@@ -131,7 +162,8 @@ pub struct Greeting {
 
 impl Greetings {
     pub fn new(places: usize) -> Greetings {
-        Greetings { places: Arc::new(Semaphore::new(places)), table: Arc::default() }
+        let table = Arc::new(Mutex::new(Table { places, ..Table::default() }));
+        Greetings { places: Arc::new(Semaphore::new(places)), table }
     }
 
     /// Returns once the connection has a place. The receiver ends if it must give that up.
@@ -159,7 +191,7 @@ impl Greeting {
     }
 
     pub fn has_got_in(&self) {
-        self.table.lock().change(self.source, |it| it.trusted_until = clock::tick() + TRUST);
+        self.table.lock().count_entry(self.source, clock::tick());
     }
 }
 
@@ -173,43 +205,79 @@ impl Drop for Greeting {
 mod tests {
     use super::*;
 
+    const START: Tick = Tick(0);
+
+    /// Every place is taken, by greetings that have spoken.
     fn table_of(sources: impl Iterator<Item = u64>) -> Table {
         let mut table = Table::default();
-        sources.for_each(|source| _ = table.add(source, Tick(0)));
+        sources.for_each(|source| _ = table.add(source, START));
         table.silent.clear();
-        table
+        Table { places: table.all.len(), ..table }
+    }
+
+    /// A caller waits from then on, for so long. Returns the first greeting that must give way to it.
+    fn wait(table: &mut Table, from: Tick, time: Duration) -> Option<u64> {
+        let looks = 1..=time.div_duration_f64(LOOK_EVERY).round() as u32;
+        looks.into_iter().find_map(|look| table.least_deserving(from + LOOK_EVERY * look))
     }
 
     #[test]
     fn the_oldest_of_a_flood_gives_way_unless_its_address_is_getting_callers_in() {
         let mut table = table_of([1, 1].into_iter().chain([2; 20]));
-        assert_eq!(table.least_deserving(Tick(0)), None);
-        assert_eq!(table.least_deserving(Tick(0) + TRUST), Some(3));
-        table.change(2, |it| it.trusted_until = Tick(0) + 2 * TRUST);
-        (0..30).for_each(|_| _ = table.add(2, Tick(0) + TRUST));
-        assert_eq!(table.least_deserving(Tick(0) + TRUST), None);
+        assert_eq!(wait(&mut table, START, TRUST - LOOK_EVERY), None);
+        assert_eq!(table.least_deserving(START + TRUST), Some(3));
+
+        let mut table = table_of([1, 1].into_iter().chain([2; 20]));
+        assert_eq!(wait(&mut table, START, TRUST / 2), None);
+        (0..2).for_each(|_| table.count_entry(2, START + TRUST / 2));
+        assert_eq!(wait(&mut table, START + TRUST / 2, TRUST - LOOK_EVERY), None);
     }
 
     #[test]
-    fn of_a_wave_from_many_addresses_only_one_that_says_nothing_gives_way() {
+    fn nobody_gives_way_while_a_wave_is_getting_in_however_slow_some_are_to_speak() {
         let mut table = table_of(0..100);
-        let (silent, _) = table.add(100, Tick(0));
-        assert_eq!(table.least_deserving(Tick(0)), None);
-        assert_eq!(table.least_deserving(Tick(0) + SILENCE), Some(silent));
-        (1..=silent).for_each(|number| table.remove(number));
+        table.silent.extend(1..=60);
+        for second in 0..100 {
+            let now = START + Duration::from_secs(second);
+            (100..107).for_each(|source| table.count_entry(source, now));
+            assert_eq!(wait(&mut table, now, Duration::from_secs(1)), None);
+        }
+        (1..=100).for_each(|number| table.remove(number));
         assert!(table.sources.is_empty() && table.by_size.is_empty() && table.silent.is_empty());
     }
 
     #[test]
-    fn once_most_greetings_are_stuck_the_oldest_gives_way_however_young() {
+    fn nobody_gives_way_because_we_were_frozen_or_because_those_who_got_in_keep_their_places() {
+        let mut table = table_of((0..50).chain([50; 50]));
+        assert_eq!(wait(&mut table, START, TRUST / 2), None);
+        assert_eq!(wait(&mut table, START + 2 * TRUST, GRACE / 2), None);
+
+        let mut table = Table { places: 100, ..table_of(0..5) };
+        assert_eq!(wait(&mut table, START, SIEGE), None);
+    }
+
+    #[test]
+    fn while_nobody_gets_in_the_silent_give_way_and_then_the_oldest_however_young() {
         let mut table = table_of(0..100);
-        assert_eq!(table.least_deserving(Tick(0) + TRUST), Some(1));
+        table.silent.insert(7);
+        assert_eq!(wait(&mut table, START, TRUST), Some(7));
         (1..=100).for_each(|number| table.remove(number));
-        let (young, _) = table.add(0, Tick(0) + SIEGE);
-        table.silent.clear();
-        assert_eq!(table.least_deserving(Tick(0) + SIEGE), Some(young));
-        let later = Tick(0) + TRUST + SIEGE;
-        (1..10).for_each(|source| _ = table.add(source, later));
-        assert_eq!(table.least_deserving(later), None);
+        let [young, ..] = [0; 100].map(|_| table.add(0, START + TRUST).0);
+        assert_eq!(table.least_deserving(START + TRUST), Some(young));
+    }
+
+    #[test]
+    fn a_stranger_cannot_put_a_siege_off_by_hanging_up_and_its_siege_ends_with_it() {
+        let (mut table, mut now) = (table_of(0..100), START);
+        let gives_way = (1..=4).any(|turn| {
+            Vec::from_iter(table.all.keys().copied()).into_iter().for_each(|it| table.remove(it));
+            (0..100).for_each(|source| _ = table.add(100 * turn + source, now));
+            table.silent.clear();
+            let least_deserving = wait(&mut table, now, TRUST / 4);
+            now = now + TRUST / 4;
+            least_deserving.is_some()
+        });
+        assert!(gives_way);
+        assert_eq!(wait(&mut table, now + LULL, TRUST / 2), None);
     }
 }

@@ -194,6 +194,35 @@ fn a_farm_that_sends_long_messages_at_once_is_heard_and_loses_no_link() {
     assert!(!cluster.log("server-0").contains("closed links"));
 }
 
+/// None of these callers dials again.
+#[test]
+fn no_caller_of_a_wave_is_dropped_because_a_stranger_has_been_there() {
+    const MOUNTS: u64 = 300;
+    let cluster = bounded().start();
+    let mut farm = Attacker::with(&cluster, "read-only");
+    let stranger = Vec::from_iter((1..=250).map(|host| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 1, host], 0).into()).unwrap();
+        socket
+    }));
+    let address = cluster.addresses()[0].parse().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let streams = try_join_all(stranger.into_iter().map(|it| it.connect(address))).await;
+        for stream in streams.as_ref().unwrap() {
+            stream.writable().await.unwrap();
+            _ = stream.try_write(b"b");
+        }
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    });
+    std::thread::sleep(Duration::from_secs(4));
+    farm.run(MOUNTS as usize, |session| async move {
+        session.count_progress();
+        let _session = session;
+        std::future::pending().await
+    });
+    eventually("all are linked", || farm.progress() >= MOUNTS);
+}
+
 #[test]
 fn the_connections_of_several_credentials_are_bounded_together_and_leave_room_for_another() {
     let cluster = bounded().start();
