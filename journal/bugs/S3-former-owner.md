@@ -9,14 +9,19 @@ Linux tests ownership with the attributes that it remembers, and the mount trust
 ## Fix
 Where the kernel may have remembered another owner, group or special bits, the mount repeats its tests with the current ones (`nodes/mount/src/owners.rs`): for `chmod`, `chown`, times, ACLs, the setgid bit,
 attributes of sticky directories, and hard links. A change carries what it has presumed of the owner, the group and the mode. If that has changed, the shard refuses, and the mount judges it again.
-A `chown` has the mounts that have the file open catch up, and they make their kernels ask.
 
-**Still open:** the kernel refuses a new owner before it asks us. That is not set right for an open directory, or for a name that the kernel has cached.
+The kernel refuses a new owner before it asks us, so a `chown` makes the other kernels ask:
+- The mounts that have the file open, or had its inode cached, catch up. A mount keeps the attributes of its users' open directories cached for that.
+- `RecallName` revokes the name by which the `chown` found the inode, so that a path leads to a lookup.
+- A lookup for a call that tests ownership waits for the attributes, however slow they are.
+
+**Still open:** a new owner is refused until a `stat` if it gets to the inode in another way, such as an `O_PATH` descriptor, on a mount that no longer cached the attributes. Linux tells us of no such descriptor.
 
 ## Cost
-The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has the file open and is slow.
+The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has it open or cached and is slow.
+Each mount that caches it gets up to two more messages. A mount looks at the directories that users other than root have open four times in a read lease, and so keeps its lease.
 
 ## Tests
 The cases `former_owner_changes_the_mode`, `…_by_path`, `former_owner_changes_other_things`, `former_member_makes_a_setgid_program`, `chmod_races_with_a_chown`, `new_owner_cannot_change_the_mode` and `new_owner_at_once`,
 and `a_change_of_attributes_is_refused_once_what_it_presumes_has_changed` in the shard's stories. `owners_and_the_privileged_are_not_refused` guards against refusing too much.
-`new_owner_of_an_open_directory` and `new_owner_by_a_cached_name` are expected to fail.
+The other cases named `new_owner_…`, and the story `after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name`, are for the new owner. `new_owner_of_what_is_only_pointed_at` is expected to fail.

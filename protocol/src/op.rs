@@ -213,6 +213,12 @@ pub enum Op {
         token: Token,
         lock: Lock,
     },
+    /// What the name leads to has changed its owner. Answered once no other session caches the name,
+    /// so that their kernels hear of the new owner on their way to it.
+    RecallName {
+        dir: Id,
+        name: Name,
+    },
 }
 
 /// `Error::Raced` unless both names and the ancestry are as stated.
@@ -431,6 +437,7 @@ impl Op {
             | Op::AwaitTurn { dir, .. }
             | Op::Forgo { dir, .. }
             | Op::AwaitRecall { dir }
+            | Op::RecallName { dir, .. }
             | Op::Create { dir, .. }
             | Op::Link { dir, .. }
             | Op::Unlink { dir, .. } => *dir,

@@ -55,6 +55,7 @@ impl Op {
             | Op::CatchUp { .. }
             | Op::LeaveLockQueue { .. }
             | Op::AwaitRecall { .. }
+            | Op::RecallName { .. }
             | Op::AwaitTurn { .. }
             | Op::Forgo { .. }
             | Op::Register(_)
@@ -102,6 +103,7 @@ impl Op {
             | Op::RenewHolds { .. }
             | Op::Locate { .. } => read(Needs::Nothing, None),
             Op::OpenForWriting { .. } => Properties { is_judged: true, ..read(Needs::Write, None) },
+            Op::RecallName { .. } => read(Needs::Write, None),
             Op::RenewHold { token, .. } => read(Needs::Nothing, Some(*token)),
             Op::QueueForLock { lock, .. } => read(write_if(lock.mode == LockMode::Exclusive), None),
             Op::FindGarbage { .. } | Op::Holders { .. } | Op::Move { .. } => {

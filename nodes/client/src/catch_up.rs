@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_protocol::{Id, Op, Tick};
-use futures::future::{select, try_join_all};
+use baton_protocol::{Id, Name, Op, Tick};
+use futures::future::{OptionFuture, join, select, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -108,15 +108,17 @@ impl Client {
         self.driver().ask(Op::CatchUp { id }).await.map(drop)
     }
 
-    /// The same after a change of owner, which their kernels would not ask about either. The change
-    /// is in force whether they hear or not, and one of them may be waiting for a lock that our
-    /// caller has. So this waits only so long, and cannot fail.
-    pub async fn show_new_owner(&self, id: Id) {
+    /// The same after a change of owner, which their kernels would not ask about either, and for the
+    /// name by which they may reach the inode without asking. The change is in force whether they hear
+    /// or not, and one of them may be waiting for a lock that our caller has. So this waits only so
+    /// long, and cannot fail.
+    pub async fn show_new_owner(&self, id: Id, place: Option<(Id, Name)>) {
         let driver = self.driver();
         // No other mount has opened a file whose changes are still being buffered.
-        if !self.has_delegation(id) {
-            let patience = driver.host.sleep(driver.host.leases().read / 2);
-            select(pin!(self.let_others_catch_up(id)), patience).await;
+        if id.is_directory() || !self.has_delegation(id) {
+            let recall = place.map(|(dir, name)| driver.ask(Op::RecallName { dir, name }));
+            let shown = join(self.let_others_catch_up(id), OptionFuture::from(recall));
+            select(pin!(shown), driver.host.sleep(driver.host.leases().read / 2)).await;
         }
     }
 }

@@ -67,8 +67,9 @@ impl Attrs {
                 asked.uid.is_some_and(|uid| uid != it.uid)
                     || asked.gid.is_some_and(|gid| gid != it.gid)
             });
-            if has_changed_hands && !id.is_directory() {
-                self.client.show_new_owner(id).await;
+            if has_changed_hands {
+                let place = self.caches.ledger().last_place(node);
+                self.client.show_new_owner(id, place).await;
             }
             return Ok(changed);
         }

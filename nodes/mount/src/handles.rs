@@ -42,6 +42,10 @@ impl<T> Handles<T> {
         Ok(opened)
     }
 
+    pub fn all(&self) -> Vec<(NodeId, Arc<T>)> {
+        self.0.lock().open.values().cloned().collect()
+    }
+
     pub fn oldest_of(&self, node: NodeId) -> Option<Arc<T>> {
         let table = self.0.lock();
         let (_, handle) = table.by_node.range((node.0, 0)..=(node.0, u64::MAX)).next()?;

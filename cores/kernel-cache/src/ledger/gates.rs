@@ -4,7 +4,7 @@
 //! bounded, and is revoked when it leaves that cache.
 
 use baton_client_core::Stale;
-use baton_protocol::{Entry, Kind, Name, Tick};
+use baton_protocol::{Entry, Id, Kind, Name, Tick};
 
 use super::{Ledger, Node};
 use crate::gate::{Doubt, Gate, Life};
@@ -188,6 +188,12 @@ impl Ledger {
     /// The kernel is about to hear that it may make this rename.
     pub fn renamed(&mut self, from: Place, to: Place, exchange: bool) {
         self.places.renamed(from, to, exchange);
+    }
+
+    /// The name by which the kernel last found the inode. It may have been renamed since.
+    pub fn last_place(&self, node: NodeId) -> Option<(Id, Name)> {
+        let (dir, name) = self.nodes.get(&node)?.found_by.clone()?;
+        Some((self.id(dir)?, name))
     }
 
     /// The path by which the kernel last found the inode. It may have been renamed since.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use baton_protocol::message::{Cap, Fact, Request, ToClient};
 use baton_protocol::{
-    AttrChange, Delegation, Error, Flush, Id, Ino, Kind, LockMode, Op, Outcome, SessionId, Source,
-    Token,
+    AttrChange, Delegation, Error, Flush, Id, Ino, Inode, Kind, LockMode, Op, Outcome, SessionId,
+    Source, Token,
 };
 
 use super::{Handler, Response};
@@ -152,7 +152,10 @@ impl Handler<'_> {
         }
         let mut overtaken = None;
         match *op {
-            Op::SetAttr { id, ref change } => overtaken = self.recall_for(id, change, admitted)?,
+            Op::SetAttr { id, ref change } => {
+                overtaken = self.recall_for(id, change, admitted)?;
+                self.watch_for_a_new_owner(id, change, admitted);
+            }
             Op::Register(ref create) if self.cx.store_is_full() => {
                 // This create has returned already, but the next can hear that there is no room.
                 if let Some(client) = self.clients.sessions.get_mut(admitted.client) {
@@ -352,6 +355,28 @@ impl Handler<'_> {
                 Ok(writer)
             }
             recalled => recalled.map(|()| None),
+        }
+    }
+
+    /// A kernel goes on testing ownership with attributes that have been revoked. So those who cache
+    /// the inode now are among those whom a `CatchUp` reaches after the change. An open directory takes
+    /// no hold, so its watchers are also kept through the other changes that may come before a `chown`.
+    fn watch_for_a_new_owner(&mut self, id: Id, change: &AttrChange, request: &Admitted) {
+        let changes_hands = |old: Inode| {
+            change.uid.is_some_and(|it| it != old.uid) || change.gid.is_some_and(|it| it != old.gid)
+        };
+        let is_chown = change.uid.or(change.gid).is_some();
+        if !(id.is_directory() || is_chown && self.draft().inode(id).is_ok_and(changes_hands)) {
+            return;
+        }
+        let Clients { caps, sessions, callbacks, .. } = &mut *self.clients;
+        let watchers = Vec::from_iter(callbacks.expected_holders(id));
+        let watchers = watchers.into_iter().filter_map(|it| sessions.of(it));
+        let holders = caps.holders(Cap::Inode(id)).filter_map(|it| sessions.get(it));
+        for client in holders.chain(watchers) {
+            if client.session() != request.session && client.lease_until() > self.cx.now() {
+                callbacks.expect_hold(self.cx, id, (request.rights.credential, client.session()));
+            }
         }
     }
 

@@ -65,14 +65,28 @@ impl Handler<'_> {
                 if self.cx.now() < self.cx.grace_until() {
                     return Err(Wait::Grace.into());
                 }
-                let Clients { caps, sessions, callbacks, .. } = &mut *self.clients;
+                let Clients { caps, sessions, callbacks, liveness, .. } = &mut *self.clients;
                 caps.clear_old_times(self.cx, sessions, (admitted, callbacks.arrivals()))?;
+                // Only a change of its attributes gives a directory watchers.
+                if callbacks.expected_holders(id).next().is_some() {
+                    callbacks.catch_up(self.cx, (sessions, liveness), id, admitted)?;
+                }
                 Outcome::Done
             }
             Op::CatchUp { id } => {
                 let clients = &mut *self.clients;
                 let holders = (&mut clients.sessions, &clients.liveness);
                 clients.callbacks.catch_up(self.cx, holders, id, admitted)?;
+                Outcome::Done
+            }
+            Op::RecallName { dir, .. } if !dir.is_directory() => {
+                return Err(Error::NotDirectory.into());
+            }
+            Op::RecallName { dir, ref name } => {
+                let ends = [Cap::Name(dir, name.hashed())];
+                self.clients.recall_directories(self.cx, &ends, session)?;
+                let Clients { caps, sessions, .. } = &mut *self.clients;
+                caps.clear(self.cx, sessions, &ends, |_| Some(admitted.client))?;
                 Outcome::Done
             }
             Op::AwaitRecall { dir } => {

@@ -365,3 +365,38 @@ fn a_writer_that_turns_up_after_a_long_silence_has_a_whole_lease_at_a_successor(
         assert_eq!(stage.status(at).holds, 1);
     }
 }
+
+#[test]
+fn after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name() {
+    for kind in [Kind::File, Kind::Directory] {
+        let mut stage = Stage::new();
+        let id = stage.make(A, Id::ROOT, "shot", kind).id;
+        let (dir, name) = (Id::ROOT, Name::new("shot").unwrap());
+        stage.call(READER, A, Op::Lookup { dir, name: name.clone(), whole: false });
+        stage.call(READER, A, Op::GetAttr { id, whole: false });
+        let change = AttrChange { uid: Some(5000), ..Default::default() };
+        let recall = Op::RecallName { dir, name: name.clone() };
+        for (op, cap) in
+            [(Op::SetAttr { id, change }, Cap::Inode(id)), (recall, Cap::Name(dir, name.hashed()))]
+        {
+            let asked = stage.ask(WRITER, A, op);
+            assert_eq!(stage.reply(WRITER, A, &asked), None);
+            let revoked = Vec::from_iter(std::iter::from_fn(|| stage.take(READER, A, revocation)));
+            assert!(revoked.iter().any(|it| it.1 == cap), "{revoked:?}");
+            for (number, _) in revoked {
+                stage.send(READER, A, ToShard::Revoked { number });
+            }
+            assert!(stage.await_reply(WRITER, A, &asked).1 < LEASES.read / 4);
+        }
+
+        let shown = stage.ask(WRITER, A, Op::CatchUp { id });
+        assert_eq!(stage.reply(WRITER, A, &shown), None);
+        let question = |message: &ToClient| match message {
+            ToClient::CatchUp { nonce, .. } => Some(*nonce),
+            _ => None,
+        };
+        let nonce = stage.take(READER, A, question).unwrap();
+        stage.send(READER, A, ToShard::CaughtUp { id, nonce });
+        assert!(stage.reply(WRITER, A, &shown).is_some());
+    }
+}

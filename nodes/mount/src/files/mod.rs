@@ -31,8 +31,8 @@ use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, WriteSo
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Ledger, Pages, Recall};
 use baton_net::clock::tick as now;
-use baton_protocol::Id;
 use baton_protocol::permission::Need;
+use baton_protocol::{Id, Kind};
 use futures::future::join_all;
 
 use self::kept::KeptElsewhere;
@@ -224,6 +224,9 @@ impl Files {
         let cover = self.client.cover(id);
         if let Ok(attr) = self.client.getattr(id).await {
             self.caches.show_owner(node, &attr.value).await;
+            if attr.value.kind != Kind::File {
+                return;
+            }
             if !self.may_be_stored_into(node) {
                 self.caches.show_ahead_of_late_answer(node, &attr.value).await;
             }

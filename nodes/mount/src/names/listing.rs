@@ -1,10 +1,14 @@
 //! Open directories, and the listings that are read through them.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use baton_client::{DirPage, Leased};
-use baton_fuse::{HandleId, Listing, NodeId};
+use baton_fuse::{Caller, HandleId, Listing, NodeId};
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
 use baton_protocol::{Entry, Id, Name, NameHash};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Listed, Names, in_directory};
@@ -13,16 +17,43 @@ use crate::convert::Result;
 /// The cookies that follow `.` and `..`. No name's hash is so small.
 const AFTER_DOT: u64 = 1;
 const AFTER_DOT_DOT: u64 = 2;
+const WATCHED_AT_ONCE: usize = 64;
 
 pub struct OpenDirectory {
     /// A shard's page of names is larger than the kernel's buffer, so the rest is kept for its next
     /// request, along with the cookie at which the page began.
     page: Mutex<Option<(NameHash, DirPage)>>,
+    /// Its opener is not root, and so depends on whom the kernel takes for the owner.
+    is_a_users: bool,
+    /// The user and the group that the kernel was last shown for its sake.
+    shown_owner: Mutex<Option<(u32, u32)>>,
 }
 
 impl Names {
-    pub fn open_dir(&self, node: NodeId) -> HandleId {
-        self.directories.insert(node, OpenDirectory { page: Mutex::default() })
+    pub fn open_dir(&self, node: NodeId, opener: Caller) -> HandleId {
+        let (page, shown_owner) = Default::default();
+        self.directories
+            .insert(node, OpenDirectory { page, is_a_users: opener.uid != 0, shown_owner })
+    }
+
+    /// Keeps the attributes of open directories cached, so that another mount's `chown` has us catch
+    /// up, and shows the kernel any new owner that we have missed. Never returns.
+    pub async fn watch_owners(&self, read_lease: Duration) {
+        let watch = async |(node, open): (NodeId, Arc<OpenDirectory>)| {
+            let Ok(id) = self.caches.id(node) else { return };
+            let Ok(Leased { value: inode, .. }) = self.client.getattr(id).await else { return };
+            let owner = Some((inode.uid, inode.gid));
+            let is_news = std::mem::replace(&mut *open.shown_owner.lock(), owner) != owner;
+            if is_news {
+                self.caches.show_owner(node, &inode).await;
+            }
+        };
+        loop {
+            tokio::time::sleep(read_lease / 4).await;
+            let mut open = self.directories.all();
+            open.retain(|(_, it)| it.is_a_users);
+            stream::iter(open).for_each_concurrent(WATCHED_AT_ONCE, watch).await;
+        }
     }
 
     pub fn release_dir(&self, handle: HandleId) -> Result<()> {

@@ -129,21 +129,27 @@ impl Names {
         Ok((Entry { id, ino, kind }, attr))
     }
 
-    pub async fn lookup(&self, dir: &RequestContext, name: Name) -> Result<LookedUp> {
+    pub async fn lookup(
+        &self,
+        dir: &RequestContext,
+        caller: Caller,
+        name: Name,
+    ) -> Result<LookedUp> {
         if self.caches.trial().is_on(dir.thread) {
             self.caches.trial().asked_for_name();
             return Err(Errno::NOENT.into());
         } else if let Some(node) = duties::find_for_errand(&*self.caches, dir, &name) {
             return Ok(LookedUp::Again(node.ok_or(Errno::NOENT)?));
         }
-        let answer = self.find(dir.id, name, true).await?;
+        let answer = self.find(dir.id, name, Some(caller)).await?;
         if let LookedUp::Found(found) = &answer {
             duties::make_way(&*self.caches, dir.node, found).await;
         }
         Ok(answer)
     }
 
-    async fn find(&self, dir: Id, name: Name, name_is_enough: bool) -> Result<LookedUp> {
+    /// A `walker` is on its way along a path, and may do with the name alone.
+    async fn find(&self, dir: Id, name: Name, walker: Option<Caller>) -> Result<LookedUp> {
         for _ in 0..LOOKUP_ATTEMPTS {
             let Leased { value, valid_for } =
                 self.client.lookup(dir, &name).await.map_err(in_directory)?;
@@ -155,7 +161,12 @@ impl Names {
                 Ok(attr) => attr,
                 Err(_) => {
                     // A slow change may hide the inode. This lookup may have the directory locked,
-                    // and can do without attributes: whoever needs them asks again.
+                    // and can do without attributes: whoever needs them asks again, except for a test
+                    // of ownership.
+                    let name_is_enough = match walker {
+                        Some(it) => it.uid == 0 || !caller::acts_as_owner(it.thread).await,
+                        None => false,
+                    };
                     let node = self.caches.ledger().node_for(value.ino);
                     if let Some(attr) = name_is_enough.then(|| self.to_be_ignored(node)).flatten() {
                         let entry = Leased::uncached(value);
@@ -235,7 +246,7 @@ impl Names {
                     return Ok((found, open));
                 }
             }
-            if let LookedUp::Found(found) = self.find(dir, name.clone(), false).await? {
+            if let LookedUp::Found(found) = self.find(dir, name.clone(), None).await? {
                 return self.open_rival(found, caller, flags).await;
             }
         }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_client::{Attr, Generation, Leased};
-use baton_fuse::{self as fuse, Errno, NodeId, Opened, Reply};
+use baton_fuse::{self as fuse, Caller, Errno, NodeId, Opened, Reply};
 use baton_kernel_cache::duties::Driver;
 use baton_kernel_cache::{Found, Occasion, RequestContext};
 use baton_net::clock::tick as now;
@@ -45,7 +45,7 @@ pub enum Answer {
     Made(Found),
     Created(Found, OpenFile),
     File(OpenFile),
-    Directory,
+    Directory(Caller),
     Listing(Listed),
 }
 
@@ -168,8 +168,8 @@ impl FileSystem {
                     Err(_file) => reply.error(Errno::IO),
                 }
             }
-            Answer::Directory => {
-                let handle = self.names.open_dir(context.node);
+            Answer::Directory(opener) => {
+                let handle = self.names.open_dir(context.node, opener);
                 reply.opened(&Opened {
                     handle,
                     direct: false,

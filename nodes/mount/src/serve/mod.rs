@@ -147,7 +147,8 @@ impl FileSystem {
         let sweep = self.caches.clone().sweep(self.client.clone());
         let shed = self.long_names.then(|| self.caches.clone().shed());
         let guard = self.files.guard_open_files(self.read_lease);
-        tokio::join!(sweep, guard, OptionFuture::from(shed), self.client.log_losses());
+        let owners = self.names.watch_owners(self.read_lease);
+        tokio::join!(sweep, guard, owners, OptionFuture::from(shed), self.client.log_losses());
     }
 
     /// Answers the kernel's requests until the file system is unmounted. Several threads may serve at once.
@@ -309,7 +310,9 @@ impl FileSystem {
                 let (entry, attr) = names.look_up_by_handle(node, id, it == "..").await?;
                 Ok(Answer::Nameless(entry, attr))
             }
-            Lookup { name: it } => names.lookup(&context, name(it)?).await.map(Answer::from),
+            Lookup { name: it } => {
+                names.lookup(&context, caller, name(it)?).await.map(Answer::from)
+            }
             Make { name: it, mode, umask, rdev } => {
                 names.make(&context, name(it)?, new(mode, rdev), umask).await.map(Answer::Made)
             }
@@ -334,7 +337,7 @@ impl FileSystem {
             }
             OpenDir => {
                 client.check_access(id, Need::Read).await?;
-                Ok(Answer::Directory)
+                Ok(Answer::Directory(caller))
             }
             ReadDir { handle, cookie, size, with_entries } => names
                 .read_dir(&context, handle, cookie, size, with_entries)
