@@ -14,3 +14,6 @@ The cluster of `make run` pays for TLS, and its commands must be run by the user
 
 ## Tests
 The cases `another_user_is_an_administrator_under_make_run`, which takes its flags from the Makefile, and `a_cache_directory_that_another_user_has_made`.
+
+## Attack
+The README's first steps work as written after `make run`: the move, the killed server, `baton up`, `web`, `top`, `bench night`, `make stop`, and `make run` again.

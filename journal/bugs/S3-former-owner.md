@@ -25,3 +25,8 @@ Each mount that caches it gets up to two more messages. A mount looks at the dir
 The cases `former_owner_changes_the_mode`, `…_by_path`, `former_owner_changes_other_things`, `former_member_makes_a_setgid_program`, `chmod_races_with_a_chown`, `new_owner_cannot_change_the_mode` and `new_owner_at_once`,
 and `a_change_of_attributes_is_refused_once_what_it_presumes_has_changed` in the shard's stories. `owners_and_the_privileged_are_not_refused` guards against refusing too much.
 The other cases named `new_owner_…`, and the story `after_a_change_of_owner_those_who_cached_the_inode_catch_up_and_lose_its_name`, are for the new owner. `new_owner_of_what_is_only_pointed_at` is expected to fail.
+
+## Attack
+Three users made random calls through two mounts, by path and through old descriptors, and each result was compared with that of a local file system: `chmod`, `chown`, times, ACLs, attributes, links, renames, removals and writes to setuid files.
+That was done with the defaults, with `long_names`, and with every fast path. No former owner got through. The new owner of an open directory was refused if its mode had been changed just before the `chown`, which is mended.
+After that, 40 s in each of the three settings showed no difference. The first fix had also left the new owner refused by a cached name, by another link, in an open directory and behind a slow server. Each of those has its case.

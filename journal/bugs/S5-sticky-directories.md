@@ -15,3 +15,9 @@ A user other than root needs the attributes of the directories for each attempt,
 
 ## Tests
 The case `rename_replaces_anothers_file_in_a_sticky_folder`.
+
+## Attack
+The random calls of [S3](S3-former-owner.md#attack) included removals and renames in a sticky directory whose files changed hands, and showed no difference.
+On Linux 6.1 with `fs.protected_regular = 2`, two users raced to create 300 names. The loser never opened the winner's file.
+
+**Still open,** from reading the code: the request does not presume the owner. So a removal that is already under way when another mount's `chown` returns can still succeed.

@@ -18,3 +18,8 @@ The first callers after a stranger's arrival wait for about 2 s, and an honest o
 
 ## Tests
 The tests of `nodes/server/src/greetings.rs`, and the cases `a_silent_stranger_turns_a_crash_into_an_outage`, `a_stranger_that_begins_to_speak`, `…_from_many_addresses`, `…_from_the_same_address` and `a_silent_stranger_with_many_addresses`.
+
+## Attack
+The first fix dropped the oldest greeting for a whole minute once half of them had been stuck. So a stranger who had long gone still cost a wave of 300 honest callers some of its connections, which
+`no_caller_of_a_wave_is_dropped_because_a_stranger_has_been_there` in `--test floods` shows. By its rules the same followed from a freeze of the server, or from a few slow greetings while callers who had got in kept the other places.
+It also dropped honest callers that it took 0.1 s to hear, and a stranger could put it off by hanging up every second. Now the rule asks whether anybody is getting in. The tests of `greetings.rs` have each of these.
