@@ -20,4 +20,5 @@ The case `rename_replaces_anothers_file_in_a_sticky_folder`.
 The random calls of [S3](S3-former-owner.md#attack) included removals and renames in a sticky directory whose files changed hands, and showed no difference.
 On Linux 6.1 with `fs.protected_regular = 2`, two users raced to create 300 names. The loser never opened the winner's file.
 
-**Still open,** from reading the code: the request does not presume the owner. So a removal that is already under way when another mount's `chown` returns can still succeed.
+**Still open:** the request does not presume the owner. So a removal that is already under way when another mount's `chown` returns can still succeed.
+`a_removal_races_with_a_chown_in_a_sticky_folder` showed that in 3 runs of 3, and is expected to fail. The remedy is a precondition in `Unlink` and `Rename`, as `SetAttr` has.
