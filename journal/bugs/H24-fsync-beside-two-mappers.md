@@ -14,3 +14,6 @@ That of L1.
 
 ## Tests
 The case `two_mounts_that_store_hold_up_an_fsync`.
+
+## Attack
+See [L1](L1-old-stores.md#attack), whose cases sync beside three storing mounts.

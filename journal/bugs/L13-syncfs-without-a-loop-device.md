@@ -16,3 +16,6 @@ Readers there always use the page cache, as they do before Linux 6.6, even if th
 
 ## Tests
 The cases `syncfs_without_a_loop_device` and `syncfs_with_no_loop`.
+
+## Attack
+With `-o loose_mappings`, three mounts' stores kept their order under faults. The refusal was only read: the kernel makes it for any mapping that could later be made writable, so `mprotect` is no way round it.

@@ -22,3 +22,11 @@ and 300 commits in SQLite's WAL mode took 1.2 s instead of 0.65 s, with the cost
 
 ## Tests
 The cases `read_into_a_mapping_is_lost_after_msync` and `every_call_that_reads_into_a_mapping`. The case `read_by_io_uring_into_a_mapping` is expected to fail.
+
+## Attack
+- The store could come after its process had gone, and so after its locks had: the page's fetch waited for a silent writer, and the caller was killed meanwhile. The mount now loads from each page first,
+  which does the waiting, and stores only for a caller that is alive. The case is `killed_read_into_a_mapping_stores_nothing_later`.
+- The caller's memory was opened only after the read, by when a killed caller's number could be another's. It is now opened first, so no other process, and no program that is executed later, can be written to.
+- Linux pins the page for a write to `/proc/PID/mem` too, so that could be lost in the same way. The mount now reads each page's bytes back, and stores them again if need be. Neither this nor the last has a test.
+- A caller that changes its vector, its descriptor or its mappings during the call can have the bytes put elsewhere, but only into its own memory.
+- A 32-bit program's calls are not recognised, so for it the bug is open.

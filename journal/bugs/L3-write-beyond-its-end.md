@@ -15,3 +15,6 @@ Before Linux 6.6, another mount can read or write between the two pieces of a sm
 
 ## Tests
 The case `a_write_overwrites_bytes_beyond_its_end`, under Linux 6.1.
+
+## Attack
+On Linux 6.1, the cases in `testing/cases/stores-in-order` wrote whole pages of one repeated byte beside mappings that were being dropped. No byte of the next page changed.

@@ -14,3 +14,6 @@ The first touch of the mapping waits until the dead writer has expired.
 
 ## Tests
 The case `readers_miss_kept_stores`, and the story `a_reader_neither_misses_nor_waits_for_kept_stores_beside_a_dead_writer`, which now checks what is read.
+
+## Attack
+Three mounts stored, loaded and truncated while the store filled and emptied, in `changes_keep_their_order_through_a_full_store`. No load or read missed a store.

@@ -14,3 +14,6 @@ After such a call, a file that is open for reading and writing has its pages fet
 
 ## Tests
 The cases `osync_write_leaves_out_stores_into_a_mapping` and `every_sync_of_a_part_covers_all_stores`.
+
+## Attack
+Writes with `RWF_DSYNC` were mixed with three mounts' stores under faults, and none hung or undid a store. A caller that is not recognised, such as a worker of io_uring, gets the full drop.

@@ -53,7 +53,8 @@ fn a_silent_mapper_is_passed_only_once_its_write_backs_would_be_refused() {
         let mut stage = Stage::new();
         let (id, token) = mapped(&mut stage);
         let request = stage.ask(SECOND_MAPPER, A, change(id));
-        assert!(stage.await_reply(SECOND_MAPPER, A, &request).0.outcome.is_ok());
+        let (reply, waited) = stage.await_reply(SECOND_MAPPER, A, &request);
+        assert!(reply.outcome.is_ok() && waited < LEASES.write, "{reply:?} after {waited:?}");
         let stores = flush(id, token, vec![Extent::inline(0, "stores".into())]);
         assert_eq!(stage.call(MAPPER, A, Op::Flush(stores)).outcome, Err(Error::Expired));
     }

@@ -95,6 +95,17 @@ fn a_thief_maps_only_the_plain_files_that_it_may_write() {
 }
 
 #[test]
+fn mappers_that_never_answer_hold_a_reader_up_for_one_write_lease_at_most() {
+    let mut stage = stage();
+    let id = open(&mut stage, Id::ROOT, "index", Kind::File).id;
+    let map = Op::Acquire { id, token: None, write_to: Some(1), to_keep: true };
+    stage.call(THIEF, A, map.clone());
+    let read = stage.ask(POLITE, A, Op::Layout { id, offset: 0, len: 1, neighbours: false });
+    let map = |stage: &mut Stage, second| _ = stage.ask(Client(200 + second), A, map.clone());
+    assert!(outcome_within(LEASES.write + SECOND, &mut stage, &read, map).is_some());
+}
+
+#[test]
 fn a_rename_that_is_made_up_hides_no_directory() {
     let mut stage = stage();
     let decoy = stage.make(A, Id::ROOT, "decoy", Kind::Directory);

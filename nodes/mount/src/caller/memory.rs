@@ -4,11 +4,18 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
+use baton_fuse::page_size;
 use bytes::Bytes;
 
-use super::{SystemCall, system_call};
+use super::{SystemCall, is_dying, system_call};
 use crate::threads::Pool;
+
+/// Each fails only if the page is dropped, or somebody else stores into those bytes, at that very time.
+const STORING_ATTEMPTS: usize = 100;
+/// A thread that is killed waits longer than this before it is let go.
+const LOOK_FOR_DEATH: Duration = Duration::from_millis(10);
 
 /// One line of `/proc/PID/maps`, of a shared mapping.
 struct Mapping {
@@ -54,49 +61,102 @@ pub async fn syncs_all_of(thread: u32, ino: u64, size: u64) -> bool {
     }
 }
 
-/// The thread is about to get `pieces`, which were read at `offset` of the file `ino`. This stores
-/// them into those parts of its buffers that are shared mappings of the files `mapped`.
-pub async fn store_what_is_read(
+/// The memory of a thread that is waiting for a read.
+pub struct Reader {
     thread: u32,
-    (ino, offset): (u64, u64),
-    pieces: &[Bytes],
-    mapped: Vec<u64>,
-) -> io::Result<()> {
-    const READS: [i64; 5] =
-        [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
-    // Opened first, so that it is never the memory of a program that the process has executed since we looked.
-    let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"));
-    let Some(call) = system_call(thread).await.filter(|it| READS.contains(&it.number)) else {
-        return Ok(());
-    };
-    let pieces = pieces.to_vec();
-    let store = move || {
-        let mut mappings = shared_mappings(thread)?;
-        mappings.retain(|it| it.is_writable && mapped.contains(&it.ino));
-        if mappings.is_empty() {
+    memory: io::Result<File>,
+    seen_alive: Instant,
+}
+
+impl Reader {
+    /// For before the read waits. The thread may be killed meanwhile, and its number go to another.
+    pub fn of(thread: u32) -> Reader {
+        let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"));
+        Reader { thread, memory, seen_alive: Instant::now() }
+    }
+
+    /// The thread is about to get `pieces`, which were read at `offset` of the file `ino`. This stores
+    /// them into those parts of its buffers that are shared mappings of the files `mapped`.
+    pub async fn store_what_is_read(
+        mut self,
+        (ino, offset): (u64, u64),
+        pieces: &[Bytes],
+        mapped: Vec<u64>,
+    ) -> io::Result<()> {
+        const READS: [i64; 5] = [
+            libc::SYS_read,
+            libc::SYS_pread64,
+            libc::SYS_readv,
+            libc::SYS_preadv,
+            libc::SYS_preadv2,
+        ];
+        let thread = self.thread;
+        let Some(call) = system_call(thread).await.filter(|it| READS.contains(&it.number)) else {
             return Ok(());
-        }
-        let memory = memory?;
-        let Some(mut at) = start_of_read(thread, call, ino) else { return Ok(()) };
-        let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-        let mut data = None;
-        for [address, len] in buffers_of_read(&memory, call)? {
-            // This buffer is for the file's bytes from `at` on, and the answer is for some of them.
-            let (from, to) = (at.max(offset), at.saturating_add(len).min(end));
-            for mapping in mappings.iter().filter(|_| from < to) {
-                let first = (address + (from - at)).max(mapping.addresses.start);
-                let last = (address + (to - at)).min(mapping.addresses.end);
-                if first < last {
-                    let data = data.get_or_insert_with(|| pieces.concat());
-                    let within = (at + (first - address) - offset) as usize;
-                    memory.write_all_at(&data[within..][..(last - first) as usize], first)?;
-                }
+        };
+        let pieces = pieces.to_vec();
+        let store = move || {
+            let mut mappings = shared_mappings(thread)?;
+            mappings.retain(|it| it.is_writable && mapped.contains(&it.ino));
+            if mappings.is_empty() {
+                return Ok(());
             }
-            at = at.saturating_add(len);
+            let Some(mut at) = start_of_read(thread, call, ino) else { return Ok(()) };
+            let end = offset + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            let mut data = None;
+            for [address, len] in buffers_of_read(self.memory()?, call)? {
+                // This buffer is for the file's bytes from `at` on, and the answer is for some of them.
+                let (from, to) = (at.max(offset), at.saturating_add(len).min(end));
+                for mapping in mappings.iter().filter(|_| from < to) {
+                    // The caller may have changed its vector to anything.
+                    let first = address.saturating_add(from - at).max(mapping.addresses.start);
+                    let last = address.saturating_add(to - at).min(mapping.addresses.end);
+                    if first < last {
+                        let data = data.get_or_insert_with(|| pieces.concat());
+                        let within = (at + (first - address) - offset) as usize;
+                        self.store(first, &data[within..][..(last - first) as usize])?;
+                    }
+                }
+                at = at.saturating_add(len);
+            }
+            Ok(())
+        };
+        Pool::Callers.run(store).await?
+    }
+
+    fn memory(&self) -> io::Result<&File> {
+        self.memory.as_ref().map_err(|error| error.kind().into())
+    }
+
+    /// Linux pins a page for us too before it copies, so we look whether the bytes have stayed. And we
+    /// look first, which waits for the page's fetch, so that nothing is stored for a thread that has gone.
+    fn store(&mut self, mut address: u64, mut bytes: &[u8]) -> io::Result<()> {
+        let (page, mut found) = (page_size() as u64, vec![0; page_size()]);
+        while !bytes.is_empty() {
+            let piece;
+            (piece, bytes) = bytes.split_at(bytes.len().min((page - address % page) as usize));
+            let found = &mut found[..piece.len()];
+            for attempt in 0.. {
+                self.memory()?.read_exact_at(found, address)?;
+                if found == piece {
+                    break;
+                } else if attempt == STORING_ATTEMPTS || !self.is_waiting() {
+                    return Err(io::ErrorKind::ResourceBusy.into());
+                }
+                self.memory()?.write_all_at(piece, address)?;
+            }
+            address += piece.len() as u64;
         }
         Ok(())
-    };
-    Pool::Callers.run(store).await?
+    }
+
+    fn is_waiting(&mut self) -> bool {
+        if self.seen_alive.elapsed() < LOOK_FOR_DEATH {
+            return true;
+        }
+        self.seen_alive = Instant::now();
+        is_dying(self.thread) == Some(false)
+    }
 }
 
 /// Where in the file the call began, if it is one on that file. A descriptor's offset moves only

@@ -20,7 +20,7 @@ use baton_protocol::Inode;
 use baton_protocol::acl::{self, SETGID, SETUID};
 use bytes::Bytes;
 
-pub use self::memory::{store_what_is_read, syncs_all_of};
+pub use self::memory::{Reader, syncs_all_of};
 pub use self::powers::{Power, Powers, links_are_protected};
 pub use self::signals::{Listener, Signals, is_dying};
 use crate::threads::Pool;
@@ -95,6 +95,13 @@ fn may_be_a_stat(call: SystemCall) -> bool {
         106..=108 | 140 | 195..=197 | 300 | 383 => true,
         _ => false,
     }
+}
+
+/// Whether the thread is known to be in a call that writes a file from its memory.
+pub async fn writes(thread: u32) -> bool {
+    use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
+    const WRITES: [i64; 5] = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
+    system_call(thread).await.is_some_and(|call| WRITES.contains(&call.number))
 }
 
 /// Whether the thread is known to be in an `ftruncate` to this size.

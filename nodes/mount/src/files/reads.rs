@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_client::Attr;
-use baton_fuse::{Caller, Errno, HandleId, NodeId};
+use baton_fuse::{Caller, Errno, HandleId, NodeId, page_size};
 use baton_kernel_cache::{Pages, Transit};
 use baton_protocol::Inode;
 use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::{Files, OpenFile};
-use crate::caller;
+use crate::caller::{self, Reader};
 use crate::convert::Result;
 use crate::kernel::{Fetching, LOCK_PATIENCE, Transfer};
 
@@ -57,6 +57,10 @@ impl Files {
         caller: Caller,
     ) -> Result<Vec<Bytes>> {
         let (node, asked) = (open.node, offset..offset + len as u64);
+        if len > page_size() && self.may_hold_up_a_write(open, caller).await {
+            // Only readahead asks for several pages. The kernel unlocks them, and asks for the one it needs.
+            return Err(Errno::AGAIN.into());
+        }
         let _transfer = Transfer::start(&self.caches, node);
         let (mut fetching, mut has_caught_up) =
             (Fetching::start(&self.caches, node, asked.clone()), false);
@@ -92,6 +96,17 @@ impl Files {
                 return Ok(pieces);
             }
         }
+    }
+
+    /// Before Linux 6.6 a `write` faults its buffer in, locks its own page, and starts again if the buffer
+    /// has gone. Two mounts that write a file from each other's mappings would each lock the other's
+    /// page by such a fault, until their own pages had been taken back, and so again and again.
+    async fn may_hold_up_a_write(&self, open: &OpenFile, caller: Caller) -> bool {
+        !self.maps_direct_files
+            && self.borrows_pages(open.node)
+            && (!open.file.is_sole_writer() || open.file.is_taking_pages_back())
+            // A thread need not sleep for its readahead.
+            && timeout(LOCK_PATIENCE, caller::writes(caller.thread)).await == Ok(true)
     }
 
     /// The kernel is about to get these bytes, which are no older than this data version. Returns
@@ -138,15 +153,15 @@ impl Files {
         len: usize,
         caller: Caller,
     ) -> Result<Vec<Bytes>> {
+        let mapped = Vec::from_iter(self.mappings.ever_mapped().iter().map(|it| it.ino().0));
+        let reader = (!mapped.is_empty()).then(|| Reader::of(caller.thread));
         if open.is_direct && !self.maps_direct_files {
             self.follow_stores(open.node).await;
         }
         let pieces = open.file.read_pieces(offset, len).await?;
         self.prepare_for_next_read(open).await?;
-        let mapped = self.mappings.ever_mapped();
-        if !mapped.is_empty() {
-            let (from, mapped) = ((open.node.ino().0, offset), mapped.iter().map(|it| it.ino().0));
-            let stored = caller::store_what_is_read(caller.thread, from, &pieces, mapped.collect());
+        if let Some(reader) = reader {
+            let stored = reader.store_what_is_read((open.node.ino().0, offset), &pieces, mapped);
             stored.await.map_err(|_| Errno::IO)?;
         }
         Ok(pieces)

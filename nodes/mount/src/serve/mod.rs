@@ -197,6 +197,7 @@ impl FileSystem {
             return reply.error(Errno::STALE);
         };
         let wait = Wait::of(&operation);
+        let is_fetch = matches!(operation, Operation::Read { fills_pages: true, .. });
         let listen = || Arc::new(self.signals.listen(reply.id()));
         let listener = (wait == Wait::Lock).then(listen);
         let (this, for_a_lock) = (self.clone(), listener.clone());
@@ -227,17 +228,21 @@ impl FileSystem {
         let (this, listener, arrived) = (self.clone(), listener.unwrap_or_else(listen), now());
         let waiting = async move {
             tokio::select! {
-                            biased;
-                            answer = &mut answer => {
-                                this.finish(&context, began, answer, reply);
-                                tracing::trace!("waited {:?}", now() - arrived);
-                                return this.waits.record(now() - arrived);
-                            }
-                            () = this.patience.run_out(wait, caller.thread, &listener) => {
-             waiter.iter().for_each(|waiter| this.client.withdraw_call(waiter));
-             reply.error(wait.errno());
+                biased;
+                answer = &mut answer => {
+                    this.finish(&context, began, answer, reply);
+                    tracing::trace!("waited {:?}", now() - arrived);
+                    return this.waits.record(now() - arrived);
+                }
+                () = this.patience.run_out(wait, caller.thread, &listener) => {}
             }
-                        }
+            if is_fetch {
+                // The reply unlocks its pages, so drops must no longer go around them.
+                drop(answer);
+                return reply.error(wait.errno());
+            }
+            waiter.iter().for_each(|waiter| this.client.withdraw_call(waiter));
+            reply.error(wait.errno());
             drop(answer.await);
             if wait.may_take_effect() {
                 // The kernel believes that nothing has changed.

@@ -178,6 +178,21 @@ fn a_write_that_waits_for_a_takeover_still_comes_after_the_stores() {
 }
 
 #[test]
+fn a_page_that_was_fetched_beside_a_silent_writer_is_ordered_again_once_that_has_woken() {
+    let farm = Farm::start();
+    let [theirs, ours] = shared(&farm, PAGE);
+    let mapping = Mapping::of(&ours, PAGE);
+    farm.cluster.pause("mount-0");
+    assert_eq!(mapping.load(0), 0);
+    farm.cluster.resume("mount-0");
+    std::thread::sleep(Duration::from_secs(1));
+    mapping.store_record(0);
+    theirs.write_all_at(&WRITTEN, 0).unwrap();
+    ours.sync_all().unwrap();
+    assert_eq!(record(&theirs, 0), WRITTEN);
+}
+
+#[test]
 fn no_page_is_fetched_beside_a_silent_writer_and_stores_are_ordered_once_that_has_woken() {
     let lease = Duration::from_secs(1);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 600).start());
@@ -273,12 +288,12 @@ fn a_store_into_a_page_that_a_write_has_filled_undoes_no_later_write() {
     assert_eq!(Vec::from_iter((0..20).map(|page| record(&theirs, page))), [WRITTEN; 20]);
 }
 
-/// A lease is so long here that any wait for one would show. Before Linux 6.16, each write from a
-/// mapping can hold up a take-back for two seconds.
+/// A lease is so long here that any wait for one would show. Before Linux 6.16, each write from the
+/// other's mapping can hold up a take-back for two seconds.
 #[test]
-fn mounts_that_fill_pages_and_write_from_their_mappings_while_they_store_all_get_on() {
+fn mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on() {
     const PAGES: usize = 8;
-    let lease = Duration::from_secs(240);
+    let lease = Duration::from_secs(60);
     let farm = Farm::on(Cluster::builder().leases(lease, lease * 10).start());
     farm.cluster.baton(&["balancer", "off"]);
     let files = shared(&farm, (PAGES + 2) * PAGE);
@@ -288,7 +303,7 @@ fn mounts_that_fill_pages_and_write_from_their_mappings_while_they_store_all_get
             let (began, mount, at) = (Instant::now(), thread % 2, step % PAGES * PAGE);
             match thread {
                 0..2 => mappings[mount].store(at + thread, step as u8),
-                _ if step % 4 == 0 => mappings[mount].send(at, &mut &files[mount]).unwrap(),
+                _ if step % 4 == 0 => mappings[1 - mount].send(at, &mut &files[mount]).unwrap(),
                 _ => files[mount].write_all_at(&[1; PAGE + 100], at as u64).unwrap(),
             }
             assert!(began.elapsed() < lease / 4, "thread {thread} waited {:?}", began.elapsed());
