@@ -14,3 +14,6 @@ The wire and the store's format change. Each operation that spans shards uses up
 
 ## Tests
 `a_transaction_cannot_skip_a_part_by_having_the_number_of_another` in the shard's stories, and `a_thief_that_gives_two_renames_one_number_cannot_free_roots_file` in `--test trust`.
+
+## Attack
+3,000 seeds of the fuzzer `theft` left root's files unchanged. It has fixed seeds and a clock of its own, so its verdict does not depend on the machine.

@@ -20,6 +20,7 @@ The kernel refuses a new owner before it asks us, so a `chown` makes the other k
 ## Cost
 The wire changes. A `chown` that changes a file's owner or group takes one more round trip, and waits up to half a read lease for a mount that has it open or cached and is slow.
 Each mount that caches it gets up to two more messages. A mount looks at the directories that users other than root have open four times in a read lease, and so keeps its lease.
+On a loaded machine, `chown -R` of 1,000 files that another mount had listed went from 0.6–1.1 s to 1.2–1.5 s, and from 2.3 s to 3.4 s with that mount frozen.
 
 ## Tests
 The cases `former_owner_changes_the_mode`, `…_by_path`, `former_owner_changes_other_things`, `former_member_makes_a_setgid_program`, `chmod_races_with_a_chown`, `new_owner_cannot_change_the_mode` and `new_owner_at_once`,
@@ -30,3 +31,4 @@ The other cases named `new_owner_…`, and the story `after_a_change_of_owner_th
 Three users made random calls through two mounts, by path and through old descriptors, and each result was compared with that of a local file system: `chmod`, `chown`, times, ACLs, attributes, links, renames, removals and writes to setuid files.
 That was done with the defaults, with `long_names`, and with every fast path. No former owner got through. The new owner of an open directory was refused if its mode had been changed just before the `chown`, which is mended.
 After that, 40 s in each of the three settings showed no difference. The first fix had also left the new owner refused by a cached name, by another link, in an open directory and behind a slow server. Each of those has its case.
+Two mounts that gave the same directories away by turns, amid moves, never waited more than 0.1 s, and a file system mounted on such a directory stayed.

@@ -16,3 +16,6 @@ The wire and the store's format change. A stray command can hold a directory sti
 ## Tests
 `the_ancestors_of_a_rename_leave_no_records` and `the_records_of_parts_count_against_their_credential_at_a_shard_that_it_has_no_link_to` in the shard's stories,
 and `the_records_of_refused_renames_cannot_take_another_server_past_its_memory` in `--test trust`.
+
+## Attack
+On a heavily loaded machine, 85 s of the test's refused renames took the two servers to 74 and 63 MiB, of the 1 GiB that it allows.
