@@ -205,14 +205,15 @@ class Cluster:
 def play(name, folder):
     """Runs the case in this process. What it returns goes into a file, so that no crash can pass for a symptom."""
     function, up, small = cases[name]
-    cluster = Cluster(folder)
+    cluster, deaths = Cluster(folder), []
+    threading.excepthook = lambda it: (deaths.append(it.exc_value), traceback.print_exception(it.exc_value))
     try:
         if small:
             os.mkdir(cluster.small)
             subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=" + small, "none", cluster.small])
         flags = [flag.format(dir=cluster.dir, small=cluster.small) for flag in up]
         assert cluster.baton("up", cluster.dir, *flags) == 0, "the cluster did not start"
-        verdict = function(cluster) or "ok"
+        verdict = function(cluster) or (f"{BROKE}a thread died of {deaths[0]!r}" if deaths else "ok")
     except Exception as error:
         traceback.print_exc()
         verdict = f"{BROKE}{error!r}"
