@@ -12,10 +12,10 @@ use crate::convert::Result;
 
 pub struct OpenFile {
     /// It goes before the file does, and with that the right under which its pages were lent.
+    pub(super) mappable: Option<Mappable>,
     pub file: File,
     pub node: NodeId,
     pub is_direct: bool,
-    pub(super) mappable: Option<Mappable>,
     /// Set until the kernel is known to have taken in the answer that created this handle.
     pub(super) creation: Mutex<Option<Creation>>,
     flags: i32,
