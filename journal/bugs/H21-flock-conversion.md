@@ -14,3 +14,6 @@ One more request for a conversion that is refused.
 
 ## Tests
 The case `two_flocks_become_exclusive`, and `locks::a_shared_flock_that_cannot_become_exclusive_is_given_up`.
+
+## Attack
+With a rival waiting on another mount, the holder of an exclusive `flock` asked for it again, with and without waiting, made it shared, and made it exclusive again. The rival never got the lock.

@@ -17,3 +17,6 @@ On those kernels, and on a mount without a loop device, each such notice passes 
 
 ## Tests
 The case `mount_killed_with_its_watchdog_hangs_its_callers`, under Linux 6.1.
+
+## Attack
+`mount_killed_with_its_watchdog_and_an_unread_request` shows what is left, under Linux 6.1: a page is read ahead while the mount is stopped, and the courier goes on to wait for that.

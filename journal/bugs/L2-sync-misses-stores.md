@@ -14,3 +14,8 @@ A sync drops the cached pages of the files that are open for reading and writing
 
 ## Tests
 The case `syncfs_misses_stores`.
+
+## Attack
+In `fill_the_store_and_make_room` a `syncfs` began to fail now and then, and this fix was a suspect. It is not the cause. A mount tries all kept writes again 125 ms after one is discarded,
+and a server sees new room within about 100 ms. The test made room between the two, and had counted on doing so early enough. The step before that, which runs `baton losses`, now takes 60 to 90 ms where it took 20 to 40.
+With a delay of 50 ms there, the old program failed in 3 rounds of 5. Servers saw the room as soon as before.

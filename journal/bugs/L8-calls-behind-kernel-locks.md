@@ -20,3 +20,6 @@ An expiry reads the state of every thread of the machine, and calls count as old
 ## Tests
 The case `renames_behind_a_directorys_lock_outlive_an_expiry`. `calls::calls_that_waited_for_the_kernels_locks_through_an_expiry_change_nothing` is back, with renames between directories too, and with the lock in another process.
 The judge's `a_truncate_by_path_is_old_although_another_call_held_its_path_through_the_expiry`.
+
+## Attack
+`calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_them` held its lock itself, so its calls were refused for the lost lock whether or not they counted as old. Another user now holds it.

@@ -19,3 +19,14 @@ A program that holds one lock for life can change nothing after an expiry until 
 The case `holder_of_a_lost_lock_overwrites_its_successor`. `holders::a_process_that_has_lost_its_lock_changes_nothing_until_it_has_let_go_or_locked_anew` and
 `holders::a_shell_whose_lock_is_lost_changes_nothing_nor_do_its_children_but_others_do`. The tests in which the mount carries on now leave their lock to another process.
 The case `child_started_after_its_parent_lost_a_lock` shows what is left.
+
+## Attack
+A process with a lost lock tried to write to the locked file, truncate it in three ways, extend it and map it, each through a new descriptor. The mapping overwrote synced bytes, since a store has no caller.
+Now the fetch of its page is refused. That does not reach a page which another process has fetched, nor Linux before 6.6, where the fetch cannot be told from that of a `read`.
+A lock of an open file description was forgotten once its taker had gone, as after `flock --fcntl 9`. It now stops those who share it, as a `flock` does.
+
+Of honest programs, another process of the same user went on, and so did a SQLite program with a log once it had closed its connection. A shell that repeated `exec 9>lock; flock 9` was stopped for good,
+because the `open` truncates before the old descriptor is closed. Such a truncate now succeeds if the file is empty, and changes nothing, not even the mtime.
+A process that merely had the locked file open through the expiry is still stopped until it or the holder closes that.
+
+The cases are `holder_of_a_lost_lock_maps_the_locked_file_anew`, `lost_lock_of_a_description_outlives_its_taker` and `shell_takes_a_lost_lock_anew`. Each failed before its fix.

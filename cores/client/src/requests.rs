@@ -401,8 +401,9 @@ impl Requests {
 
     /// Whether a shard may still make a change whose caller has gone.
     pub fn may_orphans_be_made(&self, turn: &mut Turn) -> bool {
-        let may = turn.now < self.orphans_until
+        let is_asked = turn.now < self.orphans_until
             && self.orphans.iter().any(|seq| self.pending.contains_key(seq));
+        let may = is_asked || !turn.orphaned_writes.is_empty();
         if may {
             turn.wake_by(turn.now + self.read_lease / 16);
         }

@@ -1,5 +1,6 @@
 //! One step of the core: its time, and what the driver must do afterwards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::message::ToShard;
@@ -73,15 +74,25 @@ pub(crate) struct Turn {
     pub effects: Vec<Effect>,
     pub stats: Stats,
     pub write_lease: WriteLease,
+    /// The writes that are being seen through, although their callers have gone.
+    pub orphaned_writes: BTreeSet<Ticket>,
     /// Until then, what arrives may have been waiting for us while we were frozen.
     waking_until: Tick,
 }
 
 impl Turn {
     pub fn new(config: &Config) -> Turn {
-        let (effects, stats) = Default::default();
+        let (effects, stats, orphaned_writes) = Default::default();
         let write_lease = WriteLease::new(config.leases.write);
-        Turn { now: Tick(0), wake: NEVER, effects, stats, write_lease, waking_until: Tick(0) }
+        Turn {
+            now: Tick(0),
+            wake: NEVER,
+            effects,
+            stats,
+            write_lease,
+            orphaned_writes,
+            waking_until: Tick(0),
+        }
     }
 
     /// Begins a step. Returns whether it is so overdue that the client must have been frozen.
@@ -105,6 +116,7 @@ impl Turn {
     }
 
     pub fn done(&mut self, ticket: Ticket, result: Result<Answer, Error>) {
+        self.orphaned_writes.remove(&ticket);
         self.effects.push(Effect::Done(ticket, result));
     }
 

@@ -1,10 +1,12 @@
 //! The changes of a file whose callers have gone. None is begun, and one that has left is withdrawn.
 //!
-//! A write that has been taken into a batch is like a buffered one, and is seen through.
+//! A write that has been taken into a batch is like a buffered one, and is seen through. No lock
+//! is given up meanwhile.
 
 use baton_protocol::LockMode;
 
 use super::Files;
+use super::buffer::Waiter;
 use super::file::{Change, File, Job};
 use crate::requests::Purpose;
 use crate::session::Session;
@@ -14,6 +16,10 @@ impl Files {
     pub fn withdraw(&mut self, session: &mut Session, gone: Ticket) {
         if let Some(id) = self.files.values().find(|file| file.works_for(gone)).map(|it| it.id) {
             self.update(session, id, |file, session| file.withdraw(session, gone));
+        } else if self.files.values_mut().any(|file| file.drop_request_of(gone)) {
+            session.turn.done(gone, Err(Error::Lost));
+        } else if self.files.values().any(|file| file.is_writing_for(gone)) {
+            session.turn.orphaned_writes.insert(gone);
         }
     }
 }
@@ -34,6 +40,20 @@ impl File {
             || matches!(self.change,
                 Some(Change::SetAttr(ticket, _) | Change::Lock { ticket: Some(ticket), .. })
                     if ticket == caller)
+    }
+
+    fn is_writing_for(&self, caller: Ticket) -> bool {
+        let mut waiters = self.batches.iter().flat_map(|batch| &batch.waiters);
+        waiters.any(|it| matches!(it, Waiter::Write { ticket, .. } if *ticket == caller))
+    }
+
+    /// Returns whether a request of that caller was waiting here, behind buffered names.
+    fn drop_request_of(&mut self, gone: Ticket) -> bool {
+        let is_it =
+            |it: &mut Waiter| matches!(it, Waiter::Request(it) if it.1.caller() == Some(gone));
+        let batches = self.batches.iter_mut().map(|batch| &mut batch.waiters);
+        let mut lists = batches.chain([&mut self.after_async_creates]);
+        lists.any(|list| list.extract_if(.., is_it).count() > 0)
     }
 
     fn withdraw(&mut self, session: &mut Session, gone: Ticket) {

@@ -50,6 +50,16 @@ impl Files {
         self.mappings.truncating(node, truncate).await
     }
 
+    /// Answers a truncate to no bytes without making it, and fails unless the file is empty anyway.
+    pub async fn truncate_nothing(&self, (node, id): (NodeId, Id)) -> Result<Leased<Attr>> {
+        let _transfer = Transfer::truncate(&self.caches, node);
+        let look = async {
+            let attr = self.client.getattr_for_reading(id).await?;
+            if attr.value.size == 0 { Ok(attr) } else { Err(Errno::IO.into()) }
+        };
+        self.mappings.truncating(node, look).await
+    }
+
     /// After a failed asynchronous write the kernel truncates the file to the size that it believes,
     /// which may be older than another mount's data. The request is that of `ftruncate`. So unless
     /// the file has that size anyway, we fail. A rollback ignores that, and a program can try again.

@@ -137,6 +137,10 @@ impl Locks {
             // Of any other file, such a process cannot have opened a descriptor that works.
             Write { source: WriteSource::Mapping, .. } => Vec::new(),
             Write { .. } | Fallocate { .. } => self.holders.lost(|it| it == id),
+            // A store has no caller, but the fetch of its page has.
+            Read { handle, fills_pages: true, .. } if self.may_store_through(*handle) => {
+                self.holders.lost(|it| it == id)
+            }
             CopyRange { to, .. } => match self.files.get(*to) {
                 Ok(to) => self.holders.lost(|it| it == to.file.id()),
                 Err(_) => Vec::new(),
@@ -152,6 +156,19 @@ impl Locks {
         // It may have just closed the file.
         self.hear_of_releases(vec![node]).await;
         self.relied_on(caller, lost()).await.map_or(Ok(()), |_| Err(Error::Lost.into()))
+    }
+
+    /// Whether this may be the `O_TRUNC` of an `open` by which a lost lock is to be taken anew, as in
+    /// a shell's `exec 9>lock`.
+    pub fn may_reopen(&self, id: Id, operation: &Operation) -> bool {
+        matches!(operation, Operation::SetAttr(it) if it.size == Some(0) && it.handle.is_none())
+            && self.holders.state.lock().lost.contains_key(&id)
+    }
+
+    /// Whether this descriptor can change its file, and has pages fetched only for mappings and `splice`.
+    fn may_store_through(&self, handle: HandleId) -> bool {
+        let open = self.files.get(handle);
+        open.is_ok_and(|it| it.is_direct && it.is_writable() && it.file.check_generation().is_ok())
     }
 
     /// The file of one of these locks on which the caller may be counting.
@@ -175,8 +192,11 @@ impl Held {
     /// locked the file again.
     fn is_relied_on(&self, lineage: &[Process], anew: &[u32], device: Option<(u32, u32)>) -> bool {
         let is_holder = |process: &Process| process.id == self.process;
-        // A `flock` outlives the process that took it, in those that share its descriptor.
-        let may_share = self.kind == LockKind::Flock || lineage.iter().any(is_holder);
+        // A `flock` outlives the process that took it, in those that share its descriptor. So does the
+        // lock of an open file description, which only that tells from a process's own.
+        let may_share = self.kind == LockKind::Flock
+            || lineage.iter().any(is_holder)
+            || self.has_outlived_its_taker(device);
         let mut child: Option<&Process> = None;
         for process in lineage {
             if anew.contains(&process.id) {
@@ -192,6 +212,11 @@ impl Held {
             child = Some(process);
         }
         false
+    }
+
+    fn has_outlived_its_taker(&self, device: Option<(u32, u32)>) -> bool {
+        let has_it = |taker: &Process| device.and_then(|it| taker.has_open(it, self.node));
+        processes::lineage(self.process).first().is_none_or(|taker| has_it(taker) == Some(false))
     }
 }
 

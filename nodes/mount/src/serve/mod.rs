@@ -208,7 +208,11 @@ impl FileSystem {
             let call = Client::began_in(began, async move {
                 let admitted = this.expiry.admit((node, caller.thread), &operation, began).await?;
                 if let Err(refusal) = this.locks.guard(context.id, caller, &operation).await {
-                    return this.expiry.review(admitted, Err(refusal)).await;
+                    let answer = match this.locks.may_reopen(context.id, &operation) {
+                        true => this.files.truncate_nothing((node, context.id)).await,
+                        false => Err(refusal),
+                    };
+                    return this.expiry.review(admitted, answer.map(Answer::Changed)).await;
                 }
                 let rewritten = this.rewritten_by(node, &operation);
                 let who = match &this.squash {

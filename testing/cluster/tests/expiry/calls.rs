@@ -33,7 +33,8 @@ fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_t
             put(&path, b'0');
             put(&path.with_extension("draft"), b'A');
         }
-        let held = lock(&farm.here);
+        // It is another user's, or else these calls would be refused just for the lock that was lost.
+        let _job = Job::start(&farm.here);
         (0..calls.len()).for_each(|call| assert_holds(&path(&farm.here, call), b'0'));
         std::thread::scope(|scope| {
             let frozen = Frozen::new(&farm);
@@ -48,7 +49,6 @@ fn calls_by_path_that_waited_through_an_expiry_fail_on_a_mount_that_cannot_see_t
             drop(frozen);
             waiting.into_iter().for_each(|call| assert_refused(call.join().unwrap()));
         });
-        drop(held);
         for (number, call) in calls.into_iter().enumerate() {
             assert_holds(&path(&farm.there, number), b'B');
             call(&path(&farm.here, number)).unwrap();
