@@ -300,6 +300,8 @@ impl Context {
         let share = room / (4 * shards as u64 + 4);
         let share = usize::try_from(share).unwrap_or(usize::MAX).max(DIRTY_BYTES_MIN);
         self.share_of_room = share;
+        // At this length a checkpoint is long overdue.
+        self.log.0.room_for_records = Some(share as u64 / RECORD_ROOM * 8);
         self.fit_into_room();
         self.store_is_full = room <= 2 * self.state.own.dirty.bytes() as u64;
     }

@@ -130,6 +130,13 @@ impl Checkpoints {
         began.map_or(Duration::ZERO, |began| now - *began)
     }
 
+    /// How many of the records before `position` may still be in the store.
+    pub fn untrimmed_records(&self, position: u64) -> u64 {
+        let left = &self.trimming.records;
+        let spent = left.end.saturating_sub(left.start) + self.deleting as u64;
+        position.saturating_sub(self.claim.replay_from()) + spent
+    }
+
     /// Returns a moment at which nobody had claimed the shard from us, if the answer shows one.
     pub fn claim_read(&mut self, answer: Answer, config: &Config, io: &mut Io) -> Option<Tick> {
         self.claim_read_due = Some(Tick(0));

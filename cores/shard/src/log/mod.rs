@@ -166,6 +166,8 @@ pub struct Log {
     /// How long an append has lately taken.
     pub latency: Duration,
     heartbeat_due: Tick,
+    /// How many records the store has room for, if that is known.
+    pub room_for_records: Option<u64>,
     checkpoints: Checkpoints,
     pub anchor: Anchor,
 }
@@ -335,7 +337,15 @@ impl Log {
             Some(_) if self.in_flight.len() == 1 && self.latency > SPACING_MIN => Some(Tick(0)),
             Some(last) => Some(last.started + spacing),
         };
-        earliest.map(|earliest| earliest.max(self.lazy_until()))
+        earliest.map(|earliest| earliest.max(self.lazy_until()).max(self.crowded_until()))
+    }
+
+    /// Removals can be logged faster than the log is trimmed, and would use up the reserve that they
+    /// need. So a log that has outgrown its room grows no faster than an idle one.
+    fn crowded_until(&self) -> Tick {
+        let records = self.checkpoints.untrimmed_records(self.position);
+        let is_crowded = self.room_for_records.is_some_and(|room| records > room);
+        if is_crowded && self.unfinished.is_none() { self.heartbeat_due } else { Tick(0) }
     }
 
     pub fn check_invariants(&self) {

@@ -173,6 +173,25 @@ fn a_change_does_not_wait_for_all_that_was_dirty_when_the_store_filled() {
 }
 
 #[test]
+fn removals_from_a_full_store_do_not_outrun_the_trimming_of_the_log() {
+    let mut stage = Stage::new();
+    let make = |frame: u32| (frame, stage.make(A, Id::ROOT, &frame.to_string(), Kind::File));
+    let frames: Vec<_> = (0..300).map(make).collect();
+    stage.set_room(A, 0);
+    stage.pass(LEASES.write);
+
+    stage.unwritable = Some("snap/");
+    for (frame, entry) in frames {
+        let unlink = Op::Unlink { dir: Id::ROOT, name: name(&frame.to_string()), entry };
+        stage.ask(Client(100 + u64::from(frame) % 10), A, unlink);
+        stage.pass(Duration::from_millis(10));
+    }
+    assert!(stage.keys("log/0/") < 120, "{} records", stage.keys("log/0/"));
+    stage.pass(LEASES.read);
+    assert_eq!(stage.names(A, Id::ROOT).len(), 0);
+}
+
+#[test]
 fn a_shard_on_a_full_store_copies_only_a_page_at_a_time() {
     let mut stage = Stage::with(Limits { dirty_age: Duration::from_secs(1), ..Limits::default() });
     let mut files = Vec::new();

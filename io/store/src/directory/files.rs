@@ -192,8 +192,8 @@ impl Files {
     }
 
     fn delete(&self, key: &str, path: &Path) -> io::Result<()> {
-        if key::is_block(key) {
-            // Blocks are never swapped, and must go even when there is no room for a claim.
+        if key::is_block(key) || key::is_log(key) {
+            // These are never swapped, and must go even when there is no room for a claim.
             if_present(fs::remove_file(path))?;
         } else {
             self.delete_with_claim(key, path)?;

@@ -161,6 +161,21 @@ async fn a_full_disk_refuses_blocks_first_and_recovers_when_they_are_deleted() {
 }
 
 #[tokio::test]
+async fn a_log_can_be_trimmed_on_a_disk_that_is_full_to_the_last_block() {
+    let disk = Disk::new(8);
+    let store = store_in(&disk.path()).await;
+    let mut records = 0;
+    while store.put(&format!("log/0/{records}"), "x", Absent).await.is_ok() {
+        records += 1;
+    }
+    while std::fs::create_dir(disk.path().join(format!("hog-{records}"))).is_ok() {
+        records += 1;
+    }
+    store.delete("log/0/0").await;
+    assert_eq!(store.get("log/0/0").await, None);
+}
+
+#[tokio::test]
 async fn deleting_everything_leaves_no_folders_even_while_others_write_to_them() {
     let dir = tempfile::tempdir().unwrap();
     let store = store_in(dir.path()).await;
