@@ -17,3 +17,7 @@ Each process has one more thread. Whoever logs waits up to 20 ms for a log that 
 
 ## Tests
 `testing/cluster/tests/logs.rs`, and the cases `full_log_disks_kill_the_servers` and `full_log_disk_kills_a_mount`.
+
+## Attack
+The fix made `baton status --json > FILE` succeed with nothing in the file if its disk was full, and so every other report. Such a command now fails. A reader that has gone, such as `head`, is still no failure.
+The test is `a_report_that_a_full_disk_has_lost_is_a_failure_but_not_one_that_nobody_reads`.

@@ -80,3 +80,10 @@ fn a_command_whose_output_is_lost_still_tells_whether_it_worked() {
         assert_eq!([(); 2].map(|()| format.status().unwrap().code()), [Some(0), Some(1)]);
     }
 }
+
+#[test]
+fn a_report_that_a_full_disk_has_lost_is_a_failure_but_not_one_that_nobody_reads() {
+    let cluster = Cluster::builder().servers(1).mounts(0).start();
+    let status = |lost: OwnedFd| cluster.command(&["status", "--json"]).stdout(lost).status();
+    assert_eq!([full(), closed()].map(|lost| status(lost).unwrap().code()), [Some(1), Some(0)]);
+}

@@ -139,7 +139,7 @@ fn main() -> ! {
     let is_server = matches!(command, Command::Server(_));
     let _ = rustix::thread::disable_transparent_huge_pages(!is_server);
 
-    match run_to_the_end(command) {
+    match run_to_the_end(command).and_then(|()| output::check_that_it_was_written()) {
         Ok(()) => {
             logging::flush();
             baton_store::exit(0)

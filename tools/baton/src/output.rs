@@ -1,11 +1,15 @@
 //! What commands print.
 
-use std::io::{IsTerminal, Write};
+use std::io::{self, IsTerminal, Write};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+
+/// Why a report could not be written.
+static LOST: OnceLock<io::Error> = OnceLock::new();
 
 #[derive(clap::Args)]
 pub struct Output {
@@ -21,8 +25,18 @@ impl Output {
             false => text(),
         };
         progress("");
-        say!("{}", shown.trim_end());
+        // A reader such as `head` has had all that it wants.
+        if let Err(error) = writeln!(io::stdout(), "{}", shown.trim_end())
+            && error.kind() != io::ErrorKind::BrokenPipe
+        {
+            LOST.get_or_init(|| error);
+        }
     }
+}
+
+/// A script must not take a report that is empty or cut short for the whole.
+pub fn check_that_it_was_written() -> anyhow::Result<()> {
+    LOST.get().map_or(Ok(()), |error| anyhow::bail!("cannot write the report: {error}"))
 }
 
 /// One line on a terminal, which the next one replaces.
