@@ -19,3 +19,7 @@ To serve without a lease, each request would have to wait for a read of the clai
 ## Tests
 `a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls` in `testing/sim/tests/stories/takeovers.rs`, and the case `store_that_takes_longer_than_a_read_lease`.
 `so_does_one_that_is_as_slow_to_read` is expected to fail.
+
+## Attack
+Changes are taken only within a lease that a successor waits out, as reads were. But holds now age between slow appends. So a writer with unsynced writes was run in the simulator through writes of 0.7 to 15 s and reads
+of up to 1.1 s. It lost nothing, and `a_writer_keeps_its_writes_however_slow_the_appends_are` keeps three of those runs.

@@ -16,3 +16,11 @@ A mount may have up to 4,096 more threads while calls are waiting. They end when
 
 ## Tests
 The test in `threads.rs`, and the case `many_reads_in_an_outage_hang_the_mount`.
+
+## Attack
+With 3,000 files, open for reading or for writing too, the pool for pages filled up and every read still ended. Two things did break.
+
+- Where a process may have only 1,024 threads, that pool took them all, and the mount crashed when another pool needed its first. Each pool now takes at most an eighth of the control group's `pids.max`,
+  which a test in `threads.rs` shows. Other limits on threads are not looked at.
+- The crash then hung the mount's callers. The kernel stops every thread before it dumps a core, one that waits for a page never stops, and so the watchdog saw no death. It now looks every second for a dump
+  that has begun. The case is `mount_that_crashes_in_an_outage_hangs_its_callers`.

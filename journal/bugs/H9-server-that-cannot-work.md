@@ -22,3 +22,6 @@ A thread that spins is still left to the quarantine, which takes half a minute.
 
 ## Tests
 The test in `clocks.rs`, and the cases `server_cut_from_one_store_daemon`, `server_takes_no_new_connections`, `clock_of_one_server_jumps` and `stuck_shard_thread`.
+
+## Attack
+Five servers with TLS shared four cores with sixteen spinning processes for 40 s. No detector fired, and no shard changed hands. A busy Ceph was not tried.

@@ -2,6 +2,7 @@
 //! descriptors, whose a thread is, a write that faults, and processes that outlive us.
 #![allow(unsafe_code)]
 
+use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -91,7 +92,7 @@ pub fn open_node(mount: &OwnedFd, node: u64, flags: OFlags) -> Result<OwnedFd, E
 }
 
 /// The node of a FUSE file system to which this path leads. It sends that file system no request.
-pub fn node_of(path: &std::ffi::CStr) -> Result<u64, Errno> {
+pub fn node_of(path: &CStr) -> Result<u64, Errno> {
     // `struct file_handle`, as above.
     let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0i32);
     let (cwd, follow) = (libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
@@ -196,6 +197,9 @@ pub fn when_we_die(
     // Nor does it share our descriptors: the last thread that does must close them, and may wait.
     with_only(descriptor, |descriptor| {
         let parent = std::process::id() as libc::pid_t;
+        let status =
+            std::fs::read_link("/proc/self").map(|it| format!("/proc/{}/status", it.display()));
+        let status = CString::new(status.unwrap_or_default()).unwrap_or_default();
         // SAFETY: the child makes only async-signal-safe calls, on its own stack, and never returns.
         let child = unsafe {
             let child = libc::fork();
@@ -210,9 +214,12 @@ pub fn when_we_die(
                 libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGUSR1);
                 libc::sigemptyset(&mut signals);
                 libc::sigaddset(&mut signals, libc::SIGUSR1);
+                let second = libc::timespec { tv_sec: 1, tv_nsec: 0 };
                 while libc::getppid() == parent
-                    && libc::sigwaitinfo(&signals, std::ptr::null_mut()) < 0
-                {}
+                    && !is_dumping_core(&status)
+                    && libc::sigtimedwait(&signals, std::ptr::null_mut(), &second) < 0
+                {
+                }
                 last_act(BorrowedFd::borrow_raw(0));
                 libc::_exit(0);
             }
@@ -224,6 +231,15 @@ pub fn when_we_die(
             let _ = rustix::io::retry_on_intr(wait);
         }
     })
+}
+
+/// A process that crashes waits for all of its threads to stop, and until then none of them ends.
+fn is_dumping_core(status: &CStr) -> bool {
+    const SIGN: &[u8] = b"\nCoreDumping:\t1";
+    let mut text = [0; 16 << 10];
+    let file = rustix::fs::open(status, OFlags::RDONLY, rustix::fs::Mode::empty());
+    let len = file.and_then(|file| rustix::io::read(file, &mut text)).unwrap_or(0);
+    text[..len].windows(SIGN.len()).any(|it| it == SIGN)
 }
 
 /// Another descriptor of a FUSE connection. The connection lasts until all are closed, and the requests

@@ -3,7 +3,7 @@
 //! The kernel does that itself once our descriptor is closed. But a thread that is sending a
 //! notice may be waiting, beyond the reach of `SIGKILL`, for a lock held by a request that we will
 //! now never answer. It would keep the descriptor open for ever, and with it hang the mount's
-//! users and every `sync` on the machine.
+//! users and every `sync` on the machine. After a crash it would keep the process from ending at all.
 
 use std::ffi::{CStr, CString};
 use std::io;

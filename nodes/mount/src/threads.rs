@@ -4,6 +4,8 @@
 //! the runtime's blocking pool, which the block cache, a directory store and the resolver need. And each
 //! kind has a pool of its own, since the answer to one kind can take a call of another.
 
+use std::fs;
+use std::path::Path;
 use std::sync::OnceLock;
 
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -25,11 +27,13 @@ pub enum Pool {
 
 impl Pool {
     /// Threads are started as they are needed. Further calls wait for their turn.
-    fn threads_max(self) -> usize {
-        match self {
+    /// A pool that cannot start its first ends the process, so all together stay well within `tasks_max`.
+    fn threads_max(self, tasks_max: Option<usize>) -> usize {
+        let wanted = match self {
             Pool::Pages => 2048,
             Pool::Locks | Pool::Requests | Pool::Looks | Pool::Callers => 512,
-        }
+        };
+        tasks_max.map_or(wanted, |tasks| (tasks / 8).clamp(1, wanted))
     }
 
     /// The call goes on if the handle is dropped.
@@ -41,7 +45,9 @@ impl Pool {
         static POOLS: [OnceLock<Runtime>; 5] = [const { OnceLock::new() }; 5];
         let pool = POOLS[self as usize].get_or_init(|| {
             let mut pool = Builder::new_current_thread();
-            pool.max_blocking_threads(self.threads_max()).thread_name("kernel-call");
+            let groups = crate::caller::own_control_groups();
+            let threads = self.threads_max(tasks_max(Path::new("/sys/fs/cgroup"), &groups));
+            pool.max_blocking_threads(threads).thread_name("kernel-call");
             pool.build().expect("it has no drivers, which could fail to start")
         });
         let runtime = Handle::current();
@@ -52,11 +58,35 @@ impl Pool {
     }
 }
 
+/// The least limit on threads among these control groups, and those above them.
+fn tasks_max(root: &Path, groups: &str) -> Option<usize> {
+    let group = |line| match str::splitn(line, 3, ':').collect::<Vec<_>>()[..] {
+        [_, controller @ ("" | "pids"), path] => Some((controller, path.trim_start_matches('/'))),
+        _ => None,
+    };
+    let limits = groups.lines().filter_map(group).flat_map(|(controller, path)| {
+        Path::new(path).ancestors().map(move |it| root.join(controller).join(it).join("pids.max"))
+    });
+    limits.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::{Arc, RwLock};
 
     use super::*;
+
+    #[test]
+    fn the_pools_leave_threads_to_spare_in_a_container_or_a_unit_that_has_few() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit) in [("slice/unit", "max"), ("slice", "1024"), ("pids", "2048")] {
+            fs::create_dir_all(root.path().join(group)).unwrap();
+            fs::write(root.path().join(group).join("pids.max"), format!("{limit}\n")).unwrap();
+        }
+        let threads = |groups| Pool::Pages.threads_max(tasks_max(root.path(), groups));
+        let groups = ["0::/slice/unit\n", "8:pids:/docker/1\n0::/\n", "4:memory:/slice\n0::/\n"];
+        assert_eq!(groups.map(threads), [128, 256, 2048]);
+    }
 
     #[tokio::test]
     #[allow(clippy::disallowed_methods, clippy::await_holding_lock)]

@@ -230,3 +230,25 @@ fn a_store_that_takes_longer_than_a_read_lease_for_each_write_only_slows_calls()
 fn so_does_one_that_is_as_slow_to_read() {
     expect_failure("H15", "waits for ever", || only_slows_calls(ms(2200), ms(2200)));
 }
+
+#[test]
+fn a_writer_keeps_its_writes_however_slow_the_appends_are() {
+    for (writes, reads) in [(2200, 1100), (6000, 0), (15_000, 600)] {
+        tell(async move |stage| {
+            let (actor, file) = stage.writer();
+            file.write(0..4).await.unwrap();
+            let slow = (slow_store(ms(writes), ms(reads)), stage.cluster.trouble(Victim::Store));
+            let work = actor.spawn(|_| async move {
+                for _ in 0..6 {
+                    file.write(0..4).await.unwrap();
+                    sleep(secs(7)).await;
+                    file.write(2..6).await.unwrap();
+                    file.sync().await.unwrap();
+                }
+            });
+            sleep(4 * WRITE_LEASE).await;
+            drop(slow);
+            work.await.unwrap();
+        });
+    }
+}
