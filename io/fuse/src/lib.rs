@@ -42,6 +42,7 @@ pub use rustix::io::Errno;
 pub use rustix::param::page_size;
 pub use session::{REQUEST_COUNT_XATTR, Session};
 pub use sys::memory_file;
+pub use sys::own_control_groups;
 pub use write_backs::WriteBacks;
 
 /// The number by which the kernel names an open file or directory.

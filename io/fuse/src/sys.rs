@@ -233,6 +233,11 @@ pub fn when_we_die(
     })
 }
 
+/// A line for each hierarchy, such as `0::/system.slice`.
+pub fn own_control_groups() -> String {
+    std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default()
+}
+
 /// A process that crashes waits for all of its threads to stop, and until then none of them ends.
 fn is_dumping_core(status: &CStr) -> bool {
     const SIGN: &[u8] = b"\nCoreDumping:\t1";

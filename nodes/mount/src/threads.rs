@@ -45,7 +45,7 @@ impl Pool {
         static POOLS: [OnceLock<Runtime>; 5] = [const { OnceLock::new() }; 5];
         let pool = POOLS[self as usize].get_or_init(|| {
             let mut pool = Builder::new_current_thread();
-            let groups = crate::caller::own_control_groups();
+            let groups = baton_fuse::own_control_groups();
             let threads = self.threads_max(tasks_max(Path::new("/sys/fs/cgroup"), &groups));
             pool.max_blocking_threads(threads).thread_name("kernel-call");
             pool.build().expect("it has no drivers, which could fail to start")

@@ -241,8 +241,3 @@ impl Credentials {
         mode & !SETUID & if stays { !0 } else { !SETGID }
     }
 }
-
-/// A line for each hierarchy, such as `0::/system.slice`.
-pub fn own_control_groups() -> String {
-    std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default()
-}
