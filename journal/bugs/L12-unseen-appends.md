@@ -16,3 +16,10 @@ The independent check met that once in 123,620 calls, and now makes such a write
 
 ## Tests
 The cases `append_by_io_uring_overwrites_synced_appends` and `append_in_a_container_overwrites_synced_appends`.
+
+## Attack
+With no race at all, 93 of 1,000 plain writes by io_uring failed with `EINTR` when two mounts took turns, and 106 of 800 plain writes in a pid namespace. The mount had raised the kernel's size, but had not yet proved that
+no call still had the old one. It now passes the inode's lock before the other mount's write returns, unless a call of its own has that lock, and waits 0.25 s at most. None of 1,000 failed then (`plain_write_by_io_uring_fails_with_no_race`).
+
+The error is left for a write that begins before its mount has heard. Its request is the same as that of an append, so either way of making it would put the other in the wrong place, and Linux makes no write again.
+`plain_write_by_io_uring_gets_eintr` and `append_by_io_uring_lands_in_a_hole` are expected to fail.

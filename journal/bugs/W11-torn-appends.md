@@ -15,3 +15,6 @@ Each append of 256 bytes or more costs a look in `/proc`, and a long one a copy 
 
 ## Tests
 The cases `appends_by_writev`, `appending_writev_is_torn` and `long_appends_are_interleaved`.
+
+## Attack
+An append of 72 MiB, and one of 8 MiB in a pid namespace, were torn. `very_long_append_is_torn` and `long_append_in_a_container_is_torn` are expected to fail.

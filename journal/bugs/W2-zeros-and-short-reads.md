@@ -18,3 +18,18 @@ The last page of a file that may have shrunk costs a look at the inode. A fetch 
 
 ## Tests
 The cases `sendfile_invents_zeros_after_a_pause`, `sendfile_misses_a_synced_append_after_a_pause`, `read_invents_zeros_in_place_of_lost_writes` and `detached_mount_reads_zeros`, and `no_attributes_are_trusted_until_the_kernel_has_taken_in_a_truncate`.
+
+## Attack
+Readers on two mounts followed growing files by `sendfile`, `splice`, `copy_file_range`, io_uring, libaio, mappings, `read`, `lseek` and `fstat`, through outages, moves, takeovers, pauses of their own mount and `umount -l`.
+None ended short. The fix had made three hangs, which are mended.
+
+- **After an outage a fetch took up to 82 s.** The mount dropped pages before each answer to its own `GETATTR`, so the kernel ignored all 200 corrections and kept an invented size. It now drops them once.
+  The fetch had the right to buffer, and a take-back waits twice as long for a fetch each time, which held up another mount's reads for 6, 13 and 26 s. `reads_hang_after_an_outage` showed it in one run of two.
+- **A detached mount hung for good.** A lookup through the side door waited for a fetch's page, and the fetch's next look waited for that lookup, since it had the same name. Each visit now takes a name that no other is using.
+  The case is `reads_hang_on_a_detached_mount`.
+- **So did its `syncfs`.** Linux keeps the side door shut during that call, which waited for a fetch that was waiting for the door. It now goes around fetches after 50 ms. The case is `reads_and_syncfs_hang_on_a_detached_mount`.
+
+On an overloaded machine, a detached mount took up to 16 s for a read of a file that it had open for writing while another mount kept appending.
+
+Twice in about 70,000 reads there, the zeros that pad the last page were sent as the file grew. Once that page may have been the empty one which an invented size leaves, and which is now dropped. We take the cause for
+[the kernel's race](../../docs/limits.md#reads-writes-and-mappings) between finding a page and looking at the size, and have no case that shows it. `ordinary_users_mount_sends_zeros` is expected to fail.

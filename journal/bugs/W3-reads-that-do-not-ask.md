@@ -19,3 +19,10 @@ While a file has no cover, those calls wait at its end as `read` does, and `stat
 ## Tests
 The cases `cut_off_mount_misses_a_synced_append`, `open_file_without_a_hold_misses_a_synced_append` and `starved_chmod_hides_a_synced_append`. `outage_changes_what_an_untouched_file_seems_to_hold`
 and `no_size_is_invented_behind_a_padded_page_or_under_a_seek` guard against the fix itself.
+
+## Attack
+Through seven outages, no store into a mapping was lost or let past the end, and 113 copies by `cp` and `rsync` were right. `stat` and `lseek` never showed an invented size. `FIONREAD` does (`invented_size_is_shown`).
+A file that had grown to the very size that was once invented for it got no new one, and so missed the next append. That is mended (`cut_off_mount_misses_an_append_after_the_size_that_it_once_invented`).
+
+With 19,792 files open on a busy machine, a third had their size 4 s into an outage, and all after 7 s. The mount went on working, but until then it can miss an append. Files that are open only for writing cost nothing.
+`cut_off_mount_with_many_open_files_misses_a_synced_append`, `cut_off_appender_misses_a_synced_append` and `starved_chmod_hides_a_synced_append_from_a_writer` are expected to fail.

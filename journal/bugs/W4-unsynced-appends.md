@@ -16,3 +16,6 @@ An `open` to append now asks for the file's size. The wire has one more message.
 
 ## Tests
 The cases `outage_hides_an_append`, `sendfile_misses_an_append_with_no_fault`, `mapping_of_an_append_gets_sigbus` and `offset_after_an_append`.
+
+## Attack
+`offset_after_an_append_that_began_before_its_mount_had_heard` shows the wrong offset that is left, and is expected to fail.

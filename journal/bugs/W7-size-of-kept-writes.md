@@ -15,3 +15,6 @@ The few 64-bit calls that have the same numbers, such as `removexattr`, fail on 
 
 ## Tests
 The case `size_of_kept_writes_goes_back`, which is still expected to fail.
+
+## Attack
+`FIONREAD` asks nothing either. `invented_size_is_shown` has both calls show [an invented size](W3-reads-that-do-not-ask.md), and is expected to fail.

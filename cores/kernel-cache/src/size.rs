@@ -46,8 +46,12 @@ pub struct Size {
     invented: u64,
     is_inventing: bool,
     inventions: u64,
+    /// The file is not known to have reached that size.
+    is_too_great: bool,
     /// Requests in hand after which the kernel will give its size to a program.
     askers: u32,
+    /// Requests in hand for which the kernel holds the inode's lock.
+    locked: u32,
 }
 
 /// The least and the greatest of some sizes.
@@ -103,7 +107,9 @@ impl Size {
             invented: 0,
             is_inventing: false,
             inventions: 0,
+            is_too_great: false,
             askers: 0,
+            locked: 0,
         }
     }
 
@@ -163,6 +169,7 @@ impl Size {
     pub fn rely_on(&mut self, inode: &Inode) {
         if inode.data_version >= self.newest.0 {
             self.newest = (inode.data_version, inode.size);
+            self.is_too_great &= inode.size < self.invented;
         }
     }
 
@@ -227,6 +234,7 @@ impl Size {
 
     fn answered(&mut self, size: u64, sets: bool, thread: u32) {
         self.may_grow_to(size);
+        self.is_too_great &= size < self.invented;
         self.late_answers += 1;
         self.late = Some(LateAnswer {
             thread,
@@ -365,7 +373,7 @@ impl Size {
     /// `None` if the kernel is sure to believe an invented size already. Otherwise the least size that
     /// it may believe, from which on its pages must be dropped, and a mark for [`Size::start_inventing`].
     pub fn before_inventing(&self) -> Option<(u64, Mark)> {
-        let is_believed = self.invented > 0 && self.at_least == self.invented;
+        let is_believed = self.is_too_great && self.at_least == self.invented;
         (!is_believed && !self.is_inventing).then_some((self.at_least, Mark(self.ends_told)))
     }
 
@@ -377,6 +385,7 @@ impl Size {
         }
         self.invented = self.at_most.max(self.invented).checked_next_multiple_of(page)? + 1;
         (self.is_inventing, self.inventions) = (true, self.inventions + 1);
+        self.is_too_great = true;
         self.start_lengthening(self.invented);
         Some(self.invented)
     }
@@ -407,6 +416,21 @@ impl Size {
     pub fn end_asking(&mut self) {
         self.askers = self.askers.saturating_sub(1);
         self.ends_told += 1;
+    }
+
+    /// Returns whether somebody is waiting for this news.
+    pub fn start_locked(&mut self) -> bool {
+        self.locked += 1;
+        self.pass.is_some()
+    }
+
+    pub fn end_locked(&mut self) {
+        self.locked = self.locked.saturating_sub(1);
+    }
+
+    /// Whether the lock's holder is waiting for an answer of ours.
+    pub fn is_locked_for_us(&self) -> bool {
+        self.locked > 0
     }
 
     pub fn start_look(&mut self) {
@@ -526,6 +550,17 @@ mod tests {
             assert!(size.before_inventing().is_none() && size.may_seem_longer_than(100));
             size.told(&inode(1, 100));
         }
+    }
+
+    #[test]
+    fn an_invented_size_serves_no_more_once_the_file_has_grown_to_it() {
+        let mut size = Size::new(&inode(1, 4096));
+        let (_, mark) = size.before_inventing().unwrap();
+        assert_eq!(size.start_inventing(mark, 4096), Some(4097));
+        size.end_inventing(mark, true);
+        size.rely_on(&inode(2, 4097));
+        let (_, mark) = size.before_inventing().unwrap();
+        assert_eq!(size.start_inventing(mark, 4096), Some(8193));
     }
 
     #[test]

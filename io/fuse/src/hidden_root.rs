@@ -8,8 +8,10 @@
 //!
 //! Nobody ever locks that directory, which makes it a [`SideDoor`] to the kernel's inodes too.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -97,8 +99,8 @@ fn answer_walk(kernel: &Kernel, request: &[u8]) {
 
 /// Reaches regular files without the privilege that file handles take, as in a user namespace, and
 /// when the mount is attached nowhere. In
-/// the hidden directory, each has its node id for a name. Unlike a handle, that name is looked up
-/// each time, and so gives the kernel new attributes.
+/// the hidden directory, each has its node id and any suffix for a name. Unlike a handle, that name is
+/// looked up each time, and so gives the kernel new attributes.
 #[derive(Clone)]
 pub struct SideDoor(Kernel, Option<PathBuf>);
 
@@ -126,9 +128,20 @@ impl SideDoor {
 
     /// Blocks, and others must be serving requests.
     pub fn visit(&self, file: NodeId) -> Result<Visited, Errno> {
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        rustix::fs::openat(self.open()?, file.0.to_string(), flags, Mode::empty()).map(Visited)
+        // A lookup may wait for the file's pages, and a second one of its name would wait with it.
+        static NAMES_IN_USE: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+        let in_use = || NAMES_IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+        let (hidden, flags) = (self.open()?, OFlags::PATH | OFlags::CLOEXEC);
+        let mut names = (0u32..).map(|suffix| format!("{}.{suffix}", file.0));
+        let name = names.find(|it| in_use().insert(it.clone())).ok_or(Errno::AGAIN)?;
+        let visited = rustix::fs::openat(hidden, &name, flags, Mode::empty());
+        in_use().remove(&name);
+        visited.map(Visited)
     }
+}
+
+fn node_named(name: &[u8]) -> Option<NodeId> {
+    str::from_utf8(name).ok()?.split_once('.')?.0.parse().ok().map(NodeId)
 }
 
 /// Answers a request about the hidden directory, or returns what to ask the file system instead:
@@ -137,10 +150,10 @@ pub(crate) fn answer(request: Request, reply: Reply) -> Option<(Request, Reply)>
     match &request.operation {
         _ if !request.caller.is_the_mount() => reply.error(Errno::STALE),
         Operation::GetAttr { .. } => reply.attr(&placeholder(), Duration::ZERO),
-        Operation::Lookup { name } => match str::from_utf8(name).map(str::parse) {
-            Ok(Ok(file)) => {
+        Operation::Lookup { name } => match node_named(name) {
+            Some(node) => {
                 let operation = Operation::Lookup { name: ".".into() };
-                return Some((Request { node: NodeId(file), operation, ..request }, reply));
+                return Some((Request { node, operation, ..request }, reply));
             }
             _ => reply.error(Errno::NOENT),
         },

@@ -24,7 +24,6 @@ mod twins;
 mod writes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_client::{Client, File, Generation};
 use baton_fuse::{Abilities, Caller, HandleId, NodeId, Opened, Operation, WriteSource};
@@ -39,11 +38,12 @@ use self::kept::KeptElsewhere;
 use self::mappings::Mappings;
 pub use self::open_file::{OpenFile, access};
 use self::revocations::Revocations;
+use self::truncate::CORRECTION_PATIENCE;
 pub use self::writes::Piece;
 use crate::attrs::Attrs;
 use crate::convert::Result;
 use crate::handles::Handles;
-use crate::kernel::{Caches, LOCK_PATIENCE};
+use crate::kernel::{Caches, LOCK_PATIENCE, Transfer};
 
 pub struct Files {
     client: Client,
@@ -234,7 +234,8 @@ impl Files {
             cover.iter().for_each(|cover| self.caches.pages(node, |pages| pages.caught_up(cover)));
         }
         if self.any_of(node, OpenFile::is_writable) {
-            self.caches.rule_out_old_sizes(node, Duration::ZERO).await;
+            // Otherwise a write that begins after this, at the old size, could be an append.
+            self.caches.rule_out_old_sizes_if_idle(node, CORRECTION_PATIENCE).await;
         }
     }
 
@@ -252,21 +253,30 @@ impl Files {
     }
 
     /// Takes a request as proof, where it is one, that the kernel has taken in an earlier answer.
-    pub fn hear(&self, node: NodeId, caller: Caller, operation: &Operation) {
+    /// If its caller has an inode's lock, what is returned says so for as long as it lasts.
+    pub fn hear(
+        &self,
+        node: NodeId,
+        caller: Caller,
+        operation: &Operation,
+    ) -> Option<Transfer<'_>> {
         use Operation::*;
-        let with_the_lock =
-            |node, at| self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
+        let with_the_lock = |node, at| {
+            self.caches.hear_of_size(node, |it| it.heard_with_the_lock(at));
+            Some(Transfer::locked(&self.caches, node))
+        };
         match *operation {
-            Write { source: WriteSource::Mapping, .. } => {}
+            Write { source: WriteSource::Mapping, .. } => None,
             Write { offset, .. } => with_the_lock(node, Some(offset)),
             SetAttr(_) | SetXattr { .. } | RemoveXattr { .. } => with_the_lock(node, None),
             Fallocate { .. } | Fsync { .. } | Seek { .. } => with_the_lock(node, None),
-            CopyRange { to, .. } => self.get(to).iter().for_each(|to| with_the_lock(to.node, None)),
+            CopyRange { to, .. } => self.get(to).ok().and_then(|to| with_the_lock(to.node, None)),
             Link { target, .. } => with_the_lock(target, None),
             GetAttr { .. } | Open { .. } | Flush { .. } => {
                 self.caches.hear_of_size(node, |size| size.heard_from(caller.thread));
+                None
             }
-            _ => {}
+            _ => None,
         }
     }
 

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::{Files, OpenFile};
 use crate::caller;
 use crate::convert::{Failure, Result};
+use crate::kernel::LOCK_PATIENCE;
 
 /// How long the rename of a directory waits for the mapped files that may be elsewhere.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(250);
@@ -65,7 +66,11 @@ impl Files {
     /// may not even begin. Fails if that is slow and the store refuses writes, as the sync would.
     pub async fn collect_stores_for_sync(&self) -> Result<()> {
         let collect = async |node| loop {
-            match self.caches.collect_stores(node).await {
+            // A fetch may be waiting for the side door, which this sync keeps shut.
+            if timeout(LOCK_PATIENCE, self.caches.drop_pages(node, None)).await.is_err() {
+                self.revocations.drop_around_fetches(node, ALL_PAGES).await;
+            }
+            match self.caches.until_collected(node).await {
                 // A sync holds no file's lock, so whoever has it will let go.
                 Err(Failure(Errno::STALE)) => {}
                 collected => return collected,

@@ -50,6 +50,12 @@ impl<'a> Transfer<'a> {
         Transfer(caches, node, |pages| pages.size().end_asking())
     }
 
+    /// A request for which the kernel holds the inode's lock.
+    pub fn locked(caches: &'a Caches, node: NodeId) -> Transfer<'a> {
+        caches.hear_of_size(node, Size::start_locked);
+        Transfer(caches, node, |pages| pages.size().end_locked())
+    }
+
     /// Waits for other mounts to catch up, for which they drop their pages. One of them may have a
     /// request like this in hand, and be waiting for us to drop ours. So we give up if a notice of
     /// our own is waiting too.
@@ -130,6 +136,11 @@ impl Caches {
     /// [`WriteBacks::wait_for_release`](baton_fuse::WriteBacks::wait_for_release) does.
     pub async fn collect_stores(self: &Arc<Self>, node: NodeId) -> Result<()> {
         self.drop_pages(node, None).await;
+        self.until_collected(node).await
+    }
+
+    /// The rest of [`Caches::collect_stores`], once the pages have been dropped.
+    pub async fn until_collected(&self, node: NodeId) -> Result<()> {
         let mut released = Ok(());
         if let Some(write_backs) = self.write_backs.clone() {
             let releasing = Pool::Pages.run(move || write_backs.wait_for_release(node));

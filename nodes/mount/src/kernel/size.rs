@@ -96,6 +96,23 @@ impl Caches {
         let _ = timeout(patience, passed).await;
     }
 
+    /// As `rule_out_old_sizes`, for a caller for whom the lock's holder may be waiting, through another
+    /// mount. So it waits only while no request is in hand whose caller has the lock.
+    pub async fn rule_out_old_sizes_if_idle(self: &Arc<Self>, node: NodeId, patience: Duration) {
+        let passed = async {
+            // A pass that is under way may have begun before the size was set.
+            for _ in 0..2 {
+                self.rule_out_old_sizes(node, Duration::ZERO).await;
+                let mut settled = self.settled.notified();
+                while self.size(node, |size| size.is_passing() && !size.is_locked_for_us()) {
+                    settled.await;
+                    settled = self.settled.notified();
+                }
+            }
+        };
+        let _ = timeout(patience, passed).await;
+    }
+
     /// Looks for the mark of a late answer, before other attributes wipe it out. This proof takes no
     /// lock, so it also serves a request whose caller has the lock.
     pub async fn look_for_mark(self: &Arc<Self>, node: NodeId) {
@@ -299,6 +316,7 @@ impl Caches {
         let passed = timeout(MARGIN, self.expire_names(node, Vec::new()));
         // The last page is padded with zeros.
         _ = futures::join!(passed, self.drop_around_fetches(node, least));
+        let this = self.clone();
         let invent = move |caches: &Caches| {
             let page = page_size() as u64;
             let Some(size) = caches.size(node, |it| it.start_inventing(began, page)) else {
@@ -307,6 +325,9 @@ impl Caches {
             let has_grown = caches.kernel.notify(Notice::Attributes(node))
                 && caches.kernel.notify(Notice::AtLeast(node, size));
             caches.size(node, |size| size.end_inventing(began, has_grown));
+            // It has left an empty page, as in `lengthen`. A fetch may have locked that by now.
+            let empty = Vec::from_iter(has_grown.then_some(size - 1..size));
+            tokio::spawn(async move { this.drop_some_pages(node, empty).await });
         };
         self.notify_of_pages(node, invent).await;
     }

@@ -312,7 +312,7 @@ impl FileSystem {
             ..NewInode::default()
         };
         let FileSystem { client, attrs, files, locks, names, .. } = self;
-        files.hear(node, caller, &operation);
+        let _locked = files.hear(node, caller, &operation);
         let changing = names.begin_change(node, &operation).await;
         match operation {
             Lookup { name: it } if it == "." || it == ".." => {
