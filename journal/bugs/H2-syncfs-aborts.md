@@ -14,3 +14,6 @@ None.
 
 ## Tests
 The case `syncfs_aborts_the_mount`, under Linux 6.1.
+
+## Attack
+Under Linux 6.1 and 6.12, three threads called `syncfs` at once, three times over, beside two processes that kept storing into mappings. No call failed.

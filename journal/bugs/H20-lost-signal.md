@@ -14,3 +14,6 @@ None that was measured. An interrupt goes to and fro until its request is listen
 
 ## Tests
 The case `a_signal_is_lost_and_its_process_cannot_be_killed`.
+
+## Attack
+Six processes waited for a lock over and over for 15 s, each with a signal every half millisecond. Every wait ended with `EINTR`, and all six ended.

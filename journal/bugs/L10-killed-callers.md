@@ -23,3 +23,5 @@ Two more cases broke the first fix, and pass now. In `killed_removal_waits_behin
 In `killed_write_outlives_its_lock` a write whose block was waiting for the store came after the truncate of its lock's next holder. Unlocks now wait for such a write.
 
 `killed_write_is_seen_through` shows what is left, where only the process's end orders the two jobs. A batch can hold other callers' writes too, and one write cannot be taken out of its block.
+
+A mount that cannot see its callers does not know that one was killed. There the test in `holders` fails, and `scripts/test-kernels` lists it among the known failures of `pid`.

@@ -14,3 +14,6 @@ None.
 
 ## Tests
 The cases `sigterm_after_a_lazy_unmount` and `sigterm_unmounts_the_next_mount`.
+
+## Attack
+A detached mount with an unsynced write and a store got `SIGINT`, with a tmpfs in its place. Both were saved, and the tmpfs stayed.

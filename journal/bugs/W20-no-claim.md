@@ -14,3 +14,6 @@ The first write after a long pause waits for a round trip.
 
 ## Tests
 The case `a_mount_with_no_claim_expires`, and `holders::a_file_that_was_only_created_is_no_claim_and_its_first_write_after_a_pause_is_kept`.
+
+## Attack
+A mount with three empty new files open was frozen past its write lease while another wrote and synced them. Its append, its write and its truncate then landed on those bytes, and none failed.
