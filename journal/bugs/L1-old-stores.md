@@ -31,11 +31,11 @@ Through mounts, `mappings::stores_writes_and_truncates_of_two_mounts_take_effect
 ## Attack
 The cases in `testing/cases/stores-in-order` have three mounts store, load, write, punch, copy, link and truncate in turn, and compare every byte with a model. They fail at once without the fix.
 With it they passed under pauses, moves, takeovers, expiries and a full store, on Linux 7.3 and 6.1. On 7.3 they also passed with 150 files for each mount, evictions, `syncfs`, `RWF_DSYNC`, no loop device,
-the fast paths, all servers frozen, and all servers killed under witnesses. No link was cut, which only the simulator does to mappers.
+the fast paths, all servers frozen, all servers killed under witnesses, and one mount cut off for less and for more than a write lease.
 
 Two things broke, both before Linux 6.6.
 - A fetch whose caller had been killed went on, and take-backs still went around its page. A `write` filled that page, and a store into it then undid another mount's synced write.
   Such a fetch now ends before its caller is let go. The case `fetch_of_a_killed_caller_hides_a_dirty_page` failed in two runs of three without that.
 - Two mounts that wrote the file from each other's mappings made each other start again, for up to 78 s. The fault of each locked the page that the other's `write` needed, until the other's buffer had been taken back.
   A mount that lacks the right now refuses the readahead of a writing caller, which unlocks those pages, and the kernel then fetches them one by one.
-  `mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on` failed six runs of six on 6.1 before, and passed seven of seven after. Each such write can still wait a few seconds.
+  `mounts_that_fill_pages_from_each_others_mappings_while_they_store_all_get_on` failed six runs of six on 6.1 before, and passed nine of nine after. Each such write can still wait a few seconds.
