@@ -15,3 +15,6 @@ Such a server runs no shard until it reaches a majority again.
 ## Tests
 `a_server_that_reaches_only_one_peer_loses_its_shard_once` in `cores/failover/tests/takeovers.rs`, and beside it a test of all 1,024 ways to break the cables between five servers.
 The case is `server_that_reaches_one_peer`.
+
+## Attack
+By reading only: if the whole majority loses the store, a server outside it that reaches one of its members and the store takes no shard.

@@ -15,3 +15,6 @@ The first connection after a name has changed its address goes to the old one.
 
 ## Tests
 The test in `names.rs`, and the case `first_name_server_is_silent`.
+
+## Attack
+Its test fails with the fix taken out.

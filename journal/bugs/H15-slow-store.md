@@ -23,3 +23,4 @@ To serve without a lease, each request would have to wait for a read of the clai
 ## Attack
 Changes are taken only within a lease that a successor waits out, as reads were. But holds now age between slow appends. So a writer with unsynced writes was run in the simulator through writes of 0.7 to 15 s and reads
 of up to 1.1 s. It lost nothing, and `a_writer_keeps_its_writes_however_slow_the_appends_are` keeps three of those runs.
+The story of slow writes fails with the fix taken out.

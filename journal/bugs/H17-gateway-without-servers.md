@@ -15,3 +15,6 @@ Such a block is sent twice. While no server answers at all, a mount that is over
 
 ## Tests
 `a_gateway_that_no_server_answers_says_so_until_one_does` in `nodes/gateway/src/uploads.rs`, and the case `gateway_cut_off_from_the_servers`.
+
+## Attack
+Its test fails with the fix taken out.

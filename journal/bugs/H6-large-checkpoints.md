@@ -20,3 +20,6 @@ carry two log records of 4 MiB in that time.
 ## Tests
 `cores/shard/tests/stories/checkpoints.rs`, the test in `patience.rs`, and the cases `checkpoint_that_rados_refuses` and `checkpoint_from_a_slow_store`. The simulator asserts the size of every
 checkpoint's objects, and half of its seeds use tiny ones. No test sends a bundle of over 256 MiB.
+
+## Attack
+The three stories of checkpoints and the test of patience fail with their parts of the fix taken out. The parts are not why a full disk [ran out of room](removals-outrun-trimming.md).

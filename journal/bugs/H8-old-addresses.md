@@ -15,3 +15,6 @@ One short connection from each client process about every 4 s. A mount that is a
 ## Tests
 `an_idle_client_learns_of_new_addresses` and `a_refusal_at_the_address_of_a_host_that_is_gone_is_not_the_last_word` in `io/net/tests/dialling.rs`, and the cases
 `servers_replaced_under_a_mount` and `gateway_at_a_dead_servers_address`.
+
+## Attack
+Both tests of dialling fail with the fix taken out.
